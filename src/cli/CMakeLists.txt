@@ -1,0 +1,1 @@
+add_component(cli buddy_tools buddy_simulator)

@@ -1,0 +1,1 @@
+add_component(client buddy_rpc)

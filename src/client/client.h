@@ -1,0 +1,84 @@
+#pragma once
+
+// The asynchronous native client. The runtime's rules on threads and callbacks apply.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/identifiers.h"
+#include "common/metrics.h"
+#include "common/result.h"
+#include "rpc/credentials.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+struct ClientOptions {
+  std::vector<std::string> controller_addresses;
+  Credential credential;
+  std::string zone;  // Optional. Primaries are placed there where possible.
+  // How long a request is held and retried before it fails with the retryable error kTimeout.
+  Duration io_timeout = 5s;
+};
+
+struct VolumeInfo {
+  VolumeId id{};
+  uint64_t size_bytes = 0;
+};
+
+struct BlockStatus {
+  uint64_t length_bytes = 0;
+  bool is_zero = false;
+};
+
+// An attached volume. Requests may have any alignment and length inside the volume. Overlapping
+// requests take effect in submission order, and others concurrently. A successful write is durable
+// on two servers. A failed write may be applied wholly, partly or not at all, but not after a later
+// request to the same range has succeeded.
+//
+// Destroying it cancels the callbacks and detaches in the background. It must not outlive its
+// Client.
+class Volume {
+ public:
+  template <typename Value>
+  using Callback = std::function<void(Result<Value>)>;
+
+  virtual ~Volume() = default;
+
+  // The size grows after a resize.
+  virtual VolumeInfo get_info() const = 0;
+
+  virtual void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) = 0;
+  virtual void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) = 0;
+  // Makes the range read as zero, and frees its whole blocks.
+  virtual void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
+                            Callback<void> callback) = 0;
+  // Describes a non-empty prefix of the range.
+  virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
+                                Callback<std::vector<BlockStatus>> callback) = 0;
+  // Waits for the submitted requests, then frees the volume for another client.
+  virtual void detach(Callback<void> callback) = 0;
+};
+
+class Client {
+ public:
+  template <typename Value>
+  using Callback = std::function<void(Result<Value>)>;
+
+  virtual ~Client() = default;
+
+  // Fails with kNotFound, or with kAttachedElsewhere while another live client is attached. With
+  // `is_forced` it fences that client, whose requests then fail with kFenced.
+  virtual void attach_volume(const std::string& name, bool is_forced,
+                             Callback<std::shared_ptr<Volume>> callback) = 0;
+  virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
+  virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
+  virtual void collect_metrics(MetricList& metrics) const = 0;
+};
+
+std::unique_ptr<Client> create_client(Runtime& runtime, ClientOptions options);
+
+}  // namespace buddy

@@ -1,0 +1,40 @@
+#include "common/buffer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/check.h"
+#include "common/units.h"
+
+namespace buddy {
+
+static_assert(std::endian::native == std::endian::little, "packed structures are little-endian");
+
+Buffer Buffer::allocate(size_t size) {
+  if (size == 0) return {};
+  return {std::make_shared_for_overwrite<std::byte[]>(size), size};
+}
+
+Buffer Buffer::allocate_aligned(size_t size) {
+  const Buffer padded = allocate(size + kBlockBytes - 1);
+  return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kBlockBytes, size);
+}
+
+Buffer Buffer::allocate_zeroed(size_t size) {
+  Buffer buffer = allocate(size);
+  std::ranges::fill(buffer.span(), std::byte{0});
+  return buffer;
+}
+
+Buffer Buffer::copy_from(ByteSpan bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::ranges::copy(bytes, buffer.data());
+  return buffer;
+}
+
+Buffer Buffer::slice(size_t offset, size_t size) const {
+  CHECK(offset <= size_ && size <= size_ - offset);
+  return {std::shared_ptr<std::byte[]>(data_, data_.get() + offset), size};
+}
+
+}  // namespace buddy

@@ -1,0 +1,1 @@
+add_component(control buddy_rpc)

@@ -1,0 +1,1 @@
+add_component(gateway buddy_client)

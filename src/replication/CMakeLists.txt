@@ -1,0 +1,1 @@
+add_component(replication buddy_storage buddy_rpc)

@@ -1,0 +1,109 @@
+#pragma once
+
+// The native protocol between a client and a storage server. The client opens one channel per
+// server, shared by all volumes, and sends ClientHello first.
+
+#include <cstdint>
+
+#include "common/identifiers.h"
+#include "common/units.h"
+#include "rpc/frame_type.h"
+
+namespace buddy {
+
+inline constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
+// What a client may have in flight per volume.
+inline constexpr size_t kMaxRequestsInFlight = 256;
+inline constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
+// A server refuses a request that it could not finish within this time.
+inline constexpr Duration kServerHoldTimeout = 3s;
+// A client sends a frame at least this often to the primary of each attached volume.
+inline constexpr Duration kClientKeepaliveInterval = 1s;
+
+struct ClientHello {
+  static constexpr FrameType kType = FrameType::kClientHello;
+  ClientId client{};
+  DiskId server{};  // The server closes the channel if this is not its disk.
+};
+
+// The server echoes it at once, as an urgent frame.
+struct ClientPing {
+  static constexpr FrameType kType = FrameType::kClientPing;
+  uint64_t token = 0;
+};
+
+enum class Operation : uint32_t {
+  // Any byte range of up to kMaxRequestBytes. The data is the payload of the write or the reply.
+  kRead = 1,
+  kWrite,
+  // A block-aligned range of any length.
+  kZero,
+  // A block-aligned range of any length. The reply's payload is an array of StatusRun that
+  // describes a non-empty prefix.
+  kBlockStatus,
+  // Compare-and-swap: attach_generation is the expected current generation, and the reply carries
+  // the new one. Repeating a successful attach succeeds again with the same generation.
+  kAttach,
+  kDetach,
+  // Sent to the buddy when the primary is unreachable. The buddy asks to become the primary, and
+  // replies kOk with its epoch if it already is.
+  kHandover,
+};
+
+// kAttach: take the volume from a live client.
+inline constexpr uint32_t kForceFlag = 1;
+
+struct ClientRequest {
+  static constexpr FrameType kType = FrameType::kClientRequest;
+  uint64_t request_id = 0;  // Unique per attempt.
+  VolumeId volume{};
+  Epoch epoch{};
+  uint64_t attach_generation = 0;
+  // Per attachment. The client raises it whenever it abandons an unanswered attempt. The primary
+  // then refuses every lower-numbered request that is not yet in its log.
+  uint64_t connection_number = 0;
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+  Operation operation{};
+  uint32_t flags = 0;
+};
+
+enum class ReplyStatus : uint64_t {
+  kOk = 0,
+
+  // Retryable. A refused write is either in the log already or never will be.
+
+  // This server is the primary in the reply's epoch. If that is newer, retry with it at once.
+  kWrongEpoch = 1,
+  kNotPrimary = 2,
+  kUnavailable = 3,
+  // The request's connection_number is outdated.
+  kSuperseded = 4,
+  // kAttach: retry with the reply's attach_generation.
+  kGenerationMismatch = 5,
+
+  // Final.
+
+  kAttachedElsewhere = 16,
+  // Another attachment has replaced the request's.
+  kFenced = 17,
+  kInvalidRequest = 18,
+  kNoSpace = 19,
+  // A block fails its checksum and no other copy holds it.
+  kDamaged = 20,
+};
+
+struct ClientReply {
+  static constexpr FrameType kType = FrameType::kClientReply;
+  uint64_t request_id = 0;
+  ReplyStatus status{};
+  Epoch epoch{};
+  uint64_t attach_generation = 0;
+};
+
+struct StatusRun {
+  uint64_t length_bytes = 0;
+  uint64_t is_zero = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rpc/channel.h"
+
+namespace buddy {
+
+// Keeps a channel to every controller, so that a failover needs no new connection, and follows the
+// one that claims leadership with the highest term. A controller sends Leadership on a new channel,
+// on every change and once a second; a channel that is silent for 3 s is reopened. Attempts back
+// off with jitter up to 1 s.
+//
+// A session is one term on one channel. The leader keeps no state for this process across sessions.
+class ControllerConnection {
+ public:
+  struct Handlers {
+    // A session began, replacing any earlier one: send the registration or the subscriptions.
+    std::function<void()> on_session_started;
+    // Frames of the current session only, other than Leadership.
+    std::function<void(Frame&)> on_frame;
+  };
+
+  virtual ~ControllerConnection() = default;
+
+  virtual bool has_session() const = 0;
+  // The current session's term. Terms never decrease.
+  virtual uint64_t get_term() const = 0;
+  // Why there is no session, for error messages.
+  virtual Error get_last_error() const = 0;
+  // Discards the message if there is no session.
+  virtual void send_to_leader(FrameType type, const google::protobuf::MessageLite& message) = 0;
+  // Sends to every connected controller other than the session's.
+  virtual void send_to_standbys(FrameType type, const google::protobuf::MessageLite& message) = 0;
+};
+
+std::unique_ptr<ControllerConnection> connect_controllers(Runtime& runtime,
+                                                          std::vector<std::string> addresses,
+                                                          const Credential& credential,
+                                                          ControllerConnection::Handlers handlers);
+
+}  // namespace buddy

@@ -1,0 +1,22 @@
+#pragma once
+
+// Protocol timeouts that more than one component depends on.
+
+#include "common/units.h"
+
+namespace buddy {
+
+// Between servers, and from a server to every controller.
+inline constexpr Duration kHeartbeatInterval = 200ms;
+// Silence after which a peer counts as unreachable.
+inline constexpr Duration kFailureTimeout = 700ms;
+// A primary's lease, from when it sent the heartbeat that the buddy echoed.
+inline constexpr Duration kLeaseDuration = 600ms;
+
+// Whoever waits out another process's lease waits 10% longer than the holder uses it, which
+// tolerates clock rates that are each off by up to 4%.
+constexpr Duration add_drift_margin(Duration lease_duration) {
+  return lease_duration + lease_duration / 10;
+}
+
+}  // namespace buddy

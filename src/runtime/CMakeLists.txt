@@ -1,0 +1,1 @@
+add_component(runtime buddy_common uring)

@@ -1,0 +1,121 @@
+#pragma once
+
+// The only way in which deterministic code reaches the clock, randomness, the network and the disk.
+// Production runs on io_uring; the simulator supplies a seeded implementation.
+//
+// Rules for every interface here:
+// - One thread, the event loop's, makes all calls and runs all callbacks.
+// - No callback runs inside the call that registered it.
+// - Destroying an object cancels its callbacks, and is allowed inside one of them.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/units.h"
+
+namespace buddy {
+
+class Timer {
+ public:
+  virtual ~Timer() = default;
+
+  // Runs the callback once after `delay`, replacing any earlier deadline. With a zero delay it runs
+  // after the events that are ready now and before the loop blocks, which is how callers batch.
+  virtual void start(Duration delay) = 0;
+  virtual void stop() = 0;
+  virtual bool is_started() const = 0;
+};
+
+// An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
+class Stream {
+ public:
+  struct Handlers {
+    // The bytes are valid only during the call.
+    std::function<void(ByteSpan)> on_data;
+    // Optional. get_unsent_bytes() has fallen to zero.
+    std::function<void()> on_drained;
+    // The connection attempt failed, the peer closed, or an error occurred. Called at most once.
+    std::function<void(const Error&)> on_closed;
+  };
+
+  virtual ~Stream() = default;
+
+  // Starts delivery. Call it once, before returning to the event loop.
+  virtual void set_handlers(Handlers handlers) = 0;
+  // Queue bytes, also before the connection is established. All sends of one loop iteration leave
+  // in one system call. `send` keeps a reference to the buffer and `send_copy` copies.
+  virtual void send(Buffer buffer) = 0;
+  virtual void send_copy(ByteSpan bytes) = 0;
+  // Queued bytes that the operating system has not yet accepted.
+  virtual size_t get_unsent_bytes() const = 0;
+  // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
+  virtual void set_receive_paused(bool is_paused) = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// A sparse file with direct I/O. Offsets, sizes and buffer addresses are multiples of kBlockBytes.
+// Operations in flight are unordered. After a power loss, each 512-byte sector of a write that was
+// not yet durable holds either its old or its new content.
+class File {
+ public:
+  // Errors are kNoSpace or kIoError.
+  using Callback = std::function<void(Result<>)>;
+
+  virtual ~File() = default;
+
+  // Bytes that were never written read as zero, also past the end of the file.
+  virtual void read(uint64_t offset_bytes, Buffer destination, Callback callback) = 0;
+  // Writes the concatenation of `buffers`. With `is_durable`, this write alone is durable when the
+  // callback runs.
+  virtual void write(uint64_t offset_bytes, std::vector<Buffer> buffers, bool is_durable,
+                     Callback callback) = 0;
+  // Makes every completed operation durable.
+  virtual void sync(Callback callback) = 0;
+  // Reserves file-system space, so that later writes to the range cannot fail with kNoSpace.
+  virtual void allocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) = 0;
+  // Returns the range's space to the file system. It then reads as zero.
+  virtual void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) = 0;
+};
+
+class Runtime {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Runtime() = default;
+
+  // Reads the clock at each call, so that a lease check notices a pause of the process.
+  virtual MonotonicTime get_time() = 0;
+  // Uniform 64 bits. Not for secrets.
+  virtual uint64_t generate_random() = 0;
+  // Unpredictable in production, seeded in the simulator.
+  virtual void generate_secret(std::span<std::byte> destination) = 0;
+
+  virtual std::unique_ptr<Timer> create_timer(std::function<void()> callback) = 0;
+
+  // An address is "host:port", "[IPv6]:port" or "unix:/path".
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   AcceptHandler on_accept) = 0;
+  // Never blocks, also not to resolve a host name. Failures arrive through on_closed.
+  virtual std::unique_ptr<Stream> connect(const std::string& address) = 0;
+
+  // Creates the file durably if it is absent, and fails if another process has it open. These two
+  // calls may block; they are for start-up and other rare events.
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path) = 0;
+  virtual Result<> rename_file(const std::string& old_path, const std::string& new_path) = 0;
+};
+
+// Returns a uniformly distributed duration between half of `delay` and `delay`.
+inline Duration add_jitter(Runtime& runtime, Duration delay) {
+  const auto half = static_cast<uint64_t>(delay.count() / 2);
+  return Duration(half + runtime.generate_random() % (half + 1));
+}
+
+}  // namespace buddy

@@ -1,0 +1,1 @@
+add_component(server buddy_replication)

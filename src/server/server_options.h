@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+#include "rpc/credentials.h"
+
+namespace buddy {
+
+// The settings of one event loop of a storage server. Loops share only the name, zone and rack.
+struct ServerOptions {
+  std::string name;
+  uint32_t loop_index = 0;
+  uint32_t loop_count = 1;
+  std::string zone;
+  std::string rack;
+
+  // Clients and peers connect to `address`, fill sources to `fill_address`. The listen addresses
+  // may differ from these, for example by naming 0.0.0.0.
+  std::string address;
+  std::string listen_address;
+  std::string fill_address;
+  std::string fill_listen_address;
+  std::vector<std::string> controller_addresses;
+  Credential credential;
+
+  std::string store_path;
+  uint64_t capacity_bytes = 0;
+  uint64_t cache_bytes = 64 * kMiB;
+};
+
+}  // namespace buddy

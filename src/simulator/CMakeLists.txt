@@ -1,0 +1,1 @@
+add_component(simulator buddy_server buddy_control buddy_gateway)

@@ -1,0 +1,1 @@
+add_component(storage buddy_runtime)

@@ -1,0 +1,1 @@
+add_component(tools buddy_client)
