@@ -1,0 +1,59 @@
+#pragma once
+
+// The NBD gateway: exports every volume under its name, and hides failovers from NBD clients.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "common/metrics.h"
+#include "common/result.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// The longest read or write that the gateway accepts.
+inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
+
+struct GatewayOptions {
+  // NBD has no retryable error, so a request that exceeds io_timeout closes its connection.
+  ClientOptions client{.io_timeout = 30min};
+  // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
+  std::vector<std::string> listen_addresses = {"127.0.0.1:10809"};
+  // Take a volume from another live client, which is then fenced, instead of refusing the export.
+  bool is_attach_forced = false;
+
+  size_t max_connection_count = 16384;
+  // From the accept until an export is chosen, which includes the attach.
+  Duration handshake_timeout = 60s;
+  // Limits on the buffered payloads of requests and replies. A connection that reaches one is not
+  // read until memory is released. Neither may be below kMaxNbdPayloadBytes.
+  uint64_t max_connection_buffer_bytes = 64 * kMiB;
+  uint64_t max_total_buffer_bytes = 1 * kGiB;
+  // How long shut_down waits for outstanding requests.
+  Duration shutdown_timeout = 10s;
+};
+
+// Destroying it is equivalent to a crash.
+class Gateway {
+ public:
+  virtual ~Gateway() = default;
+
+  // Stops accepting connections and requests, answers the outstanding requests, closes the
+  // connections and detaches the volumes. Then, or after shutdown_timeout, runs `on_stopped`, which
+  // may destroy the gateway. Later calls are ignored.
+  virtual void shut_down(std::function<void()> on_stopped) = 0;
+  // Includes the native client's metrics.
+  virtual void collect_metrics(MetricList& metrics) const = 0;
+};
+
+// Fails if an option is invalid or an address cannot be bound.
+Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOptions& options);
+
+// Serves the volumes of `client`, and ignores options.client.
+Result<std::unique_ptr<Gateway>> start_gateway(Runtime& runtime, const GatewayOptions& options,
+                                               std::unique_ptr<Client> client);
+
+}  // namespace buddy
