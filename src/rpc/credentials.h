@@ -3,6 +3,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string>
+
+#include "common/result.h"
 
 namespace buddy {
 
@@ -21,5 +24,13 @@ struct Credential {
 };
 
 Credential derive_client_credential(const Credential& cluster_credential);
+
+// The functions below use the operating system, so deterministic code does not call them.
+
+Credential generate_cluster_credential();
+// Creates a key file that records the level and is readable by its owner only. Never overwrites.
+Result<> save_credential(const std::string& path, const Credential& credential);
+// Refuses a file that other users can access.
+Result<Credential> load_credential(const std::string& path);
 
 }  // namespace buddy

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/result.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// The production runtime. Create, run and destroy it on one thread, and destroy every object that
+// it created first. Only `stop` and `post` may be called from other threads.
+class EventLoop : public Runtime {
+ public:
+  // Runs callbacks until stop(). May be called again afterwards.
+  virtual void run() = 0;
+  // Makes run() return at the end of the current iteration, or the next run() after its first.
+  virtual void stop() = 0;
+  // Runs `callback` on the loop's thread. Callbacks still queued at destruction are discarded.
+  virtual void post(std::function<void()> callback) = 0;
+  // Runs `callback` on the loop for each SIGTERM or SIGINT, which then no longer end the process.
+  // At most one loop of a process may have a handler.
+  virtual void set_termination_handler(std::function<void()> callback) = 0;
+};
+
+// Also raises the process's soft limit on open files to the hard limit.
+Result<std::unique_ptr<EventLoop>> create_event_loop();
+
+}  // namespace buddy
