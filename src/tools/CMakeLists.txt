@@ -1,1 +1,1 @@
-add_component(tools buddy_client)
+add_component(tools buddy_server buddy_control buddy_gateway)
