@@ -1,0 +1,153 @@
+#pragma once
+
+// The controller's durable state: the result of applying a prefix of the control log. It never
+// holds a change that is not durable, and only StateMachine modifies it.
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <boost/container/small_vector.hpp>
+
+#include "common/identifiers.h"
+#include "common/sequence_ranges.h"
+#include "control/indexed_map.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy {
+
+// One disk's copy of a volume. A lost disk has no copies.
+struct Copy {
+  DiskId disk{};
+  // A member's ends at kMaxSequence. Empty for a pre-copy target before its first fill.
+  SequenceRanges coverage;
+  // For a former member, the start_sequence of the configuration that replaced it. Otherwise 0.
+  Sequence keep_through = 0;
+  // The volume's whole size counts in Disk::reserved_bytes. True once the copy has been complete or
+  // admitted as a full copy; false for a buddy that joined empty.
+  bool is_reserved = false;
+};
+
+struct Volume {
+  VolumeId id{};
+  // 0 until the planned pair has committed its first configuration.
+  Epoch epoch{};
+  // A member's disk may be lost, and then has no entry in `copies`.
+  DiskId primary{};
+  DiskId buddy{};
+  Sequence start_sequence = 0;
+  uint64_t size_bytes = 0;
+  // Members and non-members, oldest first.
+  boost::container::small_vector<Copy, 3> copies;
+
+  std::string name;
+  std::string preferred_zone;
+  uint64_t max_operations_per_second = 0;
+  uint64_t max_bytes_per_second = 0;
+  uint64_t creation_request_id = 0;
+  // Restored from a backup, and the servers' reports have not yet confirmed the configuration. The
+  // volume gets no grant, fill or release.
+  bool is_unconfirmed = false;
+
+  bool has_started() const { return epoch != Epoch{}; }
+  bool is_member(DiskId disk) const { return disk == primary || disk == buddy; }
+  DiskId get_other_member(DiskId member) const { return member == primary ? buddy : primary; }
+
+  const Copy* find_copy(DiskId disk) const {
+    const auto copy = std::ranges::find(copies, disk, &Copy::disk);
+    return copy == copies.end() ? nullptr : &*copy;
+  }
+
+  bool is_complete(DiskId disk) const {
+    const Copy* copy = find_copy(disk);
+    return copy != nullptr && copy->coverage.is_complete();
+  }
+
+  // Whether `disk` is a non-member whose every covered sequence is on two other copies.
+  bool is_releasable(DiskId disk) const {
+    SequenceRanges covered_once;
+    SequenceRanges covered_twice;
+    for (const Copy& other : copies) {
+      if (other.disk == disk) continue;
+      covered_twice.add(covered_once.intersect(other.coverage));
+      covered_once.add(other.coverage);
+    }
+    const Copy* copy = find_copy(disk);
+    return !is_member(disk) && (copy == nullptr || covered_twice.contains(copy->coverage));
+  }
+};
+
+// The unit of administration, budgets and placement separation. Entries are never erased.
+struct ServerRecord {
+  std::string name;
+  std::string zone;
+  std::string rack;
+  proto::ServerMode mode = proto::MODE_ACTIVE;
+  // In MODE_REMOVED: the server was absent at its removal, so a new disk may take over the name.
+  bool is_replaceable = false;
+  // Without lost ones.
+  std::vector<DiskId> disks;
+
+  // Dense indexes from 0, valid in this ClusterState only. A rack is a (zone, rack) pair.
+  uint32_t index = 0;
+  uint32_t zone_index = 0;
+  uint32_t rack_index = 0;
+};
+
+// One event loop of a server. Entries are never erased, so that a lost disk stays lost.
+struct Disk {
+  DiskId id{};
+  // Dense from 0, in order of registration. Log records name disks by it.
+  uint32_t index = 0;
+  const ServerRecord* server = nullptr;
+  uint32_t loop_index = 0;
+  std::string address;
+  std::string fill_address;
+  uint64_t capacity_bytes = 0;
+  // The process that was last accepted, and the highest durable store position recorded.
+  uint64_t incarnation = 0;
+  uint64_t position = 0;
+  bool is_lost = false;
+
+  // Derived from the volumes.
+  absl::btree_set<VolumeId> volumes;  // Those with a copy here.
+  uint64_t reserved_bytes = 0;
+  uint64_t primary_count = 0;
+};
+
+struct ClusterState {
+  // 0 until the first leader has created the cluster.
+  uint64_t cluster_id = 0;
+  // The last applied record, and the leader that wrote it.
+  uint64_t log_index = 0;
+  uint64_t term = 0;
+  std::string leader_name;
+  // The random nonce of each recent term, which tells forked histories apart.
+  std::map<uint64_t, uint64_t> term_nonces;
+  // Positions in terms through this one belong to the history before a restore.
+  uint64_t restored_term = 0;
+
+  proto::ClusterSettings settings;  // Every field is present.
+  uint64_t replay_bytes = 0;
+  uint64_t full_copy_bytes = 0;
+  uint64_t repaired_block_count = 0;
+
+  IndexedMap<VolumeId, Volume> volumes;
+  std::map<std::string, VolumeId, std::less<>> volume_ids;
+  VolumeId last_volume_id{};
+
+  IndexedMap<DiskId, Disk> disks;
+  std::vector<const Disk*> disks_by_index;
+  std::map<std::string, ServerRecord, std::less<>> servers;
+  // By zone_index and rack_index. A rack's name is "zone/rack".
+  std::vector<std::string> zone_names;
+  std::vector<std::string> rack_names;
+
+  // The latest administrative requests that changed the state, oldest first.
+  std::deque<uint64_t> applied_request_ids;
+};
+
+}  // namespace buddy
