@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/sequence_ranges.h"
+#include "simulator/world/random.h"
+
+namespace buddy {
+
+// The content of one sparse file, and what a power loss may do to it. Copies share their blocks.
+class FileContent {
+ public:
+  using Block = std::array<std::byte, kBlockBytes>;
+
+  void read(uint64_t offset_bytes, std::span<std::byte> destination) const;
+  void write(uint64_t offset_bytes, const std::vector<Buffer>& buffers, bool is_durable);
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes);
+  void deallocate(uint64_t offset_bytes, uint64_t size_bytes);
+  bool is_allocated(uint64_t offset_bytes, uint64_t size_bytes) const;
+  uint64_t get_allocated_bytes() const;
+
+  // Numbers the block changes. sync_through(n) makes those up to n durable.
+  uint64_t get_change_count() const { return change_count_; }
+  void sync_through(uint64_t change_count);
+  // Each sector takes any value that it has had since it was last durable.
+  void lose_unsynced_changes(Random& random);
+
+  // The offsets of the blocks that are not all zero and satisfy `predicate`, in ascending order.
+  std::vector<uint64_t> find_blocks(const std::function<bool(ByteSpan)>& predicate) const;
+  // Durably inverts one byte.
+  void corrupt_byte(uint64_t offset_bytes);
+
+ private:
+  // Null stands for a block of zeros.
+  using BlockPointer = std::shared_ptr<const Block>;
+  struct OverwrittenBlock {
+    uint64_t change_number;  // Of the change that replaced it.
+    BlockPointer block;
+  };
+
+  BlockPointer get_block(uint64_t block_index) const;
+  void set_block(uint64_t block_index, BlockPointer block, bool is_durable);
+
+  std::map<uint64_t, BlockPointer> blocks_;
+  // Oldest first. The first is durable.
+  std::map<uint64_t, std::vector<OverwrittenBlock>> overwritten_blocks_;
+  SequenceRanges allocated_bytes_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "simulator/world/event_queue.h"
+#include "simulator/world/file_content.h"
+
+namespace buddy {
+
+struct DiskConditions {
+  // Each operation draws its own latency, so operations complete out of order.
+  Duration minimum_latency = 50us;
+  Duration maximum_latency = 300us;
+  // Of each operation. A failed write may have been applied.
+  double error_probability = 0;
+  // Operations that need new file-system space fail with kNoSpace.
+  bool is_full = false;
+  // No operation completes until this is cleared.
+  bool is_hung = false;
+};
+
+// The files of one host.
+class SimulatedDisk {
+ public:
+  using Snapshot = std::map<std::string, FileContent>;
+
+  struct Counters {
+    uint64_t read_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t write_count = 0;
+    uint64_t written_bytes = 0;
+    uint64_t sync_count = 0;
+  };
+
+  SimulatedDisk(EventQueue& queue, EventQueue::Group& group) : queue_(queue), group_(group) {}
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path);
+  Result<> rename_file(const std::string& old_path, const std::string& new_path);
+
+  const DiskConditions& get_conditions() const { return conditions_; }
+  void set_conditions(const DiskConditions& conditions);
+  const Counters& get_counters() const { return counters_; }
+
+  // Null if the file does not exist.
+  FileContent* find_file(const std::string& path);
+
+  // Tears unsynced writes and writes in flight. Open files complete no further operation.
+  void lose_power();
+  // What the disk would hold after a power loss now. The disk is unchanged.
+  Snapshot take_snapshot();
+  // These two replace the medium, so no file may be open.
+  void restore_snapshot(const Snapshot& snapshot);
+  void wipe() { restore_snapshot({}); }
+
+ private:
+  class OpenFile;
+  struct FileRecord {
+    FileContent content;
+    OpenFile* open_file = nullptr;
+  };
+
+  EventQueue& queue_;
+  EventQueue::Group& group_;
+  DiskConditions conditions_;
+  Counters counters_;
+  std::map<std::string, std::shared_ptr<FileRecord>> files_;
+  std::vector<std::function<void()>> hung_operations_;
+};
+
+}  // namespace buddy

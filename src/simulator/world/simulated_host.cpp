@@ -1,0 +1,101 @@
+#include "simulator/world/simulated_host.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+constexpr int64_t kMillion = 1'000'000;
+// Longer delays are shortened to this, so that Duration::max() cannot overflow a deadline.
+constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
+
+// Returns duration * numerator / denominator, rounded down, without overflow.
+Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
+  return duration / denominator * numerator + duration % denominator * numerator / denominator;
+}
+
+}  // namespace
+
+class SimulatedHost::HostTimer final : public Timer {
+ public:
+  HostTimer(SimulatedHost& host, std::function<void()> callback)
+      : host_(host), event_(host.queue_, &host.group_, [this, callback = std::move(callback)] {
+          // Rounding or a change of drift can make the event early by this host's clock.
+          const Duration remaining = deadline_ - host_.get_time();
+          if (remaining > 0s) {
+            event_.start(remaining);
+          } else {
+            callback();
+          }
+        }) {}
+
+  void start(Duration delay) override {
+    delay = std::clamp(delay, Duration::zero(), kMaxTimerDelay);
+    deadline_ = host_.get_time() + delay;
+    const int64_t drift = host_.drift_parts_per_million_;
+    event_.start(drift == 0 || delay == 0s
+                     ? delay
+                     : scale_duration(delay, kMillion, kMillion + drift) + 2ns);
+  }
+  void stop() override { event_.stop(); }
+  bool is_started() const override { return event_.is_started(); }
+
+ private:
+  SimulatedHost& host_;
+  MonotonicTime deadline_;
+  EventQueue::Event event_;
+};
+
+SimulatedHost::SimulatedHost(EventQueue& queue, SimulatedNetwork& network, std::string name)
+    : queue_(queue),
+      network_(network),
+      name_(std::move(name)),
+      index_(network.add_host(*this)),
+      disk_(queue, group_),
+      reference_clock_(queue.get_random().generate_between(1s, 1000h)),
+      reference_time_(queue.get_time()) {}
+
+void SimulatedHost::lose_power() {
+  is_powered_ = false;
+  disk_.lose_power();
+  network_.drop_connections(*this);
+}
+
+void SimulatedHost::set_clock_drift(int64_t parts_per_million) {
+  reference_clock_ = get_time();
+  reference_time_ = queue_.get_time();
+  drift_parts_per_million_ = parts_per_million;
+}
+
+MonotonicTime SimulatedHost::get_time() {
+  return reference_clock_ + scale_duration(queue_.get_time() - reference_time_,
+                                           kMillion + drift_parts_per_million_, kMillion);
+}
+
+void SimulatedHost::generate_secret(std::span<std::byte> destination) {
+  for (std::byte& byte : destination) byte = static_cast<std::byte>(generate_random());
+}
+
+std::unique_ptr<Timer> SimulatedHost::create_timer(std::function<void()> callback) {
+  return std::make_unique<HostTimer>(*this, std::move(callback));
+}
+
+Result<std::unique_ptr<Listener>> SimulatedHost::listen(const std::string& address,
+                                                        AcceptHandler on_accept) {
+  return network_.listen(*this, address, std::move(on_accept));
+}
+
+std::unique_ptr<Stream> SimulatedHost::connect(const std::string& address) {
+  return network_.connect(*this, address);
+}
+
+Result<std::unique_ptr<File>> SimulatedHost::open_file(const std::string& path) {
+  return disk_.open_file(path);
+}
+
+Result<> SimulatedHost::rename_file(const std::string& old_path, const std::string& new_path) {
+  return disk_.rename_file(old_path, new_path);
+}
+
+}  // namespace buddy

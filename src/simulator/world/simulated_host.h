@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+
+#include "runtime/runtime.h"
+#include "simulator/world/event_queue.h"
+#include "simulator/world/simulated_disk.h"
+#include "simulator/world/simulated_network.h"
+
+namespace buddy {
+
+// One machine, and the Runtime of the process on it. Other hosts reach it at "name:port".
+//
+// To kill the process, destroy its objects: peers see their streams close, and completed writes
+// stay in the disk's cache. For a power loss, call lose_power(), destroy them, then
+// restore_power().
+class SimulatedHost final : public Runtime {
+ public:
+  SimulatedHost(EventQueue& queue, SimulatedNetwork& network, std::string name);
+
+  const std::string& get_name() const { return name_; }
+  size_t get_index() const { return index_; }
+  SimulatedDisk& get_disk() { return disk_; }
+  EventQueue::Group& get_event_group() { return group_; }
+
+  // Like SIGSTOP and SIGCONT: the clock, the kernel and the disk keep running.
+  void pause() { queue_.pause_group(group_); }
+  void resume() { queue_.resume_group(group_); }
+  bool is_paused() const { return group_.is_paused(); }
+
+  // Tears unsynced writes. Peers notice nothing until they send to the restored host.
+  void lose_power();
+  void restore_power() { is_powered_ = true; }
+  bool is_powered() const { return is_powered_; }
+
+  // From now on the clock gains `parts_per_million` on true time, or loses if it is negative.
+  void set_clock_drift(int64_t parts_per_million);
+
+  MonotonicTime get_time() override;
+  uint64_t generate_random() override { return queue_.get_random().generate(); }
+  void generate_secret(std::span<std::byte> destination) override;
+  std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler on_accept) override;
+  std::unique_ptr<Stream> connect(const std::string& address) override;
+  Result<std::unique_ptr<File>> open_file(const std::string& path) override;
+  Result<> rename_file(const std::string& old_path, const std::string& new_path) override;
+
+ private:
+  class HostTimer;
+
+  EventQueue& queue_;
+  SimulatedNetwork& network_;
+  std::string name_;
+  size_t index_;
+  EventQueue::Group group_;
+  SimulatedDisk disk_;
+  bool is_powered_ = true;
+
+  // The clock read `reference_clock_` at the true time `reference_time_`.
+  MonotonicTime reference_clock_;
+  Duration reference_time_;
+  int64_t drift_parts_per_million_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "simulator/world/event_queue.h"
+
+namespace buddy {
+
+class SimulatedHost;
+class SimulatedConnection;
+
+// One direction between two hosts.
+struct LinkConditions {
+  Duration minimum_delay = 50us;
+  Duration maximum_delay = 200us;
+  uint64_t bytes_per_second = 0;  // 0 means unlimited.
+  // Of each segment. A lost segment delays its connection by one retransmission timeout.
+  double loss_probability = 0;
+  // That a segment reaches the receiver in two calls, cut at a random byte.
+  double split_probability = 0.1;
+};
+
+// TCP between simulated hosts. A partition drops packets and closes nothing: bytes that the
+// sender's kernel accepted are retransmitted with backoff, and arrive after the heal even if the
+// sender has closed the stream since.
+class SimulatedNetwork {
+ public:
+  // Reports bytes as they enter a link. `port` is the listener's, for both directions.
+  using TrafficObserver =
+      std::function<void(const SimulatedHost& source, const SimulatedHost& destination,
+                         const std::string& port, ByteSpan bytes)>;
+
+  struct Link {
+    LinkConditions conditions;
+    // Partitions may overlap, so they are counted.
+    int block_count = 0;
+    Duration busy_until{};
+    std::map<std::string, uint64_t> bytes_by_port;
+  };
+
+  explicit SimulatedNetwork(EventQueue& queue) : queue_(queue) {}
+
+  // Applies to every link, present and future.
+  void set_conditions(const LinkConditions& conditions);
+  void set_max_retransmission_timeout(Duration timeout) { max_retransmission_timeout_ = timeout; }
+  void set_traffic_observer(TrafficObserver observer) { traffic_observer_ = std::move(observer); }
+  Link& get_link(const SimulatedHost& source, const SimulatedHost& destination);
+
+  // Drops the packets of one direction, until a matching unblock_link or heal_partitions.
+  void block_link(const SimulatedHost& source, const SimulatedHost& destination);
+  void unblock_link(const SimulatedHost& source, const SimulatedHost& destination);
+  // Blocks both directions.
+  void partition_hosts(const SimulatedHost& first, const SimulatedHost& second);
+  // Blocks both directions between `host` and every other existing host.
+  void isolate_host(const SimulatedHost& host);
+  void heal_partitions();
+  // Whether a packet from `source` reaches `destination` now.
+  bool is_reachable(const SimulatedHost& source, const SimulatedHost& destination);
+
+  // Both ends get on_closed, and bytes in flight are lost. A null `second` matches every host.
+  void reset_connections(const SimulatedHost& first, const SimulatedHost* second = nullptr);
+
+ private:
+  friend class SimulatedConnection;
+  friend class SimulatedHost;
+  class OpenListener;
+  using ListenerKey = std::pair<size_t, std::string>;  // The host's index and the port.
+
+  // Returns the host's index.
+  size_t add_host(SimulatedHost& host);
+  Result<std::unique_ptr<Listener>> listen(SimulatedHost& host, const std::string& address,
+                                           Runtime::AcceptHandler on_accept);
+  std::unique_ptr<Stream> connect(SimulatedHost& host, const std::string& address);
+  // Makes `host` forget its connections without telling their peers.
+  void drop_connections(const SimulatedHost& host);
+  std::vector<std::shared_ptr<SimulatedConnection>> list_connections();
+
+  EventQueue& queue_;
+  LinkConditions default_conditions_;
+  Duration max_retransmission_timeout_ = 400ms;
+  TrafficObserver traffic_observer_;
+  std::map<std::string, SimulatedHost*, std::less<>> hosts_;
+  std::map<std::pair<size_t, size_t>, Link> links_;
+  std::map<ListenerKey, Runtime::AcceptHandler> listeners_;
+  // A connection lives here until both ends are closed.
+  std::map<uint64_t, std::shared_ptr<SimulatedConnection>> connections_;
+  uint64_t connection_count_ = 0;
+};
+
+}  // namespace buddy
