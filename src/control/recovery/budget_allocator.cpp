@@ -1,0 +1,209 @@
+#include "control/recovery/budget_allocator.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+constexpr double kBudgetWindowSeconds = 10;
+// With an MTU of 1,500, a link counts 1,514 bytes for 1,448 bytes of a TCP stream.
+constexpr double kHeaderFactor = 1514.0 / 1448;
+// A source may send a burst of 100 ms, and one block per flow, on top of its rate.
+constexpr double kBurstFactor = 1 + 0.1 / kBudgetWindowSeconds;
+// Traffic in the reverse direction causes one 66-byte acknowledgement per two segments.
+constexpr double kAcknowledgementShare = 0.025;
+// Bounds the flows on a link, and with them the one-block bursts.
+constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
+
+// Allocating takes about 0.3 microseconds per flow, so these keep it to a few percent of a core.
+constexpr Duration kMinAllocationInterval = 20ms;
+constexpr Duration kAllocationIntervalPerFlow = 20us;
+constexpr int kUpdatesPerAllocation = 4;
+
+}  // namespace
+
+BudgetAllocator::BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time,
+                                 LeaseSender send_lease)
+    : links_(links),
+      send_lease_(std::move(send_lease)),
+      first_lease_time_(takeover_time +
+                        add_drift_margin(kLeadershipValidity + kRateLeaseDuration)) {}
+
+void BudgetAllocator::set_budgets(const Budgets& budgets) {
+  if (std::exchange(budgets_, budgets) == budgets) return;
+  has_new_demands_ = true;
+  next_allocation_time_ = next_update_time_ = {};
+  for (auto& [disk, source] : sources_) source.renewal_time = {};
+}
+
+void BudgetAllocator::set_demand(FlowId id, const FlowDemand& demand) {
+  Flow& flow = sources_[id.source].flows[id.target];
+  if (flow.serial_number == 0) flow.serial_number = ++last_serial_number_;
+  // A reservation stays on the links on which it was made.
+  const LinkPath path = flow.reserved_rate > 0 ? flow.demand.path : demand.path;
+  flow.demand = {path, demand.priority, demand.weight};
+  has_new_demands_ = true;
+}
+
+void BudgetAllocator::clear_demand(FlowId id) {
+  Flow& flow = sources_[id.source].flows[id.target];
+  flow.serial_number = 0;
+  flow.fair_rate = 0;
+  has_new_demands_ = true;
+}
+
+void BudgetAllocator::acknowledge_lease(DiskId source, uint64_t lease_number) {
+  const auto entry = sources_.find(source);
+  if (entry == sources_.end()) return;
+  const uint64_t lowering_number = entry->second.lowering_number;
+  if (lowering_number != 0 && lease_number >= lowering_number) release_lowered_rates(entry->second);
+}
+
+void BudgetAllocator::update_leases(MonotonicTime now, MonotonicTime confirmation_time) {
+  if (now < first_lease_time_ || now >= confirmation_time + kLeadershipValidity) return;
+  if (now < next_update_time_) return;
+  if (has_new_demands_ && now >= next_allocation_time_) {
+    compute_fair_rates();
+    next_allocation_time_ = now + allocation_interval_;
+  }
+  next_update_time_ = now + allocation_interval_ / kUpdatesPerAllocation;
+  for (auto entry = sources_.begin(); entry != sources_.end();) {
+    update_lease(entry->first, entry->second, now);
+    entry = entry->second.flows.empty() ? sources_.erase(entry) : std::next(entry);
+  }
+}
+
+uint64_t BudgetAllocator::get_leased_rate(FlowId id) const {
+  const auto source = sources_.find(id.source);
+  if (source == sources_.end()) return 0;
+  const auto flow = source->second.flows.find(id.target);
+  return flow == source->second.flows.end() ? 0 : flow->second.leased_rate;
+}
+
+// Returns the flows that may run, by priority and then age, and counts them per link.
+std::vector<BudgetAllocator::Flow*> BudgetAllocator::select_flows(
+    std::vector<uint32_t>& flow_counts) {
+  std::vector<std::tuple<uint32_t, uint64_t, Flow*>> candidates;
+  for (auto& [disk, source] : sources_) {
+    for (auto& [target, flow] : source.flows) {
+      flow.fair_rate = 0;
+      if (flow.serial_number == 0) continue;
+      candidates.emplace_back(flow.demand.priority, flow.serial_number, &flow);
+    }
+  }
+  std::ranges::sort(candidates);
+
+  const auto has_room = [&](uint32_t link) {
+    return flow_counts[link] < std::max<uint64_t>(1, get_budget(link) / kMinRatePerFlow);
+  };
+  std::vector<Flow*> selected;
+  for (const auto& [priority, serial_number, flow] : candidates) {
+    if (!std::ranges::all_of(flow->demand.path, has_room)) continue;
+    for (const uint32_t link : flow->demand.path) ++flow_counts[link];
+    selected.push_back(flow);
+  }
+  allocation_interval_ = std::max<Duration>(
+      kMinAllocationInterval, kAllocationIntervalPerFlow * static_cast<int64_t>(candidates.size()));
+  return selected;
+}
+
+void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_counts) {
+  link_capacities_.resize(flow_counts.size());
+  link_rates_.resize(flow_counts.size());
+  for (uint32_t link = 0; link < flow_counts.size(); ++link) {
+    auto budget = static_cast<double>(get_budget(link));
+    if (flow_counts[LinkTable::get_reverse_link(link)] > 0) budget *= 1 - kAcknowledgementShare;
+    const double burst_rate = flow_counts[link] * (kBlockBytes / kBudgetWindowSeconds);
+    const double capacity = (budget / kHeaderFactor - burst_rate) / kBurstFactor;
+    link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));
+  }
+}
+
+void BudgetAllocator::compute_fair_rates() {
+  has_new_demands_ = false;
+  std::vector<uint32_t> flow_counts(links_.get_link_count());
+  const std::vector<Flow*> flows = select_flows(flow_counts);
+  compute_capacities(flow_counts);
+
+  std::vector<double> remaining(link_capacities_.begin(), link_capacities_.end());
+  for (size_t first = 0; first < flows.size();) {
+    const uint32_t priority = flows[first]->demand.priority;
+    std::vector<WeightedFlow> group;
+    for (size_t index = first; index < flows.size(); ++index) {
+      if (flows[index]->demand.priority != priority) break;
+      group.push_back({flows[index]->demand.path, flows[index]->demand.weight});
+    }
+    for (const double rate : share_capacities(group, remaining)) {
+      flows[first++]->fair_rate = static_cast<uint64_t>(rate);
+    }
+  }
+}
+
+// Lowers rates at once, and raises them as far as the unreserved capacity allows.
+void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime now) {
+  if (source.lowering_number != 0 && now >= source.lowering_deadline) release_lowered_rates(source);
+  const bool is_renewal_due = now >= source.renewal_time;
+  // Awaiting the acknowledgement keeps a stream of decreases from postponing the release for ever.
+  if (source.lowering_number != 0 && !is_renewal_due) return;
+
+  bool is_lowered = false;
+  bool is_raised = false;
+  bool has_rate = false;
+  for (auto entry = source.flows.begin(); entry != source.flows.end();) {
+    Flow& flow = entry->second;
+    uint64_t rate = flow.fair_rate;
+    if (rate > flow.reserved_rate) {
+      rate = std::min(rate, flow.reserved_rate + get_available_rate(flow));
+      reserve_rate(flow, rate);
+    }
+    is_lowered |= rate < flow.leased_rate;
+    is_raised |= rate > flow.leased_rate;
+    has_rate |= rate > 0;
+    flow.leased_rate = rate;
+    const bool is_finished = flow.serial_number == 0 && flow.reserved_rate == 0;
+    entry = is_finished ? source.flows.erase(entry) : std::next(entry);
+  }
+  if (!is_lowered && !is_raised && !(has_rate && is_renewal_due)) return;
+
+  proto::RateLease lease;
+  lease.set_duration_milliseconds(kRateLeaseDuration / 1ms);
+  for (const auto& [target, flow] : source.flows) {
+    if (flow.leased_rate == 0) continue;
+    proto::FlowRate* flow_rate = lease.add_flows();
+    flow_rate->set_target(to_integer(target));
+    flow_rate->set_bytes_per_second(flow.leased_rate);
+  }
+  const uint64_t number = send_lease_(disk, std::move(lease));
+  if (is_lowered) {
+    source.lowering_number = number;
+    source.lowering_deadline = source.expiry_time;
+  }
+  source.renewal_time = now + kRateLeaseDuration / 3;
+  source.expiry_time = now + add_drift_margin(kRateLeaseDuration);
+}
+
+uint64_t BudgetAllocator::get_available_rate(const Flow& flow) const {
+  uint64_t available = kUnlimitedRate;
+  for (const uint32_t link : flow.demand.path) {
+    const uint64_t capacity = link_capacities_[link];
+    available = std::min(available, capacity - std::min(capacity, link_rates_[link]));
+  }
+  return available;
+}
+
+void BudgetAllocator::reserve_rate(Flow& flow, uint64_t rate) {
+  if (rate == flow.reserved_rate) return;
+  for (const uint32_t link : flow.demand.path) link_rates_[link] += rate - flow.reserved_rate;
+  flow.reserved_rate = rate;
+}
+
+void BudgetAllocator::release_lowered_rates(Source& source) {
+  source.lowering_number = 0;
+  for (auto& [target, flow] : source.flows) reserve_rate(flow, flow.leased_rate);
+}
+
+}  // namespace buddy

@@ -1,0 +1,112 @@
+#pragma once
+
+// Leases re-copy rates to source-target flows.
+//
+// Invariant: on every link, the rates that sources may still be obeying sum to no more than the
+// budget, less an allowance for packet headers, acknowledgements and pacing bursts. So a lowered
+// rate stays reserved until the source acknowledges the lease that lowered it, or the earlier lease
+// expires. Nothing here is durable: a new leader starts empty and waits out its predecessor.
+
+#include <array>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include <boost/container/flat_map.hpp>
+
+#include "common/identifiers.h"
+#include "common/units.h"
+#include "control/recovery/link_table.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+inline constexpr Duration kRateLeaseDuration = 2s;
+// A leader issues leases for this long after it last proved that it was the leader.
+inline constexpr Duration kLeadershipValidity = 2s;
+inline constexpr uint64_t kUnlimitedRate = uint64_t{1} << 60;
+
+// Bytes per second in each direction, indexed by LinkScope.
+using Budgets = std::array<uint64_t, 3>;
+
+struct FlowId {
+  DiskId source{};
+  DiskId target{};
+
+  auto operator<=>(const FlowId&) const = default;
+};
+
+struct FlowDemand {
+  LinkPath path;
+  // A flow gets only what the flows with a lower value leave.
+  uint32_t priority = 0;
+  // Flows of one priority share a saturated link in proportion to this.
+  double weight = 1;
+};
+
+class BudgetAllocator {
+ public:
+  // Assigns the lease its number, sends it and returns the number.
+  using LeaseSender = std::function<uint64_t(DiskId source, proto::RateLease lease)>;
+
+  // `takeover_time` is no earlier than the moment at which this leader's term became durable.
+  BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time, LeaseSender send_lease);
+
+  void set_budgets(const Budgets& budgets);
+  void set_demand(FlowId id, const FlowDemand& demand);
+  void clear_demand(FlowId id);
+  void acknowledge_lease(DiskId source, uint64_t lease_number);
+
+  // Reallocates and renews leases as far as is due; call it every few milliseconds.
+  // `confirmation_time` is when the latest log operation that proved this leadership began.
+  void update_leases(MonotonicTime now, MonotonicTime confirmation_time);
+
+  bool is_idle() const { return sources_.empty(); }
+  uint64_t get_leased_rate(FlowId id) const;
+  // The rate that is reserved on each link.
+  const std::vector<uint64_t>& get_link_rates() const { return link_rates_; }
+
+ private:
+  struct Flow {
+    FlowDemand demand;
+    // Orders the flows by age. 0 once the demand has been cleared.
+    uint64_t serial_number = 0;
+    uint64_t fair_rate = 0;
+    uint64_t leased_rate = 0;
+    // The highest rate that the source may be obeying.
+    uint64_t reserved_rate = 0;
+  };
+
+  struct Source {
+    boost::container::flat_map<DiskId, Flow> flows;
+    MonotonicTime renewal_time;
+    MonotonicTime expiry_time;
+    // The last unacknowledged lease that lowered a rate, or 0, and when its predecessor expires.
+    uint64_t lowering_number = 0;
+    MonotonicTime lowering_deadline;
+  };
+
+  std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
+  void compute_capacities(const std::vector<uint32_t>& flow_counts);
+  void compute_fair_rates();
+  void update_lease(DiskId disk, Source& source, MonotonicTime now);
+  uint64_t get_available_rate(const Flow& flow) const;
+  void reserve_rate(Flow& flow, uint64_t rate);
+  void release_lowered_rates(Source& source);
+  uint64_t get_budget(uint32_t link) const { return budgets_[to_integer(links_.get_scope(link))]; }
+
+  const LinkTable& links_;
+  LeaseSender send_lease_;
+  Budgets budgets_{};
+  std::map<DiskId, Source> sources_;
+  std::vector<uint64_t> link_capacities_;
+  std::vector<uint64_t> link_rates_;
+  uint64_t last_serial_number_ = 0;
+  bool has_new_demands_ = false;
+  Duration allocation_interval_{};
+  MonotonicTime next_allocation_time_;
+  MonotonicTime next_update_time_;
+  const MonotonicTime first_lease_time_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,209 @@
+#include "control/recovery/budget_allocator.h"
+
+#include <deque>
+#include <random>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace buddy {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::DoubleNear;
+using ::testing::ElementsAre;
+using ::testing::Ge;
+using ::testing::Le;
+
+constexpr uint64_t kBudget = 100 * kMiB;
+constexpr uint64_t kDiskCount = 24;
+
+auto is_nearly(double budget) {
+  return AllOf(Ge(0.92 * budget), Le(0.95 * budget));
+}
+
+// Disk i is in zone i % 3 and rack i % 6. Disks i and i + 12 are two loops of one server.
+class BudgetAllocatorTest : public ::testing::Test {
+ protected:
+  struct Source {
+    std::deque<std::pair<proto::RateLease, MonotonicTime>> undelivered;
+    proto::RateLease lease;
+    MonotonicTime expiry_time;
+    bool is_reachable = true;
+  };
+
+  BudgetAllocatorTest() {
+    for (uint64_t disk = 0; disk < kDiskCount; ++disk) {
+      locations_.push_back(links_.add_server(std::to_string(disk % 12), std::to_string(disk % 6),
+                                             std::to_string(disk % 3)));
+    }
+    start_leader();
+    run_for(5s);
+  }
+
+  void start_leader() {
+    allocator_.emplace(links_, now_, [this](DiskId disk, proto::RateLease lease) {
+      lease.set_number(++lease_number_);
+      sources_[to_integer(disk)].undelivered.emplace_back(lease, now_ + kRateLeaseDuration);
+      return lease_number_;
+    });
+    allocator_->set_budgets(budgets_);
+  }
+
+  void set_budgets(const Budgets& budgets) { allocator_->set_budgets(budgets_ = budgets); }
+
+  void add_flow(uint64_t source, uint64_t target, uint32_t priority = 0, double weight = 1) {
+    const LinkPath path = LinkTable::get_path(locations_[source], locations_[target]);
+    allocator_->set_demand({DiskId{source}, DiskId{target}}, {path, priority, weight});
+  }
+
+  void run_for(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 10ms) {
+      if (is_confirmed_) confirmation_time_ = now_;
+      allocator_->update_leases(now_, confirmation_time_);
+      for (uint64_t disk = 0; disk < kDiskCount; ++disk) {
+        Source& source = sources_[disk];
+        if (!source.is_reachable || source.undelivered.empty()) continue;
+        std::tie(source.lease, source.expiry_time) = source.undelivered.front();
+        source.undelivered.pop_front();
+        allocator_->acknowledge_lease(DiskId{disk}, source.lease.number());
+      }
+    }
+  }
+
+  // The rate that the source obeys now.
+  double get_rate(uint64_t source, uint64_t target) const {
+    if (now_ >= sources_[source].expiry_time) return 0;
+    for (const proto::FlowRate& flow : sources_[source].lease.flows()) {
+      if (flow.target() == target) return static_cast<double>(flow.bytes_per_second());
+    }
+    return 0;
+  }
+
+  void expect_budgets_held() const {
+    std::vector<double> rates(links_.get_link_count());
+    for (uint64_t source = 0; source < kDiskCount; ++source) {
+      for (const proto::FlowRate& flow : sources_[source].lease.flows()) {
+        for (uint32_t link : LinkTable::get_path(locations_[source], locations_[flow.target()])) {
+          rates[link] += get_rate(source, flow.target());
+        }
+      }
+    }
+    for (uint32_t link = 0; link < rates.size(); ++link) {
+      ASSERT_LE(rates[link], 0.95 * budgets_[to_integer(links_.get_scope(link))])
+          << links_.get_name(link);
+    }
+  }
+
+  LinkTable links_;
+  std::vector<NetworkLocation> locations_;
+  std::array<Source, kDiskCount> sources_;
+  Budgets budgets_ = {kBudget, 10 * kBudget, 100 * kBudget};
+  std::optional<BudgetAllocator> allocator_;
+  MonotonicTime now_{1h};
+  MonotonicTime confirmation_time_;
+  bool is_confirmed_ = true;
+  uint64_t lease_number_ = 0;
+};
+
+TEST(MaxMinFairnessTest, GivesUnusedShareToOtherFlowsByWeight) {
+  std::vector<double> capacities = {10, 100};
+  const std::vector<WeightedFlow> flows = {{{0, 1}, 1}, {{1}, 1}, {{1}, 2}};
+  EXPECT_THAT(share_capacities(flows, capacities),
+              ElementsAre(DoubleNear(10, 1e-6), DoubleNear(30, 1e-6), DoubleNear(60, 1e-6)));
+  EXPECT_THAT(capacities, ElementsAre(DoubleNear(0, 1e-6), DoubleNear(0, 1e-6)));
+}
+
+TEST_F(BudgetAllocatorTest, LoopsOfOneServerShareItsBudget) {
+  add_flow(0, 1);
+  add_flow(12, 2);
+  run_for(100ms);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kBudget / 2.0));
+  EXPECT_THAT(get_rate(12, 2), is_nearly(kBudget / 2.0));
+}
+
+TEST_F(BudgetAllocatorTest, ZoneBudgetLimitsOnlyTrafficBetweenZones) {
+  set_budgets({kBudget, 10 * kBudget, kBudget / 10});
+  add_flow(0, 1);
+  add_flow(3, 6);
+  run_for(100ms);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kBudget / 10.0));
+  EXPECT_THAT(get_rate(3, 6), is_nearly(kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, HigherPriorityPreemptsAndThenReturnsTheRate) {
+  add_flow(0, 1, /*priority=*/3);
+  run_for(100ms);
+  add_flow(2, 1, /*priority=*/0);
+  run_for(100ms);
+  EXPECT_EQ(get_rate(0, 1), 0);
+  EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
+  allocator_->clear_demand({DiskId{2}, DiskId{1}});
+  run_for(100ms);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, ReusesRateOfUnreachableSourceOnlyAfterExpiry) {
+  add_flow(0, 1);
+  run_for(100ms);
+  sources_[0].is_reachable = false;
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  add_flow(2, 1);
+  run_for(kRateLeaseDuration);
+  EXPECT_EQ(get_rate(2, 1), 0);
+  run_for(500ms);
+  EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, UnconfirmedLeaderStopsBeforeItsSuccessorStarts) {
+  add_flow(0, 1);
+  run_for(1s);
+  is_confirmed_ = false;
+  run_for(kLeadershipValidity + kRateLeaseDuration);
+  EXPECT_EQ(get_rate(0, 1), 0);
+
+  is_confirmed_ = true;
+  start_leader();
+  add_flow(2, 1);
+  run_for(kLeadershipValidity + kRateLeaseDuration);
+  EXPECT_EQ(get_rate(2, 1), 0);
+  run_for(1s);
+  EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, ZeroBudgetPausesAtOnce) {
+  add_flow(0, 1);
+  run_for(100ms);
+  set_budgets({0, kBudget, kBudget});
+  run_for(10ms);
+  EXPECT_EQ(get_rate(0, 1), 0);
+}
+
+TEST_F(BudgetAllocatorTest, TinyBudgetRunsOnlyTheOldestFlow) {
+  set_budgets({20 * kKiB, kBudget, kBudget});
+  for (const uint64_t source : {5, 2, 3}) add_flow(source, 1);
+  run_for(100ms);
+  EXPECT_GT(get_rate(5, 1), 18 * kKiB);
+  EXPECT_EQ(get_rate(2, 1) + get_rate(3, 1), 0);
+}
+
+TEST_F(BudgetAllocatorTest, HoldsBudgetsUnderRandomChurnDelaysAndFailovers) {
+  set_budgets({kBudget, kBudget * 3 / 2, kBudget * 2});
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 5000 && !HasFatalFailure(); ++step) {
+    const uint64_t source = random() % kDiskCount;
+    const uint64_t target = (source + 1 + random() % 5) % kDiskCount;
+    if (random() % 3 == 0) {
+      add_flow(source, target, random() % 3, static_cast<double>(1 + random() % 1000));
+    } else {
+      allocator_->clear_demand({DiskId{source}, DiskId{target}});
+    }
+    if (random() % 10 == 0) sources_[source].is_reachable = random() % 4 != 0;
+    if (step % 1500 == 1499) start_leader();
+    run_for(10ms);
+    expect_budgets_held();
+  }
+}
+
+}  // namespace
+}  // namespace buddy
