@@ -21,12 +21,15 @@ struct ClientOptions {
   Credential credential;
   std::string zone;  // Optional. Primaries are placed there where possible.
   // How long a request is held and retried before it fails with the retryable error kTimeout.
+  // Lookups and attaches wait at most 30 s.
   Duration io_timeout = 5s;
 };
 
 struct VolumeInfo {
   VolumeId id{};
   uint64_t size_bytes = 0;
+  // From Volume::get_info: the volume has been fenced, deleted or detached, so all requests fail.
+  bool is_closed = false;
 };
 
 struct BlockStatus {
@@ -71,7 +74,8 @@ class Client {
   virtual ~Client() = default;
 
   // Fails with kNotFound, or with kAttachedElsewhere while another live client is attached. With
-  // `is_forced` it fences that client, whose requests then fail with kFenced.
+  // `is_forced` it fences that client, whose requests then fail with kFenced. One Client has at
+  // most one Volume per name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
                              Callback<std::shared_ptr<Volume>> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;

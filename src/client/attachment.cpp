@@ -1,0 +1,321 @@
+#include "client/attachment.h"
+
+#include <algorithm>
+
+#include "client/client_timing.h"
+#include "client/reply_error.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+// A background detach never gives up: this client's keepalives would otherwise hold the volume.
+constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
+
+bool is_final(ReplyStatus status) {
+  return status >= ReplyStatus::kAttachedElsewhere;
+}
+
+}  // namespace
+
+Attachment::Attachment(ClientContext& context, ActiveList& active_list, const proto::Route& route)
+    : context_(context),
+      active_list_(active_list),
+      volume_(VolumeId{route.volume()}),
+      name_(route.name()),
+      route_(std::in_place, context, volume_, *this),
+      connection_number_(context.allocate_number()),
+      retry_timer_(context.runtime.create_timer([this] { send_unsent_parts(); })),
+      throttle_timer_(context.runtime.create_timer([this] { start_ready_parts(); })) {
+  apply_route(route);
+}
+
+void Attachment::attach(CompletionQueue<Request>& completions, bool is_forced,
+                        std::optional<uint64_t> previous_generation,
+                        Volume::Callback<void> callback) {
+  completions_ = &completions;
+  is_forced_ = is_forced;
+  is_possibly_attached_ = previous_generation.has_value();
+  generation_ = previous_generation.value_or(0);
+  enqueue({.operation = Operation::kAttach, .callback = std::move(callback)},
+          std::min(context_.options.io_timeout, kMaxSetupTimeout));
+}
+
+void Attachment::submit(Request request) {
+  const bool is_detach = request.operation == Operation::kDetach;
+  Result<> validity = validate_request(request);
+  // A closed attachment holds nothing, so its detach succeeds.
+  if (!validity && !(is_detach && is_closed())) request.error = std::move(validity.error());
+  if (!validity || (request.length_bytes == 0 && !is_detach)) {
+    return completions_->push(std::move(request));
+  }
+  is_detaching_ = is_detach;
+  enqueue(std::move(request), context_.options.io_timeout);
+}
+
+void Attachment::release() {
+  completions_ = nullptr;
+  if (is_closed()) return;
+  const Error error{ErrorCode::kCancelled, "the volume has been released"};
+  fail_all_requests(error);
+  if (!is_attached_ && !is_possibly_attached_) return close(error);
+  is_detaching_ = true;
+  enqueue({.operation = Operation::kDetach}, kUnlimitedTimeout);
+}
+
+void Attachment::close(Error error) {
+  if (is_closed()) return;
+  fail_all_requests(error);
+  close_reason_ = std::move(error);
+  route_.reset();
+  if (!is_linked()) active_list_.push_back(*this);
+}
+
+void Attachment::apply_route(const proto::Route& route) {
+  if (!route_) return;
+  size_bytes_ = std::max(size_bytes_, route.size_bytes());
+  operation_limiter_.set_rate(route.max_operations_per_second());
+  byte_limiter_.set_rate(route.max_bytes_per_second());
+  const bool is_new_epoch = Epoch{route.epoch()} > route_->get_epoch();
+  if (is_new_epoch) abandon_all_attempts();
+  route_->update(Epoch{route.epoch()}, DiskId{route.primary()}, DiskId{route.buddy()});
+  if (is_new_epoch) send_unsent_parts();
+  start_ready_parts();
+}
+
+bool Attachment::handle_tick(MonotonicTime now) {
+  while (!queue_.is_empty() && queue_.get_oldest()->deadline <= now) {
+    ++context_.counters.timeout_count;
+    fail_request(queue_.get_oldest(), make_timeout_error());
+  }
+  if (!route_ || queue_.is_empty()) return false;
+  start_ready_parts();
+
+  // Without a controller, only the buddy can tell where a deposed primary's volume is now.
+  const bool is_route_lost = last_refusal_ == ReplyStatus::kNotPrimary &&
+                             retry_delay_ == kMaxRetryDelay && !context_.directory.has_session();
+  const ServerLink* primary = route_->get_primary();
+  if (primary != nullptr && (primary->is_unreachable() || is_route_lost)) {
+    route_->request_handover(now, generation_, connection_number_);
+  }
+  if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
+  return true;
+}
+
+void Attachment::handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) {
+  if (!route_) return;
+  const auto part = std::ranges::find(parts_, reply.request_id, &RequestPart::request_id);
+  const bool is_handover_reply = part == parts_.end();
+  if (!is_handover_reply) part->request_id = 0;
+
+  const bool is_primary = reply.status == ReplyStatus::kWrongEpoch ||
+                          (is_handover_reply && reply.status == ReplyStatus::kOk);
+  if (is_primary && reply.epoch > route_->get_epoch()) {
+    abandon_all_attempts();
+    route_->follow_primary(reply.epoch, link.get_disk());
+    return send_unsent_parts();
+  }
+  if (is_handover_reply) return;
+
+  if (reply.status == ReplyStatus::kOk) {
+    handle_success(part, reply, std::move(payload));
+  } else if (is_final(reply.status)) {
+    handle_final_error(*part, reply);
+  } else {
+    handle_refusal(*part, reply);
+  }
+  start_ready_parts();
+}
+
+void Attachment::handle_link_change(ServerLink& link) {
+  if (!route_ || &link != route_->get_primary()) return;
+  if (link.is_ready()) return send_unsent_parts();
+  abandon_all_attempts();
+}
+
+Result<> Attachment::validate_request(const Request& request) const {
+  if (close_reason_) return tl::unexpected(*close_reason_);
+  if (is_detaching_) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is detaching", name_);
+  }
+  if (request.offset_bytes > size_bytes_ ||
+      request.length_bytes > size_bytes_ - request.offset_bytes) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "volume '{}': offset_bytes={} length_bytes={} exceeds size_bytes={}", name_,
+                      request.offset_bytes, request.length_bytes, size_bytes_);
+  }
+  if (request.operation == Operation::kBlockStatus && request.length_bytes == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "block status needs length_bytes above 0");
+  }
+  return {};
+}
+
+void Attachment::enqueue(Request request, Duration timeout) {
+  request.deadline = compute_deadline(context_.runtime.get_time(), timeout);
+  queue_.push(std::move(request));
+  if (!is_linked()) active_list_.push_back(*this);
+  start_ready_parts();
+}
+
+void Attachment::start_ready_parts() {
+  while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
+         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight && !is_throttled()) {
+    RequestPart& part = parts_.emplace_back(queue_.take_ready_part());
+    bytes_in_flight_ += part.get_transfer_bytes();
+    if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
+      const MonotonicTime now = context_.runtime.get_time();
+      const bool is_first_part = part.offset_bytes <= part.request->offset_bytes;
+      operation_limiter_.consume(now, is_first_part && part.length_bytes > 0 ? 1 : 0);
+      byte_limiter_.consume(now, part.get_transfer_bytes());
+    }
+    send_part(part);
+  }
+}
+
+bool Attachment::is_throttled() {
+  if (!operation_limiter_.is_limited() && !byte_limiter_.is_limited()) return false;
+  const MonotonicTime now = context_.runtime.get_time();
+  const Duration delay = std::max(operation_limiter_.get_delay(now), byte_limiter_.get_delay(now));
+  if (delay == Duration::zero()) return false;
+  throttle_timer_->start(delay);
+  return true;
+}
+
+void Attachment::send_part(RequestPart& part) {
+  if (!route_) return;
+  ServerLink* primary = route_->get_primary();
+  if (primary == nullptr || !primary->is_ready()) return;
+  part.request_id = context_.allocate_number();
+  part.connection_number = connection_number_;
+  const bool is_forced = part.operation == Operation::kAttach && is_forced_;
+  primary->send_request({.request_id = part.request_id,
+                         .volume = volume_,
+                         .epoch = route_->get_epoch(),
+                         .attach_generation = generation_,
+                         .connection_number = connection_number_,
+                         .offset_bytes = part.offset_bytes,
+                         .length_bytes = part.length_bytes,
+                         .operation = part.operation,
+                         .flags = is_forced ? kForceFlag : 0},
+                        part.get_payload(), *this);
+}
+
+void Attachment::send_unsent_parts() {
+  for (RequestPart& part : parts_) {
+    if (part.request_id == 0) send_part(part);
+  }
+}
+
+void Attachment::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+  retry_delay_ = {};
+  last_refusal_ = ReplyStatus::kOk;
+  const auto request = part->request;
+  if (!part->store_reply_payload(std::move(payload))) {
+    return fail_request(request, {ErrorCode::kProtocolViolation,
+                                  fmt::format("volume '{}': malformed reply payload", name_)});
+  }
+  bytes_in_flight_ -= part->get_transfer_bytes();
+  parts_.erase(part);
+  --request->unfinished_part_count;
+  if (!request->is_finished()) return;
+
+  const Operation operation = request->operation;
+  finish_request(request);
+  if (operation == Operation::kAttach) {
+    generation_ = reply.attach_generation;
+    is_attached_ = true;
+  } else if (operation == Operation::kDetach) {
+    close({ErrorCode::kFailedPrecondition, fmt::format("volume '{}' is detached", name_)});
+  }
+}
+
+void Attachment::handle_refusal(RequestPart& part, const ClientReply& reply) {
+  ++context_.counters.refusal_count;
+  last_refusal_ = reply.status;
+  if (part.operation == Operation::kAttach) {
+    if (reply.status == ReplyStatus::kGenerationMismatch &&
+        reply.attach_generation != generation_) {
+      generation_ = reply.attach_generation;
+      return send_part(part);
+    }
+    // The entry of a refused attach may be in the log.
+    is_possibly_attached_ = true;
+  }
+  if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
+    return send_part(part);
+  }
+  schedule_retry();
+}
+
+void Attachment::handle_final_error(RequestPart& part, const ClientReply& reply) {
+  if (part.operation == Operation::kDetach && !is_attached_ &&
+      std::exchange(is_possibly_attached_, false) && reply.attach_generation != generation_) {
+    // An unanswered attach may have advanced the generation. The server checks the holder.
+    generation_ = reply.attach_generation;
+    return send_part(part);
+  }
+  Error error = make_reply_error(name_, part, reply.status);
+  if (part.operation == Operation::kDetach && reply.status == ReplyStatus::kFenced) {
+    return handle_success(parts_.begin(), reply, {});
+  }
+  if (reply.status == ReplyStatus::kFenced || reply.status == ReplyStatus::kAttachedElsewhere ||
+      part.operation == Operation::kDetach) {
+    return close(std::move(error));
+  }
+  fail_request(part.request, std::move(error));
+}
+
+void Attachment::schedule_retry() {
+  if (retry_timer_->is_started()) return;
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
+}
+
+void Attachment::abandon_attempt(RequestPart& part) {
+  if (part.request_id == 0 || !route_) return;
+  ++context_.counters.abandoned_attempt_count;
+  route_->get_primary()->cancel_request(std::exchange(part.request_id, 0));
+  connection_number_ = context_.allocate_number();
+  if (part.operation == Operation::kAttach) is_possibly_attached_ = true;
+}
+
+void Attachment::abandon_all_attempts() {
+  for (RequestPart& part : parts_) abandon_attempt(part);
+  retry_timer_->stop();
+  retry_delay_ = {};
+  last_refusal_ = ReplyStatus::kOk;
+}
+
+void Attachment::finish_request(RequestList::iterator request) {
+  RequestList finished;
+  queue_.remove(request, finished);
+  if (completions_ != nullptr) completions_->push_all(finished);
+}
+
+void Attachment::fail_request(RequestList::iterator request, Error error) {
+  for (RequestPart& part : parts_) {
+    if (part.request != request) continue;
+    abandon_attempt(part);
+    bytes_in_flight_ -= part.get_transfer_bytes();
+  }
+  std::erase_if(parts_, [&](const RequestPart& part) { return part.request == request; });
+  request->error = std::move(error);
+  finish_request(request);
+}
+
+void Attachment::fail_all_requests(const Error& error) {
+  while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
+}
+
+Error Attachment::make_timeout_error() const {
+  const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
+  const std::string cause =
+      primary == nullptr ? "the volume has not started"
+      : last_refusal_ == ReplyStatus::kOk
+          ? fmt::format("no reply from {}", primary->describe())
+          : fmt::format("{} refuses it as {}", primary->describe(), describe_status(last_refusal_));
+  return {ErrorCode::kTimeout, fmt::format("volume '{}': request timed out: {}", name_, cause)};
+}
+
+}  // namespace buddy

@@ -1,0 +1,111 @@
+#pragma once
+
+// Executes the requests of one volume against its primary, through any number of failovers.
+//
+// Invariant: whenever an attempt is abandoned without a reply, connection_number_ is raised before
+// anything else is sent. A later request therefore carries a higher number or a higher epoch, and
+// once it has succeeded the abandoned attempt can no longer enter the log.
+
+#include <optional>
+#include <vector>
+
+#include <boost/intrusive/list.hpp>
+
+#include "client/client_context.h"
+#include "client/completion_queue.h"
+#include "client/rate_limiter.h"
+#include "client/request_queue.h"
+#include "client/volume_route.h"
+
+namespace buddy {
+
+class Attachment final : public ServerLink::User,
+                         public boost::intrusive::list_base_hook<
+                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // The attachments that need ticks: those with requests, and those that have just been closed.
+  using ActiveList =
+      boost::intrusive::list<Attachment, boost::intrusive::constant_time_size<false>>;
+
+  Attachment(ClientContext& context, ActiveList& active_list, const proto::Route& route);
+
+  // Submits the attach, which must be the first request. Finished requests go to `completions`
+  // until release(). `previous_generation` is set if this client may still hold the volume.
+  void attach(CompletionQueue<Request>& completions, bool is_forced,
+              std::optional<uint64_t> previous_generation, Volume::Callback<void> callback);
+  void submit(Request request);
+  // Drops the requests without their callbacks, and detaches in the background.
+  void release();
+  // Fails the current and all later requests, and stops using the network.
+  void close(Error error);
+
+  void apply_route(const proto::Route& route);
+  // Returns whether the attachment still needs ticks.
+  bool handle_tick(MonotonicTime now);
+
+  VolumeInfo get_info() const { return {volume_, size_bytes_, is_closed()}; }
+  const std::string& get_name() const { return name_; }
+  uint64_t get_generation() const { return generation_; }
+  bool is_closed() const { return close_reason_.has_value(); }
+  bool is_detaching() const { return is_detaching_; }
+
+ private:
+  using PartIterator = std::vector<RequestPart>::iterator;
+
+  void handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) override;
+  void handle_link_change(ServerLink& link) override;
+
+  Result<> validate_request(const Request& request) const;
+  void enqueue(Request request, Duration timeout);
+  void start_ready_parts();
+  bool is_throttled();
+  void send_part(RequestPart& part);
+  void send_unsent_parts();
+
+  void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
+  void handle_refusal(RequestPart& part, const ClientReply& reply);
+  void handle_final_error(RequestPart& part, const ClientReply& reply);
+  void schedule_retry();
+
+  void abandon_attempt(RequestPart& part);
+  void abandon_all_attempts();
+  void finish_request(RequestList::iterator request);
+  void fail_request(RequestList::iterator request, Error error);
+  void fail_all_requests(const Error& error);
+  Error make_timeout_error() const;
+
+  ClientContext& context_;
+  ActiveList& active_list_;
+  const VolumeId volume_;
+  const std::string name_;
+  uint64_t size_bytes_ = 0;
+  // Empty once closed.
+  std::optional<VolumeRoute> route_;
+  std::optional<Error> close_reason_;
+  CompletionQueue<Request>* completions_ = nullptr;
+
+  // Until the attach succeeds, the generation that it expects.
+  uint64_t generation_ = 0;
+  uint64_t connection_number_;
+  bool is_forced_ = false;
+  bool is_attached_ = false;
+  // Before is_attached_: an unanswered attach or an earlier attachment may hold the volume.
+  bool is_possibly_attached_ = false;
+  bool is_detaching_ = false;
+
+  RequestQueue queue_;
+  // The parts in flight: sent, or waiting for the link or for retry_timer_.
+  std::vector<RequestPart> parts_;
+  uint64_t bytes_in_flight_ = 0;
+  RateLimiter operation_limiter_;
+  RateLimiter byte_limiter_;
+
+  // Both are reset by a success or a new epoch.
+  Duration retry_delay_{};
+  ReplyStatus last_refusal_ = ReplyStatus::kOk;
+  // They run only after a refusal and while a rate limit is reached.
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> throttle_timer_;
+};
+
+}  // namespace buddy

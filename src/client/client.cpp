@@ -1,0 +1,182 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "client/attachment.h"
+#include "client/client_context.h"
+#include "client/client_timing.h"
+
+namespace buddy {
+namespace {
+
+// The application's reference to an attachment, which outlives it to detach in the background.
+class AttachedVolume final : public Volume {
+ public:
+  AttachedVolume(Runtime& runtime, std::shared_ptr<Attachment> attachment)
+      : completions_(runtime, run_callback), attachment_(std::move(attachment)) {}
+  ~AttachedVolume() override { attachment_->release(); }
+
+  void attach(bool is_forced, std::optional<uint64_t> previous_generation,
+              Callback<void> callback) {
+    attachment_->attach(completions_, is_forced, previous_generation, std::move(callback));
+  }
+
+  VolumeInfo get_info() const override { return attachment_->get_info(); }
+
+  void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
+    attachment_->submit({Operation::kRead, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
+  void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
+    const uint64_t length_bytes = data.size();
+    attachment_->submit(
+        {Operation::kWrite, offset_bytes, length_bytes, std::move(data), std::move(callback)});
+  }
+
+  void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
+                    Callback<void> callback) override {
+    attachment_->submit({Operation::kZero, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
+  void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
+                        Callback<std::vector<BlockStatus>> callback) override {
+    attachment_->submit(
+        {Operation::kBlockStatus, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
+  void detach(Callback<void> callback) override {
+    attachment_->submit({.operation = Operation::kDetach, .callback = std::move(callback)});
+  }
+
+ private:
+  CompletionQueue<Request> completions_;
+  std::shared_ptr<Attachment> attachment_;
+};
+
+class NativeClient final : public Client {
+ public:
+  NativeClient(Runtime& runtime, ClientOptions options)
+      : context_(runtime, std::move(options),
+                 {.on_route = [this](const proto::Route& route) { handle_route(route); },
+                  .on_deleted = [this](VolumeId volume) { handle_deletion(volume); }}),
+        tick_timer_(runtime.create_timer([this] { handle_tick(); })) {
+    tick_timer_->start(kClientTickInterval);
+  }
+
+  void attach_volume(const std::string& name, bool is_forced,
+                     Callback<std::shared_ptr<Volume>> callback) override {
+    context_.directory.look_up(
+        name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
+          if (!route) return callback(tl::unexpected(std::move(route.error())));
+          start_attach(*route, is_forced, callback);
+        });
+  }
+
+  void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
+    context_.directory.look_up(name, [callback = std::move(callback)](Result<proto::Route> route) {
+      if (!route) return callback(tl::unexpected(std::move(route.error())));
+      callback(VolumeInfo{.id = VolumeId{route->volume()}, .size_bytes = route->size_bytes()});
+    });
+  }
+
+  void list_volumes(Callback<std::vector<std::string>> callback) override {
+    context_.directory.list_names(std::move(callback));
+  }
+
+  void collect_metrics(MetricList& metrics) const override {
+    const auto add_metric = [&](const char* name, const char* help, MetricType type, auto value) {
+      metrics.push_back(
+          {fmt::format("buddy_client_{}", name), help, type, static_cast<double>(value), {}});
+    };
+    const ClientCounters& counters = context_.counters;
+    add_metric("attached_volumes", "Volumes that are attached, attaching or detaching.",
+               MetricType::kGauge, attachments_.size());
+    add_metric("server_links", "Servers that this client uses.", MetricType::kGauge,
+               context_.links.size());
+    add_metric("unreachable_servers", "Used servers that do not answer.", MetricType::kGauge,
+               std::ranges::count_if(
+                   context_.links, [](const auto& link) { return link.second.is_unreachable(); }));
+    add_metric("controller_connected", "1 while a controller leads and is reachable.",
+               MetricType::kGauge, context_.directory.has_session());
+    add_metric("refusals_total", "Retryable refusals by servers.", MetricType::kCounter,
+               counters.refusal_count);
+    add_metric("abandoned_attempts_total", "Attempts that were given up without a reply.",
+               MetricType::kCounter, counters.abandoned_attempt_count);
+    add_metric("timeouts_total", "Requests that exceeded the I/O timeout.", MetricType::kCounter,
+               counters.timeout_count);
+    add_metric("handover_requests_total", "Requests that a buddy take over from its primary.",
+               MetricType::kCounter, counters.handover_request_count);
+  }
+
+ private:
+  void start_attach(const proto::Route& route, bool is_forced,
+                    const Callback<std::shared_ptr<Volume>>& callback) {
+    std::shared_ptr<Attachment>& attachment = attachments_[VolumeId{route.volume()}];
+    std::optional<uint64_t> previous_generation;
+    if (attachment != nullptr && !attachment->is_closed()) {
+      if (!attachment->is_detaching()) {
+        return callback(make_error(ErrorCode::kAttachedElsewhere,
+                                   "volume '{}' is already attached to this client", route.name()));
+      }
+      // The new generation fences the unfinished detach, so there is no need to wait for it.
+      previous_generation = attachment->get_generation();
+      attachment->close(
+          {ErrorCode::kFenced, fmt::format("volume '{}' has been attached again", route.name())});
+    }
+    if (attachment != nullptr) attachment->unlink();
+    attachment = std::make_shared<Attachment>(context_, active_attachments_, route);
+
+    const auto entry = attaching_volumes_.insert(
+        attaching_volumes_.end(), std::make_shared<AttachedVolume>(context_.runtime, attachment));
+    (*entry)->attach(is_forced, previous_generation, [this, entry, callback](Result<> result) {
+      std::shared_ptr<Volume> volume = std::move(*entry);
+      attaching_volumes_.erase(entry);
+      if (result) return callback(std::move(volume));
+      volume.reset();
+      callback(tl::unexpected(std::move(result.error())));
+    });
+  }
+
+  void handle_route(const proto::Route& route) {
+    const auto entry = attachments_.find(VolumeId{route.volume()});
+    if (entry != attachments_.end()) entry->second->apply_route(route);
+  }
+
+  void handle_deletion(VolumeId volume) {
+    const auto entry = attachments_.find(volume);
+    if (entry == attachments_.end()) return;
+    entry->second->close({ErrorCode::kNotFound,
+                          fmt::format("volume '{}' has been deleted", entry->second->get_name())});
+  }
+
+  // Visits the links and the attachments that have requests, never the idle attachments.
+  void handle_tick() {
+    tick_timer_->start(kClientTickInterval);
+    const MonotonicTime now = context_.runtime.get_time();
+    context_.directory.expire_lookups(now);
+    std::erase_if(context_.links, [](const auto& link) { return link.second.is_obsolete(); });
+    for (auto& [disk, link] : context_.links) link.handle_tick();
+    for (auto next = active_attachments_.begin(); next != active_attachments_.end();) {
+      Attachment& attachment = *next++;
+      if (attachment.handle_tick(now)) continue;
+      attachment.unlink();
+      if (attachment.is_closed()) attachments_.erase(attachment.get_info().id);
+    }
+  }
+
+  ClientContext context_;
+  Attachment::ActiveList active_attachments_;
+  std::map<VolumeId, std::shared_ptr<Attachment>> attachments_;
+  std::list<std::shared_ptr<AttachedVolume>> attaching_volumes_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> create_client(Runtime& runtime, ClientOptions options) {
+  return std::make_unique<NativeClient>(runtime, std::move(options));
+}
+
+}  // namespace buddy

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/client.h"
+#include "client/route_directory.h"
+#include "client/server_link.h"
+
+namespace buddy {
+
+struct ClientCounters {
+  uint64_t refusal_count = 0;
+  uint64_t abandoned_attempt_count = 0;
+  uint64_t timeout_count = 0;
+  uint64_t handover_request_count = 0;
+};
+
+// What the attachments of one client share.
+struct ClientContext {
+  ClientContext(Runtime& client_runtime, ClientOptions client_options,
+                RouteDirectory::Handlers handlers)
+      : runtime(client_runtime),
+        options(std::move(client_options)),
+        id(ClientId{runtime.generate_random() | 1}),
+        directory(runtime, options, std::move(handlers)) {}
+
+  // Creates the link if there is none.
+  ServerLink& get_link(DiskId disk) {
+    const ClientHello hello{.client = id, .server = disk};
+    return links.try_emplace(disk, runtime, directory, options.credential, hello).first->second;
+  }
+
+  // Request identifiers and connection numbers. One counter serves all attachments, so a new
+  // attachment's numbers exceed those of every earlier attachment of the same volume.
+  uint64_t allocate_number() { return ++last_number; }
+
+  Runtime& runtime;
+  const ClientOptions options;
+  const ClientId id;
+  RouteDirectory directory;
+  std::map<DiskId, ServerLink> links;
+  ClientCounters counters;
+  uint64_t last_number = 0;
+};
+
+}  // namespace buddy

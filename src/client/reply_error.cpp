@@ -1,0 +1,49 @@
+#include "client/reply_error.h"
+
+#include <algorithm>
+#include <array>
+
+namespace buddy {
+namespace {
+
+struct StatusMeaning {
+  ReplyStatus status;
+  ErrorCode code;
+  std::string_view description;
+};
+
+constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
+    {ReplyStatus::kWrongEpoch, ErrorCode::kUnavailable, "in another epoch"},
+    {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
+    {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
+    {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
+    {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
+    {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},
+    {ReplyStatus::kFenced, ErrorCode::kFenced, "fenced: another client has attached it"},
+    {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
+    {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
+    {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
+});
+
+StatusMeaning get_meaning(ReplyStatus status) {
+  const auto* meaning = std::ranges::find(kStatusMeanings, status, &StatusMeaning::status);
+  if (meaning != kStatusMeanings.end()) return *meaning;
+  return {status, ErrorCode::kProtocolViolation, "answered with an unknown status"};
+}
+
+}  // namespace
+
+std::string_view describe_status(ReplyStatus status) {
+  return get_meaning(status).description;
+}
+
+Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {
+  const StatusMeaning meaning = get_meaning(status);
+  if (status == ReplyStatus::kAttachedElsewhere || status == ReplyStatus::kFenced) {
+    return {meaning.code, fmt::format("volume '{}' is {}", volume_name, meaning.description)};
+  }
+  return {meaning.code, fmt::format("volume '{}': offset_bytes={} length_bytes={}: {}", volume_name,
+                                    part.offset_bytes, part.length_bytes, meaning.description)};
+}
+
+}  // namespace buddy

@@ -1,0 +1,111 @@
+#include "client/request.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace buddy {
+namespace {
+
+uint64_t round_down_to_block(uint64_t bytes) {
+  return bytes - bytes % kBlockBytes;
+}
+
+bool is_valid_status_payload(ByteSpan payload) {
+  if (payload.empty()) return false;
+  for (StatusRun run; consume_struct(payload, run);) {
+    if (run.length_bytes == 0 || run.length_bytes % kBlockBytes != 0) return false;
+  }
+  return payload.empty();
+}
+
+// Clips the runs, which start at a block boundary, to the request's range.
+std::vector<BlockStatus> decode_block_status(const Request& request) {
+  std::vector<BlockStatus> statuses;
+  ByteSpan payload = request.data.span();
+  uint64_t skipped_bytes = request.offset_bytes % kBlockBytes;
+  uint64_t remaining_bytes = request.length_bytes;
+  for (StatusRun run; remaining_bytes > 0 && consume_struct(payload, run); skipped_bytes = 0) {
+    const uint64_t length_bytes = std::min(run.length_bytes - skipped_bytes, remaining_bytes);
+    statuses.push_back({.length_bytes = length_bytes, .is_zero = run.is_zero != 0});
+    remaining_bytes -= length_bytes;
+  }
+  return statuses;
+}
+
+void pass_result(Request&, const Volume::Callback<void>& callback) {
+  callback({});
+}
+
+void pass_result(Request& request, const Volume::Callback<Buffer>& callback) {
+  callback(std::move(request.data));
+}
+
+void pass_result(Request& request, const Volume::Callback<std::vector<BlockStatus>>& callback) {
+  callback(decode_block_status(request));
+}
+
+}  // namespace
+
+uint64_t RequestPart::get_transfer_bytes() const {
+  return operation == Operation::kRead || operation == Operation::kWrite ? length_bytes : 0;
+}
+
+Buffer RequestPart::get_payload() const {
+  if (operation != Operation::kWrite) return {};
+  if (request->operation == Operation::kZero) return Buffer::allocate_zeroed(length_bytes);
+  return request->data.slice(offset_bytes - request->offset_bytes, length_bytes);
+}
+
+bool RequestPart::store_reply_payload(Buffer payload) const {
+  if (operation == Operation::kBlockStatus) {
+    request->data = std::move(payload);
+    return is_valid_status_payload(request->data.span());
+  }
+  if (operation != Operation::kRead) return true;
+  if (payload.size() != length_bytes) return false;
+  if (length_bytes == request->length_bytes) {
+    request->data = std::move(payload);
+    return true;
+  }
+  if (request->data.empty()) request->data = Buffer::allocate(request->length_bytes);
+  std::memcpy(request->data.data() + (offset_bytes - request->offset_bytes), payload.data(),
+              length_bytes);
+  return true;
+}
+
+RequestPart split_next_part(RequestList::iterator request) {
+  const uint64_t offset_bytes = request->offset_bytes + request->split_bytes;
+  const uint64_t remaining_bytes = request->length_bytes - request->split_bytes;
+  const uint64_t misalignment_bytes = offset_bytes % kBlockBytes;
+  RequestPart part{
+      .request = request, .operation = request->operation, .offset_bytes = offset_bytes};
+
+  if (request->operation == Operation::kBlockStatus) {
+    part.offset_bytes -= misalignment_bytes;
+    part.length_bytes = round_down_to_block(misalignment_bytes + remaining_bytes + kBlockBytes - 1);
+  } else if (request->operation != Operation::kZero) {
+    // Cuts at block boundaries, so that the server never merges a block twice.
+    part.length_bytes = remaining_bytes <= kMaxRequestBytes ? remaining_bytes
+                                                            : kMaxRequestBytes - misalignment_bytes;
+  } else if (misalignment_bytes != 0 || remaining_bytes < kBlockBytes) {
+    part.operation = Operation::kWrite;
+    part.length_bytes = std::min(remaining_bytes, kBlockBytes - misalignment_bytes);
+  } else {
+    part.length_bytes = round_down_to_block(remaining_bytes);
+  }
+  request->split_bytes += std::min(part.length_bytes, remaining_bytes);
+  ++request->unfinished_part_count;
+  return part;
+}
+
+void run_callback(Request& request) {
+  std::visit(
+      [&](const auto& callback) {
+        if (!callback) return;
+        if (request.error) return callback(tl::unexpected(std::move(*request.error)));
+        pass_result(request, callback);
+      },
+      request.callback);
+}
+
+}  // namespace buddy

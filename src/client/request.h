@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "client/client.h"
+#include "rpc/client_messages.h"
+
+namespace buddy {
+
+// One call on a Volume, of any alignment and length.
+struct Request {
+  Operation operation{};
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+  // The data of a write, the result of a read, or the StatusRun array of a block status request.
+  Buffer data;
+  std::variant<Volume::Callback<void>, Volume::Callback<Buffer>,
+               Volume::Callback<std::vector<BlockStatus>>>
+      callback;
+  MonotonicTime deadline{};
+  std::optional<Error> error;
+
+  // Earlier unfinished requests that conflict with this one.
+  uint32_t blocker_count = 0;
+  uint32_t unfinished_part_count = 0;
+  // The length of the prefix that has been turned into parts.
+  uint64_t split_bytes = 0;
+
+  uint64_t get_end_bytes() const { return offset_bytes + length_bytes; }
+  bool is_finished() const { return unfinished_part_count == 0 && split_bytes == length_bytes; }
+};
+
+// A request moves between lists by splicing, so it is allocated once and iterators stay valid.
+using RequestList = std::list<Request>;
+
+// A piece of a request that fits one ClientRequest.
+struct RequestPart {
+  RequestList::iterator request;
+  Operation operation{};
+  uint64_t offset_bytes = 0;
+  uint64_t length_bytes = 0;
+  // Of the unanswered attempt. request_id is 0 if there is none.
+  uint64_t request_id = 0;
+  uint64_t connection_number = 0;
+
+  // The data bytes that travel in either direction.
+  uint64_t get_transfer_bytes() const;
+  Buffer get_payload() const;
+  // Stores the payload of a successful reply in the request. Returns false if it is malformed.
+  [[nodiscard]] bool store_reply_payload(Buffer payload) const;
+};
+
+// Removes the next part from the front of what remains of `request`.
+RequestPart split_next_part(RequestList::iterator request);
+
+// Passes the request's error or result to its callback.
+void run_callback(Request& request);
+
+}  // namespace buddy

@@ -1,0 +1,62 @@
+#include "client/request_queue.h"
+
+#include <algorithm>
+
+namespace buddy {
+namespace {
+
+bool is_barrier(const Request& request) {
+  return request.operation == Operation::kAttach || request.operation == Operation::kDetach;
+}
+
+bool is_modification(const Request& request) {
+  return request.operation == Operation::kWrite || request.operation == Operation::kZero;
+}
+
+bool are_conflicting(const Request& left, const Request& right) {
+  if (is_barrier(left) || is_barrier(right)) return true;
+  return left.offset_bytes < right.get_end_bytes() && right.offset_bytes < left.get_end_bytes() &&
+         (is_modification(left) || is_modification(right));
+}
+
+}  // namespace
+
+void RequestQueue::push(Request request) {
+  waiting_.push_back(std::move(request));
+  admit_waiting_requests();
+}
+
+void RequestQueue::remove(RequestList::iterator request, RequestList& destination) {
+  std::erase(ready_, request);
+  for (auto later = std::next(request); blocked_count_ > 0 && later != admitted_.end(); ++later) {
+    if (later->blocker_count == 0 || !are_conflicting(*request, *later)) continue;
+    if (--later->blocker_count > 0) continue;
+    --blocked_count_;
+    ready_.push_back(later);
+  }
+  destination.splice(destination.end(), admitted_, request);
+  admit_waiting_requests();
+}
+
+RequestPart RequestQueue::take_ready_part() {
+  const auto request = ready_.front();
+  RequestPart part = split_next_part(request);
+  if (request->split_bytes == request->length_bytes) ready_.erase(ready_.begin());
+  return part;
+}
+
+void RequestQueue::admit_waiting_requests() {
+  while (!waiting_.empty() && admitted_.size() < kMaxRequestsInFlight) {
+    const auto request = waiting_.begin();
+    request->blocker_count = static_cast<uint32_t>(std::ranges::count_if(
+        admitted_, [&](const Request& earlier) { return are_conflicting(earlier, *request); }));
+    admitted_.splice(admitted_.end(), waiting_, request);
+    if (request->blocker_count == 0) {
+      ready_.push_back(request);
+    } else {
+      ++blocked_count_;
+    }
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/request.h"
+
+namespace buddy {
+
+// The unfinished requests of one volume, in submission order. A request becomes ready once every
+// earlier request that conflicts with it has been removed. Two requests conflict if their byte
+// ranges overlap and one of them modifies data; an attach or a detach conflicts with everything.
+class RequestQueue {
+ public:
+  void push(Request request);
+  // Moves `request`, which has been ready or is the oldest, to the end of `destination`.
+  void remove(RequestList::iterator request, RequestList& destination);
+
+  bool is_empty() const { return admitted_.empty(); }
+  RequestList::iterator get_oldest() { return admitted_.begin(); }
+
+  // Whether a ready request has parts left.
+  bool has_ready_part() const { return !ready_.empty(); }
+  RequestPart take_ready_part();
+
+ private:
+  void admit_waiting_requests();
+
+  // At most kMaxRequestsInFlight, which bounds the cost of the conflict checks.
+  RequestList admitted_;
+  RequestList waiting_;
+  std::vector<RequestList::iterator> ready_;
+  size_t blocked_count_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,180 @@
+#include "client/route_directory.h"
+
+#include "client/client_timing.h"
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+// Keeps a request and its answer far below kMaxFramePayloadBytes.
+constexpr size_t kMaxEntriesPerMessage = 4096;
+// Longer than any valid name.
+constexpr size_t kMaxNameBytes = 1024;
+
+// Protobuf rejects a whole message for one string that is not UTF-8.
+bool is_transmittable_name(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxNameBytes &&
+         std::ranges::all_of(name, [](char letter) { return letter >= ' ' && letter <= '~'; });
+}
+
+}  // namespace
+
+RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers)
+    : runtime_(runtime),
+      zone_(options.zone),
+      timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
+      handlers_(std::move(handlers)),
+      send_timer_(runtime.create_timer([this] { send_requests(); })),
+      callbacks_(runtime, [](std::function<void()>& callback) { callback(); }),
+      connection_(
+          connect_controllers(runtime, options.controller_addresses, options.credential,
+                              {.on_session_started = [this] { start_session(); },
+                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {}
+
+void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
+  if (!is_transmittable_name(name)) {
+    return callbacks_.push([callback = std::move(callback)] {
+      callback(make_error(ErrorCode::kNotFound,
+                          "a volume name has 1 to {} printable ASCII characters", kMaxNameBytes));
+    });
+  }
+  const auto [lookup, is_new] = lookups_.try_emplace(name);
+  lookup->second.callbacks.push_back(std::move(callback));
+  if (!is_new) return;
+  lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_);
+  unsent_names_.insert(name);
+  send_timer_->start(Duration::zero());
+}
+
+void RouteDirectory::list_names(ListCallback callback) {
+  listings_.push_back({compute_deadline(runtime_.get_time(), timeout_), std::move(callback), {}});
+  send_timer_->start(Duration::zero());
+}
+
+void RouteDirectory::subscribe(VolumeId volume) {
+  subscriptions_.insert(volume);
+  mark_changed(volume);
+}
+
+void RouteDirectory::unsubscribe(VolumeId volume) {
+  subscriptions_.erase(volume);
+  mark_changed(volume);
+}
+
+std::string RouteDirectory::get_address(DiskId disk) const {
+  const auto entry = addresses_.find(disk);
+  return entry == addresses_.end() ? std::string() : entry->second;
+}
+
+void RouteDirectory::expire_lookups(MonotonicTime now) {
+  std::vector<std::string> expired_names;
+  for (const auto& [name, lookup] : lookups_) {
+    if (lookup.deadline <= now) expired_names.push_back(name);
+  }
+  for (const std::string& name : expired_names) {
+    finish_lookup(name, tl::unexpected(make_timeout_error()));
+  }
+  while (!listings_.empty() && listings_.front().deadline <= now) {
+    finish_listing(tl::unexpected(make_timeout_error()));
+    is_page_obsolete_ = is_page_requested_;
+  }
+}
+
+void RouteDirectory::start_session() {
+  for (const auto& [name, lookup] : lookups_) unsent_names_.insert(name);
+  changed_subscriptions_ = subscriptions_;
+  is_page_requested_ = false;
+  is_page_obsolete_ = false;
+  send_timer_->start(Duration::zero());
+}
+
+void RouteDirectory::handle_frame(Frame& frame) {
+  proto::RouteUpdate update;
+  if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) {
+    return log_event(LogLevel::kWarning, "invalid_route_update", "frame_type={}", frame.type);
+  }
+  for (const proto::DiskAddress& entry : update.addresses()) {
+    addresses_[DiskId{entry.disk()}] = entry.address();
+  }
+  for (const proto::Route& route : update.routes()) handle_route(route);
+  for (const std::string& name : update.unknown_names()) {
+    finish_lookup(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
+  }
+  for (const uint64_t volume : update.deleted_volumes()) handlers_.on_deleted(VolumeId{volume});
+  if (update.has_name_page() && is_page_requested_) handle_name_page(update.name_page());
+}
+
+void RouteDirectory::handle_route(const proto::Route& route) {
+  const VolumeId volume{route.volume()};
+  if (!route.name().empty()) finish_lookup(route.name(), route);
+  if (subscriptions_.contains(volume)) return handlers_.on_route(route);
+  // A lookup has subscribed the session. An attach subscribes again.
+  mark_changed(volume);
+}
+
+void RouteDirectory::handle_name_page(const proto::NamePage& page) {
+  is_page_requested_ = false;
+  send_timer_->start(Duration::zero());
+  if (std::exchange(is_page_obsolete_, false)) return;
+  std::vector<std::string>& names = listings_.front().names;
+  names.insert(names.end(), page.names().begin(), page.names().end());
+  if (page.names().empty()) finish_listing(std::move(names));
+}
+
+void RouteDirectory::finish_lookup(const std::string& name, const Result<proto::Route>& result) {
+  auto lookup = lookups_.extract(name);
+  if (lookup.empty()) return;
+  unsent_names_.erase(name);
+  for (RouteCallback& callback : lookup.mapped().callbacks) {
+    callbacks_.push([callback = std::move(callback), result] { callback(result); });
+  }
+}
+
+void RouteDirectory::finish_listing(Result<std::vector<std::string>> result) {
+  callbacks_.push([callback = std::move(listings_.front().callback),
+                   result = std::move(result)]() mutable { callback(std::move(result)); });
+  listings_.pop_front();
+}
+
+void RouteDirectory::mark_changed(VolumeId volume) {
+  if (!has_session()) return;
+  changed_subscriptions_.insert(volume);
+  send_timer_->start(Duration::zero());
+}
+
+void RouteDirectory::send_requests() {
+  if (!has_session()) return;
+  proto::RouteRequest request;
+  for (size_t count = 0; count < kMaxEntriesPerMessage && !unsent_names_.empty(); ++count) {
+    request.add_names(std::move(unsent_names_.extract(unsent_names_.begin()).value()));
+  }
+  for (size_t count = 0; count < kMaxEntriesPerMessage && !changed_subscriptions_.empty();
+       ++count) {
+    const VolumeId volume = changed_subscriptions_.extract(changed_subscriptions_.begin()).value();
+    if (subscriptions_.contains(volume)) {
+      request.add_volumes(to_integer(volume));
+    } else {
+      request.add_unsubscribed_volumes(to_integer(volume));
+    }
+  }
+  if (!listings_.empty() && !is_page_requested_) {
+    const std::vector<std::string>& names = listings_.front().names;
+    request.set_list_names_after(names.empty() ? std::string() : names.back());
+    is_page_requested_ = true;
+  }
+  if (request.ByteSizeLong() == 0) return;
+  request.set_zone(zone_);
+  connection_->send_to_leader(FrameType::kRouteRequest, request);
+  if (!unsent_names_.empty() || !changed_subscriptions_.empty()) {
+    send_timer_->start(Duration::zero());
+  }
+}
+
+Error RouteDirectory::make_timeout_error() const {
+  const std::string cause =
+      has_session() ? "the leader does not answer" : connection_->get_last_error().message;
+  return {ErrorCode::kTimeout,
+          fmt::format("no answer from a controller within {} s: {}", to_seconds(timeout_), cause)};
+}
+
+}  // namespace buddy

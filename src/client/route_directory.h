@@ -1,0 +1,90 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "client/completion_queue.h"
+#include "rpc/control.pb.h"
+#include "rpc/controller_connection.h"
+
+namespace buddy {
+
+// The client's side of the control protocol: lookups, subscriptions and server addresses. All
+// requests of one loop iteration share a message, and a new session repeats what is outstanding.
+class RouteDirectory {
+ public:
+  // None of these may destroy the directory.
+  struct Handlers {
+    // For subscribed volumes. A route may be older than one that the subscriber knows.
+    std::function<void(const proto::Route&)> on_route;
+    std::function<void(VolumeId)> on_deleted;
+  };
+  using RouteCallback = std::function<void(Result<proto::Route>)>;
+  using ListCallback = std::function<void(Result<std::vector<std::string>>)>;
+
+  RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
+
+  // The callbacks run from a timer of their own, and may destroy the directory.
+  void look_up(const std::string& name, RouteCallback callback);
+  void list_names(ListCallback callback);
+
+  // Also asks for the current route, so calling it again refreshes the route.
+  void subscribe(VolumeId volume);
+  void unsubscribe(VolumeId volume);
+
+  // Empty if no route has named the disk.
+  std::string get_address(DiskId disk) const;
+  bool has_session() const { return connection_->has_session(); }
+
+  void expire_lookups(MonotonicTime now);
+
+ private:
+  struct Lookup {
+    MonotonicTime deadline;
+    std::vector<RouteCallback> callbacks;
+  };
+  struct Listing {
+    MonotonicTime deadline;
+    ListCallback callback;
+    std::vector<std::string> names;
+  };
+
+  void start_session();
+  void handle_frame(Frame& frame);
+  void handle_route(const proto::Route& route);
+  void handle_name_page(const proto::NamePage& page);
+  void finish_lookup(const std::string& name, const Result<proto::Route>& result);
+  void finish_listing(Result<std::vector<std::string>> result);
+  void mark_changed(VolumeId volume);
+  void send_requests();
+  Error make_timeout_error() const;
+
+  Runtime& runtime_;
+  const std::string zone_;
+  const Duration timeout_;
+  const Handlers handlers_;
+
+  std::map<DiskId, std::string> addresses_;
+  std::set<VolumeId> subscriptions_;
+  std::map<std::string, Lookup> lookups_;
+  // Only the first is in progress.
+  std::list<Listing> listings_;
+
+  // What the next message contains.
+  std::set<std::string> unsent_names_;
+  std::set<VolumeId> changed_subscriptions_;
+
+  bool is_page_requested_ = false;
+  // The listing that requested the outstanding page has timed out.
+  bool is_page_obsolete_ = false;
+
+  std::unique_ptr<Timer> send_timer_;
+  CompletionQueue<std::function<void()>> callbacks_;
+  std::unique_ptr<ControllerConnection> connection_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,76 @@
+#include "client/volume_route.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kHandoverInterval = 500ms;
+// Routes are pushed, so a refresh is only a fallback. It must stay cheap for the controller when
+// 100,000 volumes are refused at once.
+constexpr Duration kRefreshInterval = 4s;
+
+}  // namespace
+
+VolumeRoute::VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user)
+    : context_(context), volume_(volume), user_(user) {
+  context_.directory.subscribe(volume_);
+}
+
+VolumeRoute::~VolumeRoute() {
+  release_links();
+  context_.directory.unsubscribe(volume_);
+}
+
+void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
+  if (epoch < epoch_ || epoch == Epoch{}) return;
+  // An epoch has one primary, so only the guessed buddy can change within it.
+  if (epoch == epoch_ && primary != primary_->get_disk()) return;
+  if (primary == DiskId{}) return;
+  release_links();
+  epoch_ = epoch;
+  primary_ = acquire_link(primary);
+  buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
+}
+
+void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
+  const ServerLink* other_member = primary == primary_->get_disk() ? buddy_ : primary_;
+  update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
+}
+
+void VolumeRoute::request_handover(MonotonicTime now, uint64_t attach_generation,
+                                   uint64_t connection_number) {
+  // When this client's own network returns, the links reconnect in any order. Requiring a stable
+  // link keeps that from moving primaries.
+  if (now < next_handover_time_ || buddy_ == nullptr || !buddy_->is_stable()) return;
+  next_handover_time_ = now + kHandoverInterval;
+  ++context_.counters.handover_request_count;
+  buddy_->cancel_request(handover_request_id_);
+  handover_request_id_ = context_.allocate_number();
+  buddy_->send_request({.request_id = handover_request_id_,
+                        .volume = volume_,
+                        .epoch = epoch_,
+                        .attach_generation = attach_generation,
+                        .connection_number = connection_number,
+                        .operation = Operation::kHandover},
+                       {}, user_);
+}
+
+void VolumeRoute::refresh(MonotonicTime now) {
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + add_jitter(context_.runtime, kRefreshInterval);
+  context_.directory.subscribe(volume_);
+}
+
+void VolumeRoute::release_links() {
+  if (primary_ != nullptr) primary_->remove_user(volume_);
+  if (buddy_ == nullptr) return;
+  buddy_->cancel_request(handover_request_id_);
+  buddy_->remove_user(volume_);
+}
+
+ServerLink* VolumeRoute::acquire_link(DiskId disk) {
+  ServerLink& link = context_.get_link(disk);
+  link.add_user(volume_, user_);
+  return &link;
+}
+
+}  // namespace buddy

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/client_context.h"
+
+namespace buddy {
+
+// The newest known configuration of one volume, its subscription, and the links to both members.
+// The buddy's link is open so that a failover needs no handshake. The epoch never decreases.
+class VolumeRoute {
+ public:
+  VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user);
+  VolumeRoute(const VolumeRoute&) = delete;
+  VolumeRoute& operator=(const VolumeRoute&) = delete;
+  ~VolumeRoute();
+
+  // Ignores an older epoch. If `epoch` is newer, cancel the requests to the primary first.
+  void update(Epoch epoch, DiskId primary, DiskId buddy);
+  // Records a server's claim to be the primary in a newer epoch. Its buddy is a guess.
+  void follow_primary(Epoch epoch, DiskId primary);
+
+  // 0 until the volume has started. The links are null until then.
+  Epoch get_epoch() const { return epoch_; }
+  ServerLink* get_primary() const { return primary_; }
+  ServerLink* get_buddy() const { return buddy_; }
+
+  // Asks the buddy to take over, unless it was asked recently or is not reliably reachable itself.
+  void request_handover(MonotonicTime now, uint64_t attach_generation, uint64_t connection_number);
+  // Asks the controller for the route, unless it was asked recently.
+  void refresh(MonotonicTime now);
+
+ private:
+  void release_links();
+  ServerLink* acquire_link(DiskId disk);
+
+  ClientContext& context_;
+  const VolumeId volume_;
+  ServerLink::User& user_;
+  Epoch epoch_{};
+  ServerLink* primary_ = nullptr;
+  ServerLink* buddy_ = nullptr;
+  uint64_t handover_request_id_ = 0;
+  MonotonicTime next_handover_time_{};
+  MonotonicTime next_refresh_time_{};
+};
+
+}  // namespace buddy
