@@ -1,1 +1,2 @@
-add_component(runtime buddy_common uring)
+find_package(spdlog REQUIRED)
+add_component(runtime buddy_common uring spdlog::spdlog)

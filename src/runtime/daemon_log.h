@@ -8,4 +8,7 @@ namespace buddy {
 // before starting threads.
 void install_daemon_log(LogLevel minimum_level);
 
+// Waits until all records have been written. Runs at exit; call it before exec.
+void flush_daemon_log();
+
 }  // namespace buddy

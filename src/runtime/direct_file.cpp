@@ -1,0 +1,173 @@
+#include "runtime/direct_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+#include "runtime/loop_context.h"
+#include "runtime/send_queue.h"
+
+namespace buddy {
+namespace {
+
+struct FileState {
+  Ring& ring;
+  std::string path;
+  FileDescriptor descriptor;  // Closed when the File is destroyed.
+};
+
+enum class Action { kRead, kWrite, kSync, kAllocate, kDeallocate };
+
+struct RequestParameters {
+  Action action;
+  int flags = 0;
+  uint64_t offset_bytes = 0;
+  uint64_t size_bytes = 0;  // For kAllocate and kDeallocate.
+  std::vector<Buffer> buffers;
+  File::Callback callback;
+};
+
+// One call of File, which takes several io_uring requests after a short transfer.
+class Request : public std::enable_shared_from_this<Request> {
+ public:
+  Request(std::shared_ptr<FileState> file, RequestParameters parameters)
+      : file_(std::move(file)), parameters_(std::move(parameters)) {
+    for (const Buffer& buffer : parameters_.buffers) remaining_.append(buffer.span());
+  }
+
+  void start() {
+    file_->ring.start(operation_, shared_from_this(),
+                      [this](io_uring_sqe* entry) { prepare_entry(entry); });
+  }
+
+ private:
+  void prepare_entry(io_uring_sqe* entry) {
+    const int descriptor = file_->descriptor.get();
+    const std::span<iovec> vectors = remaining_.get_front();
+    const uint64_t offset_bytes = parameters_.offset_bytes;
+    switch (parameters_.action) {
+      case Action::kRead:
+        return io_uring_prep_readv(entry, descriptor, vectors.data(), vectors.size(), offset_bytes);
+      case Action::kWrite:
+        return io_uring_prep_writev2(entry, descriptor, vectors.data(), vectors.size(),
+                                     offset_bytes, parameters_.flags);
+      case Action::kSync:
+        return io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+      case Action::kAllocate:
+      case Action::kDeallocate:
+        return io_uring_prep_fallocate(entry, descriptor, parameters_.flags, offset_bytes,
+                                       parameters_.size_bytes);
+    }
+  }
+
+  void handle_result(int result) {
+    if (!file_->descriptor.is_open()) return;
+    if (result == -EINTR || result == -EAGAIN) return start();
+    if (result < 0) return fail(-result);
+    remaining_.consume(result);
+    parameters_.offset_bytes += result;
+    if (remaining_.empty()) return parameters_.callback({});
+    if (result > 0 && result % kBlockBytes == 0) return start();
+    if (parameters_.action != Action::kRead) return fail(EIO);
+    // The rest lies past the end of the file.
+    for (const iovec& vector : remaining_.get_front()) {
+      std::memset(vector.iov_base, 0, vector.iov_len);
+    }
+    parameters_.callback({});
+  }
+
+  void fail(int error_number) {
+    static constexpr std::array kActionNames = {"read", "write", "sync", "allocate", "deallocate"};
+    const bool is_full = error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG;
+    parameters_.callback(make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kIoError,
+                                    "cannot {} {} at offset_bytes={}: {}",
+                                    kActionNames[to_integer(parameters_.action)], file_->path,
+                                    parameters_.offset_bytes, describe_errno(error_number)));
+  }
+
+  std::shared_ptr<FileState> file_;
+  RequestParameters parameters_;
+  IoVectorList remaining_;
+  Operation operation_{[this](const Completion& done) { handle_result(done.result); }};
+};
+
+class DirectFile final : public File {
+ public:
+  explicit DirectFile(FileState state) : state_(std::make_shared<FileState>(std::move(state))) {}
+
+  // Queued requests name the descriptor by number, so they are submitted before it can be reused.
+  // The kernel then holds the file and its lock until they finish.
+  ~DirectFile() override {
+    while (state_->ring.has_queued_requests()) state_->ring.submit();
+    state_->descriptor = FileDescriptor();
+  }
+
+  void read(uint64_t offset_bytes, Buffer destination, Callback callback) override {
+    start_request({.action = Action::kRead,
+                   .offset_bytes = offset_bytes,
+                   .buffers = {std::move(destination)},
+                   .callback = std::move(callback)});
+  }
+
+  void write(uint64_t offset_bytes, std::vector<Buffer> buffers, bool is_durable,
+             Callback callback) override {
+    start_request({.action = Action::kWrite,
+                   .flags = is_durable ? RWF_DSYNC : 0,
+                   .offset_bytes = offset_bytes,
+                   .buffers = std::move(buffers),
+                   .callback = std::move(callback)});
+  }
+
+  void sync(Callback callback) override {
+    start_request({.action = Action::kSync, .callback = std::move(callback)});
+  }
+
+  void allocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
+    start_request({.action = Action::kAllocate,
+                   .offset_bytes = offset_bytes,
+                   .size_bytes = size_bytes,
+                   .callback = std::move(callback)});
+  }
+
+  void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
+    start_request({.action = Action::kDeallocate,
+                   .flags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                   .offset_bytes = offset_bytes,
+                   .size_bytes = size_bytes,
+                   .callback = std::move(callback)});
+  }
+
+ private:
+  void start_request(RequestParameters parameters) {
+    std::make_shared<Request>(state_, std::move(parameters))->start();
+  }
+
+  std::shared_ptr<FileState> state_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& path) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path, describe_errno(errno));
+  }
+  if (!retry_until_released(ring, [&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
+    return make_error(ErrorCode::kFailedPrecondition, "another process has {} open", path);
+  }
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    log_event(LogLevel::kWarning, "direct_io_unsupported", "path={}", path);
+  }
+  // What a killed process wrote without syncing becomes durable before anyone reads it.
+  if (fsync(file.get()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path, describe_errno(errno));
+  }
+  RETURN_IF_ERROR(sync_parent_directory(path));
+  return std::make_unique<DirectFile>(FileState{ring, path, std::move(file)});
+}
+
+}  // namespace buddy

@@ -1,0 +1,169 @@
+#include "runtime/ring.h"
+
+#include "common/check.h"
+#include "runtime/file_descriptor.h"
+
+namespace buddy {
+namespace {
+
+// The queues are small because Linux charges them to RLIMIT_MEMLOCK, which all processes of a user
+// share. A full submission queue costs one more system call, and the kernel buffers completions
+// that overflow.
+constexpr unsigned kSubmissionEntryCount = 128;
+constexpr unsigned kCompletionEntryCount = 512;
+
+constexpr unsigned kBufferCount = 32;
+constexpr size_t kBufferBytes = 32 * kKiB;
+constexpr int kBufferGroup = 0;
+
+tl::unexpected<Error> make_setup_error(int error_number) {
+  std::string_view advice = "Buddy needs Linux 6.1 or later with io_uring";
+  if (error_number == EPERM || error_number == EACCES || error_number == ENOSYS) {
+    advice = "check the sysctl kernel.io_uring_disabled and the container's seccomp profile";
+  } else if (error_number == ENOMEM) {
+    advice = "raise the locked-memory limit (ulimit -l), which all processes of a user share";
+  } else if (error_number == EMFILE) {
+    advice = "raise the limit on open files (ulimit -n)";
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "cannot set up io_uring: {}; {}",
+                    describe_errno(error_number), advice);
+}
+
+void check_enter_result(int result) {
+  if (result >= 0 || result == -EINTR || result == -ETIME) return;
+  if (result == -EAGAIN || result == -EBUSY) return;  // The requests stay queued.
+  fail_check(__FILE__, __LINE__, "io_uring_enter: " + describe_errno(-result));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Ring>> Ring::create() {
+  io_uring_params parameters{};
+  parameters.cq_entries = kCompletionEntryCount;
+  parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
+                     IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
+  io_uring initialized{};
+  int result = io_uring_queue_init_params(kSubmissionEntryCount, &initialized, &parameters);
+  if (result < 0) return make_setup_error(-result);
+
+  std::unique_ptr<Ring> ring(new Ring);
+  ring->ring_ = initialized;
+  ring->buffer_memory_ = Buffer::allocate_aligned((kBufferCount + 1) * kBufferBytes);
+  const auto page_bytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  const Buffer pages = Buffer::allocate_zeroed(2 * page_bytes);
+  ring->buffer_ring_ =
+      pages.slice(-reinterpret_cast<uintptr_t>(pages.data()) % page_bytes, page_bytes);
+  io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uintptr_t>(ring->buffer_ring_.data()),
+                                .ring_entries = kBufferCount,
+                                .bgid = kBufferGroup};
+  result = io_uring_register_buf_ring(&ring->ring_, &registration, 0);
+  if (result < 0) return make_setup_error(-result);
+  for (unsigned index = 0; index < kBufferCount; ++index) ring->provide_buffer(index);
+  return ring;
+}
+
+Ring::~Ring() {
+  is_closing_ = true;
+  io_uring_sqe* entry = get_entry();
+  io_uring_prep_cancel(entry, nullptr, IORING_ASYNC_CANCEL_ANY);
+  io_uring_sqe_set_data(entry, nullptr);
+  while (in_flight_count_ > 0) {
+    submit_and_wait(std::nullopt);
+    handle_completions();
+  }
+  io_uring_queue_exit(&ring_);
+}
+
+void Ring::start_receiving(Operation& operation, std::shared_ptr<void> owner, int socket) {
+  start(operation, std::move(owner), [&](io_uring_sqe* entry) {
+    io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+    entry->flags |= IOSQE_BUFFER_SELECT;
+    entry->buf_group = kBufferGroup;
+  });
+}
+
+void Ring::cancel(Operation& operation) {
+  if (!operation.is_in_flight()) return;
+  io_uring_sqe* entry = get_entry();
+  io_uring_prep_cancel(entry, &operation, 0);
+  io_uring_sqe_set_data(entry, nullptr);
+}
+
+void Ring::submit() {
+  check_enter_result(io_uring_submit_and_get_events(&ring_));
+}
+
+void Ring::submit_and_wait(std::optional<Duration> timeout) {
+  __kernel_timespec interval{};
+  if (timeout) interval = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+  io_uring_cqe* first = nullptr;
+  check_enter_result(
+      io_uring_submit_and_wait_timeout(&ring_, &first, 1, timeout ? &interval : nullptr, nullptr));
+}
+
+void Ring::handle_completions() {
+  for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
+    const io_uring_cqe& entry = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
+    auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(&entry));
+    Completion completion{.result = entry.res};
+    const unsigned flags = entry.flags;
+    io_uring_cq_advance(&ring_, 1);
+    if (operation == nullptr) continue;
+
+    std::shared_ptr<void> owner;
+    if ((flags & IORING_CQE_F_MORE) == 0) {
+      owner = std::move(operation->owner_);
+      --in_flight_count_;
+    }
+    const bool has_buffer = (flags & IORING_CQE_F_BUFFER) != 0;
+    const unsigned buffer_index = flags >> IORING_CQE_BUFFER_SHIFT;
+    if (has_buffer && completion.result > 0) {
+      completion.received = get_buffer(buffer_index).first(completion.result);
+    }
+    if (!is_closing_) operation->handler_(completion);
+    if (has_buffer) provide_buffer(buffer_index);
+  }
+}
+
+bool Ring::has_pending_completions() const {
+  return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) !=
+             0 ||
+         io_uring_cq_ready(&ring_) != 0;
+}
+
+std::span<std::byte> Ring::get_spare_buffer() const {
+  return get_buffer(kBufferCount);
+}
+
+io_uring_sqe* Ring::get_entry() {
+  while (true) {
+    if (io_uring_sqe* entry = io_uring_get_sqe(&ring_)) return entry;
+    check_enter_result(io_uring_submit(&ring_));
+  }
+}
+
+void Ring::attach_operation(io_uring_sqe* entry, Operation& operation,
+                            std::shared_ptr<void> owner) {
+  CHECK(!operation.is_in_flight());
+  operation.owner_ = std::move(owner);
+  io_uring_sqe_set_data(entry, &operation);
+  ++in_flight_count_;
+}
+
+std::span<std::byte> Ring::get_buffer(unsigned index) const {
+  return buffer_memory_.span().subspan(index * kBufferBytes, kBufferBytes);
+}
+
+// Replaces io_uring_buf_ring_add, because in C++ the header of liburing 2.3 puts the entries at the
+// wrong offset.
+void Ring::provide_buffer(unsigned index) {
+  auto* header = reinterpret_cast<io_uring_buf_ring*>(buffer_ring_.data());
+  io_uring_buf& entry =
+      reinterpret_cast<io_uring_buf*>(buffer_ring_.data())[header->tail % kBufferCount];
+  entry.addr = reinterpret_cast<uintptr_t>(get_buffer(index).data());
+  entry.len = kBufferBytes;
+  entry.bid = index;
+  io_uring_buf_ring_advance(header, 1);
+}
+
+}  // namespace buddy

@@ -1,0 +1,85 @@
+#include "runtime/socket_address.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <sys/un.h>
+
+#include <charconv>
+#include <cstring>
+
+namespace buddy {
+namespace {
+
+constexpr std::string_view kUnixPrefix = "unix:";
+
+SocketAddress copy_address(const void* source, socklen_t size) {
+  SocketAddress address{.size = size};
+  std::memcpy(&address.storage, source, size);
+  return address;
+}
+
+Resolution resolve_unix_path(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() >= sizeof(address.sun_path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "socket path \"{}\" has {} bytes, expected 1 to {}", path, path.size(),
+                      sizeof(address.sun_path) - 1);
+  }
+  path.copy(address.sun_path, path.size());
+  return std::vector{copy_address(&address, sizeof(address))};
+}
+
+}  // namespace
+
+Result<HostAndPort> parse_host_and_port(const std::string& address) {
+  const size_t colon_index = address.rfind(':');
+  if (colon_index != std::string::npos) {
+    HostAndPort parsed{.host = address.substr(0, colon_index)};
+    const bool has_brackets = parsed.host.starts_with('[') && parsed.host.ends_with(']');
+    if (has_brackets) parsed.host = parsed.host.substr(1, parsed.host.size() - 2);
+    const char* end = address.data() + address.size();
+    const auto port = std::from_chars(address.data() + colon_index + 1, end, parsed.port);
+    if (port.ec == std::errc() && port.ptr == end && !parsed.host.empty() &&
+        (has_brackets || parsed.host.find(':') == std::string::npos)) {
+      return parsed;
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid address \"{}\", expected host:port or [IPv6]:port", address);
+}
+
+std::optional<std::string> get_unix_path(const std::string& address) {
+  if (!address.starts_with(kUnixPrefix)) return std::nullopt;
+  return address.substr(kUnixPrefix.size());
+}
+
+bool has_host_name(const std::string& address) {
+  const Result<HostAndPort> parsed = parse_host_and_port(address);
+  if (get_unix_path(address) || !parsed) return false;
+  in6_addr binary{};
+  return inet_pton(AF_INET, parsed->host.c_str(), &binary) != 1 &&
+         inet_pton(AF_INET6, parsed->host.c_str(), &binary) != 1;
+}
+
+Resolution resolve_address(const std::string& address) {
+  if (const auto path = get_unix_path(address)) return resolve_unix_path(*path);
+  const Result<HostAndPort> parsed = parse_host_and_port(address);
+  if (!parsed) return tl::unexpected(parsed.error());
+
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  const int status =
+      getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &hints, &first);
+  if (status != 0) {
+    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", parsed->host,
+                      gai_strerror(status));
+  }
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back(copy_address(entry->ai_addr, entry->ai_addrlen));
+  }
+  freeaddrinfo(first);
+  return addresses;
+}
+
+}  // namespace buddy

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace buddy {
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Parses "host:port" or "[IPv6]:port".
+Result<HostAndPort> parse_host_and_port(const std::string& address);
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  int get_family() const { return storage.ss_family; }
+};
+
+// On success the list is not empty.
+using Resolution = Result<std::vector<SocketAddress>>;
+
+// The path of a "unix:/path" address.
+std::optional<std::string> get_unix_path(const std::string& address);
+
+// Whether `address` contains a host name, so that resolve_address may block.
+bool has_host_name(const std::string& address);
+Resolution resolve_address(const std::string& address);
+
+}  // namespace buddy

@@ -1,0 +1,120 @@
+#include "runtime/socket_listener.h"
+
+#include <sys/stat.h>
+
+#include "common/log.h"
+#include "runtime/socket_stream.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+// The kernel caps this at net.core.somaxconn.
+constexpr int kBacklog = 65535;
+
+// The state of a listener, which the request in flight keeps alive after the listener is destroyed.
+class Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  Acceptor(LoopContext& context, std::string address, FileDescriptor socket,
+           Runtime::AcceptHandler on_accept)
+      : context_(context),
+        address_(std::move(address)),
+        socket_(std::move(socket)),
+        on_accept_(std::move(on_accept)),
+        retry_timer_(context.timers.create_timer([this] { start_accepting(); })) {}
+
+  void start_accepting() {
+    if (is_closed_ || accept_.is_in_flight()) return;
+    context_.ring->start(accept_, shared_from_this(), [&](io_uring_sqe* entry) {
+      io_uring_prep_multishot_accept(entry, socket_.get(), nullptr, nullptr, SOCK_CLOEXEC);
+    });
+  }
+
+  void close() {
+    is_closed_ = true;
+    retry_timer_->stop();
+    if (const auto path = get_unix_path(address_)) unlink(path->c_str());
+    shutdown(socket_.get(), SHUT_RDWR);  // Frees the port at once.
+    context_.ring->cancel(accept_);
+  }
+
+ private:
+  void finish_accepting(int result) {
+    FileDescriptor accepted(result);
+    if (is_closed_) return;
+    if (!accepted.is_open()) {
+      log_event(LogLevel::kWarning, "accept_failed", "address={} error=\"{}\"", address_,
+                describe_errno(-result));
+      return retry_timer_->start(kAcceptRetryDelay);
+    }
+    on_accept_(create_accepted_stream(context_, std::move(accepted)));
+    start_accepting();
+  }
+
+  LoopContext& context_;
+  const std::string address_;
+  FileDescriptor socket_;
+  Runtime::AcceptHandler on_accept_;
+  std::unique_ptr<Timer> retry_timer_;
+  bool is_closed_ = false;
+  Operation accept_{[this](const Completion& done) { finish_accepting(done.result); }};
+};
+
+class SocketListener final : public Listener {
+ public:
+  explicit SocketListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {
+    acceptor_->start_accepting();
+  }
+  ~SocketListener() override { acceptor_->close(); }
+
+ private:
+  std::shared_ptr<Acceptor> acceptor_;
+};
+
+void remove_stale_socket(const std::string& path, const SocketAddress& address) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) return;
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), address.get(), address.size) != 0 && errno == ECONNREFUSED) {
+    unlink(path.c_str());
+  }
+}
+
+// Returns 0 or an errno.
+int bind_and_listen(const FileDescriptor& socket, const std::string& address,
+                    const SocketAddress& resolved) {
+  if (const auto path = get_unix_path(address)) {
+    remove_stale_socket(*path, resolved);
+    // Linux gives the socket file this mode when it creates it.
+    if (fchmod(socket.get(), 0600) != 0) return errno;
+  }
+  if (bind(socket.get(), resolved.get(), resolved.size) != 0) return errno;
+  return listen(socket.get(), kBacklog) == 0 ? 0 : errno;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> create_listener(LoopContext& context, const std::string& address,
+                                                  Runtime::AcceptHandler on_accept) {
+  const Resolution resolution = resolve_address(address);
+  if (!resolution) return tl::unexpected(resolution.error());
+
+  FileDescriptor socket;
+  int error_number = 0;
+  for (const SocketAddress& resolved : *resolution) {
+    retry_until_released(*context.ring, [&] {
+      socket = create_socket(resolved.get_family());
+      error_number = socket.is_open() ? bind_and_listen(socket, address, resolved) : errno;
+      return error_number != EADDRINUSE;
+    });
+    if (error_number != EADDRNOTAVAIL && error_number != EAFNOSUPPORT) break;
+  }
+  if (error_number != 0) {
+    return make_error(error_number == EADDRINUSE ? ErrorCode::kAlreadyExists : ErrorCode::kIoError,
+                      "cannot listen on {}: {}", address, describe_errno(error_number));
+  }
+  return std::make_unique<SocketListener>(
+      std::make_shared<Acceptor>(context, address, std::move(socket), std::move(on_accept)));
+}
+
+}  // namespace buddy

@@ -1,0 +1,237 @@
+#include "runtime/socket_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "runtime/send_queue.h"
+
+namespace buddy {
+namespace {
+
+// Keeps a backlog in the process, where urgent frames can overtake it.
+constexpr int kMaxKernelUnsentBytes = 256 * kKiB;
+// A last resort that frees connections to vanished hosts. The protocols notice much sooner.
+constexpr int kUnresponsiveTimeoutSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 20;
+
+void set_socket_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+// The state of a stream, which requests in flight keep alive after the stream is destroyed.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(LoopContext& context, std::string peer_name)
+      : context_(context),
+        peer_name_(std::move(peer_name)),
+        send_timer_(context.send_timers.create_timer([this] { start_sending(); })) {}
+
+  void adopt_socket(FileDescriptor socket) {
+    socket_ = std::move(socket);
+    state_ = State::kConnected;
+  }
+
+  void connect(const Resolution& resolution) {
+    if (state_ == State::kClosed) return;
+    if (!resolution) return fail(resolution.error());
+    addresses_ = *resolution;
+    start_connecting();
+  }
+
+  void set_handlers(Stream::Handlers handlers) {
+    handlers_ = std::move(handlers);
+    start_receiving();
+  }
+
+  // Returns the queue to append to, or null if the bytes are to be discarded.
+  SendQueue* prepare_send() {
+    if (state_ == State::kClosed) return nullptr;
+    if (!send_timer_->is_started()) send_timer_->start(Duration::zero());
+    return &send_queue_;
+  }
+
+  size_t get_unsent_bytes() const { return send_queue_.get_size_bytes(); }
+
+  void set_receive_paused(bool is_paused) {
+    if (is_paused == is_receive_paused_) return;
+    is_receive_paused_ = is_paused;
+    if (is_paused) context_.ring->cancel(receive_);
+    start_receiving();
+  }
+
+  // No handler runs afterwards.
+  void close() {
+    failure_timer_.reset();
+    if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+    send_timer_->stop();
+    // Ends a multishot receive even if the cancellation arrives while the kernel is running it.
+    if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
+    for (Operation* operation : {&connect_, &receive_, &send_}) context_.ring->cancel(*operation);
+  }
+
+ private:
+  enum class State { kConnecting, kConnected, kClosed };
+
+  void start_connecting() {
+    const SocketAddress& address = addresses_[address_index_];
+    socket_ = create_socket(address.get_family());
+    if (!socket_.is_open()) return finish_connecting(-errno);
+    context_.ring->start(connect_, shared_from_this(), [&](io_uring_sqe* entry) {
+      io_uring_prep_connect(entry, socket_.get(), address.get(), address.size);
+    });
+  }
+
+  void finish_connecting(int result) {
+    if (state_ == State::kClosed) return;
+    if (result < 0) {
+      if (++address_index_ < addresses_.size()) return start_connecting();
+      return fail({ErrorCode::kUnavailable,
+                   fmt::format("cannot connect to {}: {}", peer_name_, describe_errno(-result))});
+    }
+    state_ = State::kConnected;
+    start_receiving();
+    start_sending();
+  }
+
+  bool is_receive_enabled() const {
+    return state_ == State::kConnected && !is_receive_paused_ && handlers_.on_data;
+  }
+
+  void start_receiving() {
+    if (!is_receive_enabled() || receive_.is_in_flight()) return;
+    context_.ring->start_receiving(receive_, shared_from_this(), socket_.get());
+  }
+
+  void finish_receiving(Completion completion) {
+    if (state_ == State::kClosed) return;
+    if (completion.result == -ENOBUFS && is_receive_enabled()) completion = receive_without_pool();
+    const int result = completion.result;
+    if (result > 0) {
+      context_.transferred_bytes += result;
+      handlers_.on_data(completion.received);
+    } else if (result != -ENOBUFS && result != -ECANCELED && result != -EAGAIN) {
+      return fail_transfer(-result);
+    }
+    start_receiving();
+  }
+
+  // Gives every readable socket a turn in each iteration, however many compete for the pool.
+  Completion receive_without_pool() {
+    const std::span<std::byte> buffer = context_.ring->get_spare_buffer();
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (size < 0) return {.result = -errno};
+    return {.result = static_cast<int>(size), .received = buffer.first(size)};
+  }
+
+  void start_sending() {
+    if (state_ != State::kConnected || send_.is_in_flight() || get_unsent_bytes() == 0) return;
+    const std::span<iovec> vectors = send_queue_.get_front();
+    message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    context_.ring->start(send_, shared_from_this(), [&](io_uring_sqe* entry) {
+      io_uring_prep_sendmsg(entry, socket_.get(), &message_, MSG_NOSIGNAL);
+    });
+  }
+
+  void finish_sending(int result) {
+    if (state_ == State::kClosed) return;
+    if (result < 0) return fail_transfer(-result);
+    context_.transferred_bytes += result;
+    send_queue_.consume(result);
+    if (get_unsent_bytes() > 0) {
+      prepare_send();
+    } else if (handlers_.on_drained) {
+      handlers_.on_drained();
+    }
+  }
+
+  // An `error_number` of 0 is the end of the stream.
+  void fail_transfer(int error_number) {
+    fail({ErrorCode::kConnectionClosed, error_number == 0
+                                            ? fmt::format("{} closed the connection", peer_name_)
+                                            : fmt::format("connection to {} failed: {}", peer_name_,
+                                                          describe_errno(error_number))});
+  }
+
+  // Reports from a timer, because a failure can precede set_handlers.
+  void fail(Error error) {
+    close();
+    failure_timer_ = context_.timers.create_timer([this, error = std::move(error)] {
+      const auto on_closed = std::move(handlers_.on_closed);
+      if (on_closed) on_closed(error);
+    });
+    failure_timer_->start(Duration::zero());
+  }
+
+  LoopContext& context_;
+  const std::string peer_name_;
+  State state_ = State::kConnecting;
+  FileDescriptor socket_;
+  Stream::Handlers handlers_;
+  std::unique_ptr<Timer> failure_timer_;
+
+  std::vector<SocketAddress> addresses_;
+  size_t address_index_ = 0;
+  Operation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
+
+  bool is_receive_paused_ = false;
+  Operation receive_{[this](const Completion& done) { finish_receiving(done); }};
+
+  SendQueue send_queue_;
+  std::unique_ptr<Timer> send_timer_;
+  msghdr message_{};
+  Operation send_{[this](const Completion& done) { finish_sending(done.result); }};
+};
+
+class SocketStream final : public Stream {
+ public:
+  explicit SocketStream(std::shared_ptr<Connection> connection)
+      : connection_(std::move(connection)) {}
+  ~SocketStream() override { connection_->close(); }
+
+  void set_handlers(Handlers handlers) override { connection_->set_handlers(std::move(handlers)); }
+  void send(Buffer buffer) override {
+    if (SendQueue* queue = connection_->prepare_send()) queue->push(std::move(buffer));
+  }
+  void send_copy(ByteSpan bytes) override {
+    if (SendQueue* queue = connection_->prepare_send()) queue->push_copy(bytes);
+  }
+  size_t get_unsent_bytes() const override { return connection_->get_unsent_bytes(); }
+  void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace
+
+FileDescriptor create_socket(int family) {
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open() || family == AF_UNIX) return descriptor;
+  const int socket = descriptor.get();
+  // Also on outgoing sockets, whose ephemeral port may be one that a restarting daemon listens on.
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnresponsiveTimeoutSeconds * 1000);
+  return descriptor;
+}
+
+std::unique_ptr<Stream> create_accepted_stream(LoopContext& context, FileDescriptor socket) {
+  auto connection = std::make_shared<Connection>(context, "the peer");
+  connection->adopt_socket(std::move(socket));
+  return std::make_unique<SocketStream>(std::move(connection));
+}
+
+std::unique_ptr<Stream> connect_stream(LoopContext& context, Resolver& resolver,
+                                       const std::string& address) {
+  auto connection = std::make_shared<Connection>(context, address);
+  resolver.resolve(address, [weak = std::weak_ptr(connection)](const Resolution& resolution) {
+    if (const auto connection = weak.lock()) connection->connect(resolution);
+  });
+  return std::make_unique<SocketStream>(std::move(connection));
+}
+
+}  // namespace buddy
