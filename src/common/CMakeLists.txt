@@ -1,2 +1,2 @@
-add_component(common fmt::fmt Boost::headers Threads::Threads)
+add_component(common fmt::fmt Boost::headers Threads::Threads xxhash)
 target_include_directories(buddy_common PUBLIC ${PROJECT_SOURCE_DIR}/src)

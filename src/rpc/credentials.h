@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "common/buffer.h"
 #include "common/result.h"
 
 namespace buddy {
@@ -23,6 +24,12 @@ struct Credential {
   std::array<std::byte, 32> key{};
 };
 
+using Digest = std::array<std::byte, 32>;
+
+// HMAC-SHA256.
+Digest compute_hmac(const Credential& credential, ByteSpan message);
+
+// Returns a client credential unchanged.
 Credential derive_client_credential(const Credential& cluster_credential);
 
 // The functions below use the operating system, so deterministic code does not call them.

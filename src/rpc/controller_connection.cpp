@@ -1,0 +1,149 @@
+#include "rpc/controller_connection.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "rpc/control.pb.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kSilenceTimeout = 3s;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// A channel to a controller that reads nothing is reopened rather than left to grow.
+constexpr size_t kMaxUnsentBytes = 64 * kMiB;
+
+class LeaderFollower final : public ControllerConnection {
+ public:
+  LeaderFollower(Runtime& runtime, std::vector<std::string> addresses, const Credential& credential,
+                 Handlers handlers)
+      : runtime_(runtime),
+        credential_(credential),
+        handlers_(std::make_shared<Handlers>(std::move(handlers))),
+        links_(addresses.size()) {
+    for (size_t index = 0; index < links_.size(); ++index) {
+      Link& link = links_[index];
+      link.address = std::move(addresses[index]);
+      link.timer = runtime.create_timer([this, &link] { handle_timer(link); });
+      open_link(link);
+    }
+  }
+
+  bool has_session() const override { return session_ != nullptr; }
+  uint64_t get_term() const override { return term_; }
+
+  Error get_last_error() const override {
+    const auto is_ready = [](const Link& link) { return link.channel && link.channel->is_ready(); };
+    if (std::ranges::any_of(links_, is_ready)) {
+      return {ErrorCode::kUnavailable, "no reachable controller is the leader"};
+    }
+    Error error{ErrorCode::kUnavailable, "no controller is reachable"};
+    for (const Link& link : links_) {
+      if (!link.error) {
+        error.message += fmt::format("; {} has not answered", link.address);
+        continue;
+      }
+      if (link.error->code == ErrorCode::kUnauthenticated) return *link.error;
+      error.message += "; " + link.error->message;
+    }
+    return error;
+  }
+
+  void send_to_leader(FrameType type, const google::protobuf::MessageLite& message) override {
+    if (has_session()) send_message(*session_, type, message);
+  }
+
+  void send_to_standbys(FrameType type, const google::protobuf::MessageLite& message) override {
+    for (Link& link : links_) {
+      if (&link == session_ || !link.channel || !link.channel->is_ready()) continue;
+      send_message(link, type, message);
+    }
+  }
+
+ private:
+  struct Link {
+    std::string address;
+    std::unique_ptr<Channel> channel;
+    // Checks for silence while there is a channel, and otherwise opens one.
+    std::unique_ptr<Timer> timer;
+    Duration retry_delay = kMinRetryDelay;
+    std::optional<Error> error;
+  };
+
+  void send_message(Link& link, FrameType type, const google::protobuf::MessageLite& message) {
+    link.channel->send_message(type, message);
+    if (link.channel->get_unsent_bytes() > kMaxUnsentBytes) link.timer->start(Duration::zero());
+  }
+
+  void open_link(Link& link) {
+    link.channel = connect_channel(
+        runtime_, link.address, credential_,
+        {.on_frame = [this, &link](Frame& frame) { handle_frame(link, frame); },
+         .on_closed = [this, &link](const Error& error) { close_link(link, error); }});
+    link.timer->start(kSilenceTimeout);
+  }
+
+  void close_link(Link& link, Error error) {
+    if (session_ == &link) session_ = nullptr;
+    link.error = std::move(error);
+    link.channel.reset();
+    link.timer->start(add_jitter(runtime_, link.retry_delay));
+    link.retry_delay = std::min(2 * link.retry_delay, kMaxRetryDelay);
+  }
+
+  void handle_timer(Link& link) {
+    if (!link.channel) return open_link(link);
+    const Duration silence = runtime_.get_time() - link.channel->get_last_receive_time();
+    if (silence >= kSilenceTimeout || link.channel->get_unsent_bytes() > kMaxUnsentBytes) {
+      return close_link(link, {ErrorCode::kTimeout, link.address + " does not respond"});
+    }
+    link.timer->start(kSilenceTimeout - silence);
+  }
+
+  void handle_frame(Link& link, Frame& frame) {
+    const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may destroy this object.
+    if (frame.type != FrameType::kLeadership) {
+      if (session_ == &link) handlers->on_frame(frame);
+      return;
+    }
+    proto::Leadership leadership;
+    if (!frame.decode_message(leadership)) {
+      return close_link(
+          link, {ErrorCode::kProtocolViolation, link.address + " sent a malformed Leadership"});
+    }
+    link.retry_delay = kMinRetryDelay;
+    if (update_session(link, leadership)) handlers->on_session_started();
+  }
+
+  // Returns whether a session began.
+  bool update_session(Link& link, const proto::Leadership& leadership) {
+    if (!leadership.is_leader() || leadership.term() < term_) {
+      if (session_ == &link) session_ = nullptr;
+      return false;
+    }
+    if (has_session() && leadership.term() == term_) return false;
+    session_ = &link;
+    term_ = leadership.term();
+    return true;
+  }
+
+  Runtime& runtime_;
+  const Credential credential_;
+  const std::shared_ptr<Handlers> handlers_;
+  std::vector<Link> links_;  // Never resized.
+  Link* session_ = nullptr;
+  uint64_t term_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ControllerConnection> connect_controllers(Runtime& runtime,
+                                                          std::vector<std::string> addresses,
+                                                          const Credential& credential,
+                                                          ControllerConnection::Handlers handlers) {
+  return std::make_unique<LeaderFollower>(runtime, std::move(addresses), credential,
+                                          std::move(handlers));
+}
+
+}  // namespace buddy

@@ -1,0 +1,53 @@
+#pragma once
+
+// The mutual challenge-response of docs/wire-format.md.
+
+#include <array>
+
+#include "rpc/credentials.h"
+#include "rpc/frame_type.h"
+
+namespace buddy {
+
+inline constexpr uint16_t kProtocolVersion = 1;
+
+using Nonce = std::array<std::byte, 16>;
+using Proof = std::array<std::byte, 16>;
+
+struct HandshakeHello {
+  static constexpr FrameType kType{1};
+  uint16_t version = kProtocolVersion;  // The highest that the connector speaks.
+  AccessLevel level = AccessLevel::kClient;
+  uint8_t reserved = 0;
+  Nonce nonce{};
+};
+
+struct HandshakeChallenge {
+  static constexpr FrameType kType{2};
+  uint16_t version = kProtocolVersion;  // The one that the listener selects.
+  uint16_t reserved = 0;
+  Nonce nonce{};
+  Proof proof{};
+};
+
+struct HandshakeResponse {
+  static constexpr FrameType kType{3};
+  Proof proof{};
+};
+
+inline constexpr FrameType kFirstApplicationFrameType{16};
+
+// The two halves of one HMAC. Neither reveals anything about the other.
+struct HandshakeProofs {
+  Proof listener;
+  Proof connector;
+};
+
+// `credential` has the level that `hello` names. The challenge's own proof is ignored.
+HandshakeProofs compute_proofs(const Credential& credential, const HandshakeHello& hello,
+                               const HandshakeChallenge& challenge);
+
+// Takes constant time.
+bool are_proofs_equal(const Proof& left, const Proof& right);
+
+}  // namespace buddy
