@@ -1,0 +1,63 @@
+#include "replication/attach_fence.h"
+
+namespace buddy {
+namespace {
+
+// How long an attached client has to find a new primary before it counts as absent.
+constexpr Duration kReconnectTimeout = 3 * kClientKeepaliveInterval;
+
+}  // namespace
+
+AttachFence::AttachFence(ReplicaHost& host, const CopyState& copy)
+    : host_(host),
+      copy_(copy),
+      start_time_(host.get_runtime().get_time()),
+      newest_(copy.attachment) {}
+
+ReplyStatus AttachFence::check_request(const PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  if (Attachment{header.attach_generation, request.client} != newest_) {
+    // kFenced is final, so it must rest on a committed entry.
+    return header.attach_generation < copy_.attachment.generation ? ReplyStatus::kFenced
+                                                                  : ReplyStatus::kUnavailable;
+  }
+  if (header.connection_number < highest_connection_number_) return ReplyStatus::kSuperseded;
+  highest_connection_number_ = header.connection_number;
+  return ReplyStatus::kOk;
+}
+
+std::variant<ReplyStatus, Attachment> AttachFence::decide_change(const PendingRequest& request) {
+  if (is_change_in_flight()) return ReplyStatus::kUnavailable;
+  std::variant<ReplyStatus, Attachment> decision = ReplyStatus::kOk;
+  if (request.header.operation == Operation::kAttach) {
+    decision = decide_attach(request);
+  } else if (newest_ == Attachment{request.header.attach_generation, request.client}) {
+    decision = Attachment{newest_.generation + 1, ClientId{}};
+  }
+  if (const auto* attachment = std::get_if<Attachment>(&decision)) {
+    newest_ = *attachment;
+    highest_connection_number_ = 0;
+  }
+  return decision;
+}
+
+std::variant<ReplyStatus, Attachment> AttachFence::decide_attach(
+    const PendingRequest& request) const {
+  const Attachment requested{request.header.attach_generation + 1, request.client};
+  if (requested == newest_) return ReplyStatus::kOk;
+  const bool is_held_by_another = newest_.client != ClientId{} && newest_.client != request.client;
+  if (is_held_by_another && (request.header.flags & kForceFlag) == 0) {
+    const ClientPresence presence = host_.get_client_presence(newest_.client);
+    if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
+    if (presence == ClientPresence::kRecentlyConnected ||
+        host_.get_runtime().get_time() < start_time_ + kReconnectTimeout) {
+      return ReplyStatus::kUnavailable;
+    }
+  }
+  if (request.header.attach_generation != newest_.generation) {
+    return ReplyStatus::kGenerationMismatch;
+  }
+  return requested;
+}
+
+}  // namespace buddy

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/replica_host.h"
+#include "rpc/peer_messages.h"
+
+namespace buddy {
+
+// Several blocks together have the last listed outcome that any of them has.
+enum class RepairOutcome {
+  kRepaired,
+  kSuperseded,   // A later version is committed, so the damaged one is not needed.
+  kLost,         // No copy holds the block.
+  kUnavailable,  // A copy that may hold the block did not answer. Try again later.
+};
+
+// Replaces blocks that fail their checksum from other copies, and answers such requests. A version
+// identifies a block's content, so any copy that holds the version is a safe source, however stale.
+class BlockRepairer {
+ public:
+  using Callback = std::function<void(RepairOutcome)>;
+
+  explicit BlockRepairer(ReplicaHost& host);
+
+  // `blocks` is not empty. The callback never runs inside the call.
+  void repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                     const std::vector<DiskId>& sources, Callback callback);
+
+  void handle_request(const std::shared_ptr<PeerLink>& link, const BlockRequest& request);
+  void handle_reply(DiskId sender, const BlockReply& reply, Buffer data);
+
+  uint64_t get_repaired_count() const { return repaired_count_; }
+
+ private:
+  struct Group {
+    size_t remaining_count = 0;
+    RepairOutcome outcome = RepairOutcome::kRepaired;
+    Callback callback;
+  };
+
+  struct Repair {
+    VolumeId volume{};
+    DamagedBlock block;
+    std::vector<std::shared_ptr<PeerLink>> unanswered_links;
+    MonotonicTime deadline{};
+    std::shared_ptr<Group> group;
+  };
+
+  void poll();
+  void finish_repair(uint64_t request_id, RepairOutcome outcome);
+
+  ReplicaHost& host_;
+  std::map<uint64_t, Repair> repairs_;
+  uint64_t last_request_id_;
+  uint64_t repaired_count_ = 0;
+  std::unique_ptr<Timer> poll_timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/replica_host.h"
+
+namespace buddy {
+
+// Asks the controller for one volume's next configuration: at most one request at a time, repeated
+// under the same attempt number until it is answered, with back-off between attempts.
+class GrantRequester {
+ public:
+  GrantRequester(ReplicaHost& host, VolumeId volume) : host_(host), volume_(volume) {}
+
+  // Sends or repeats a request if one is due. Returns when the next attempt may start, if that is
+  // in the future.
+  std::optional<MonotonicTime> request(proto::ProposalReason reason, Epoch known_epoch,
+                                       bool is_restarted);
+  void cancel_request() { attempt_ = 0; }
+  bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
+
+  // Cancels the request, and starts no attempt for `delay`.
+  void delay_next_attempt(Duration delay);
+  // Avoids the candidate for a while. Repeated failures back off, so that the other member gets its
+  // turn.
+  void record_candidate_failure(DiskId candidate);
+  bool is_excluded(DiskId candidate) const;
+  // A new configuration has been committed.
+  void reset();
+
+ private:
+  ReplicaHost& host_;
+  const VolumeId volume_;
+  uint64_t attempt_ = 0;
+  proto::ProposalReason reason_{};
+  uint64_t sent_session_ = 0;
+  MonotonicTime repeat_time_{};
+  MonotonicTime next_attempt_time_{};
+  int failure_count_ = 0;
+  std::map<DiskId, MonotonicTime> exclusion_ends_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/replica_host.h"
+#include "rpc/peer_messages.h"
+
+namespace buddy {
+
+// A granted configuration on its way from the proposer's promise to the commit. The replica creates
+// it after ending its epoch, and drops it when a view or a refusal decides the outcome. Every
+// message is repeated in a new session, so only a crash or a timeout abandons it.
+class Proposal {
+ public:
+  enum class Step {
+    kRecordingPromise,
+    kPreparing,
+    kAwaitingLeaseEnd,
+    kCommitting,
+    kCandidateFailed,
+    kCandidateHasLongerLog,
+  };
+
+  Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
+           bool is_restarted);
+
+  Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
+  uint64_t get_attempt() const { return grant_.attempt(); }
+  Step get_step() const { return step_; }
+  const std::shared_ptr<PeerLink>& get_link() const { return link_; }
+  uint64_t get_joined_session() const { return joined_session_; }
+
+  void handle_prepare_reply(const PrepareReply& reply);
+  // Takes every step that is possible now. The other member may hold a lease until `lease_end`.
+  void advance(MonotonicTime lease_end);
+
+ private:
+  void send_prepare();
+  void send_commit();
+
+  ReplicaHost& host_;
+  const proto::Grant grant_;
+  const VolumeId volume_;
+  const std::shared_ptr<PeerLink> link_;
+  const bool is_restarted_;
+  Step step_ = Step::kRecordingPromise;
+  StorePosition promise_position_ = 0;
+  StorePosition candidate_position_ = 0;
+  Sequence start_sequence_ = 0;
+  uint64_t joined_session_ = 0;
+  // The link or control session in which the current step's message was sent.
+  uint64_t sent_session_ = 0;
+  // When the prepare is abandoned, or the commit repeated.
+  MonotonicTime deadline_{};
+};
+
+}  // namespace buddy

@@ -1,0 +1,368 @@
+#include "replication/replica.h"
+
+#include "common/log.h"
+#include "replication/wire_codec.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+// How long a directive or a client's handover request is pursued.
+constexpr Duration kOptionalProposalTimeout = 1s;
+// How long a member that accepted a prepare waits for its commit before it proposes itself.
+constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
+
+VolumeView decode_view(const proto::VolumeView& message) {
+  VolumeView view{.epoch = Epoch{message.epoch()},
+                  .primary = DiskId{message.primary()},
+                  .buddy = DiskId{message.buddy()},
+                  .is_primary_complete = message.is_primary_complete(),
+                  .is_buddy_complete = message.is_buddy_complete(),
+                  .is_partner_lost = message.is_partner_lost(),
+                  .size_bytes = message.size_bytes()};
+  for (const uint64_t disk : message.retained()) view.retained.push_back(DiskId{disk});
+  return view;
+}
+
+}  // namespace
+
+// An earlier process may have granted a lease just before it ended.
+Replica::Replica(ReplicaHost& host, VolumeId volume)
+    : host_(host),
+      volume_(volume),
+      disk_(host.get_store().get_disk_id()),
+      requester_(host, volume),
+      granted_lease_end_(host.get_start_time() + add_drift_margin(kLeaseDuration)) {}
+
+bool Replica::is_disposable() const {
+  if (is_member() || has_role() || waiting_prepare_) return false;
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  return copy == nullptr || !copy->exists;
+}
+
+void Replica::handle_request(PendingRequest request) {
+  const bool is_handover = request.header.operation == Operation::kHandover;
+  if (primary_ && !is_handover) return primary_->handle_request(std::move(request));
+  const ReplyStatus status = primary_ ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
+  host_.send_reply(request, {0, status, view_.epoch}, {});
+  if (is_handover && buddy_) {
+    handover_end_ = request.arrival_time + kOptionalProposalTimeout;
+    poll();
+  }
+}
+
+void Replica::handle_store_progress() {
+  if (primary_) primary_->handle_store_progress();
+  if (buddy_) buddy_->handle_store_progress();
+  if (waiting_prepare_) try_accept_prepare();
+  if (proposal_) poll();
+}
+
+void Replica::poll() {
+  if (waiting_prepare_) try_accept_prepare();
+  if (host_.get_condition() == proto::CONDITION_FAILED_DISK) {
+    requester_.cancel_request();
+    return end_role();
+  }
+  if (primary_) primary_->poll();
+  if (proposal_) advance_proposal();
+  if (proposal_) return;
+
+  const MonotonicTime now = host_.get_runtime().get_time();
+  // A prepare that was never committed leaves a candidate that nobody talks to.
+  if (buddy_ && !is_member() && !buddy_->get_link().is_reachable() &&
+      now > buddy_->get_start_time() + 1min) {
+    end_role();
+  }
+  const auto reason = get_proposal_reason(now);
+  if (!reason) return requester_.cancel_request();
+  // A new volume has no data that a rollback could have lost.
+  const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
+  if (const auto retry_time = requester_.request(*reason, view_.epoch, is_restarted)) {
+    schedule_poll(*retry_time);
+  }
+}
+
+void Replica::end_role() {
+  const Leave leave{volume_, get_role_epoch()};
+  if (primary_) {
+    primary_->refuse_all_requests();
+    primary_->get_link().send_urgent(leave);
+  } else if (buddy_) {
+    granted_lease_end_ = std::max(granted_lease_end_, buddy_->get_link().get_granted_lease_end());
+    buddy_->get_link().send_urgent(leave);
+  } else if (proposal_) {
+    proposal_->get_link()->send_urgent(leave);
+    if (proposal_->get_step() != Proposal::Step::kCommitting) abandon_grant(leave.epoch);
+  }
+  primary_.reset();
+  buddy_.reset();
+  proposal_.reset();
+}
+
+void Replica::handle_view(const proto::VolumeView& message) {
+  VolumeView view = decode_view(message);
+  const bool is_deleted = view.primary == DiskId{} && view.buddy == DiskId{};
+  if (view.epoch < view_.epoch && !is_deleted) return;
+  if (view.has_member(disk_) && view.epoch != Epoch{}) {
+    if (get_promise() < view.epoch) {
+      return host_.retire_disk(fmt::format("volume {}: member of epoch {} with promise {}", volume_,
+                                           view.epoch, get_promise()));
+    }
+    // The copy has been released since, so the view is from a deposed leader.
+    if (!host_.get_store().find_copy(volume_)->exists) return;
+  }
+
+  const bool is_new_epoch = view.epoch != view_.epoch;
+  view_ = std::move(view);
+  const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
+  partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
+  if (is_new_epoch) {
+    requester_.reset();
+    directive_end_ = handover_end_ = {};
+  }
+  if (is_member() && view_.epoch != Epoch{} && view_.epoch == last_role_epoch_) {
+    is_restarted_ = false;
+  }
+
+  if (proposal_ && proposal_->get_epoch() == view_.epoch && !is_deleted) {
+    primary_ = std::make_unique<Primary>(host_, volume_, view_, proposal_->get_link(),
+                                         proposal_->get_joined_session());
+    proposal_.reset();
+    log_event(LogLevel::kInfo, "primary_started", "volume={} epoch={} buddy={:016x} complete={}",
+              volume_, view_.epoch, view_.buddy, view_.is_primary_complete);
+  } else if (is_deleted || get_role_epoch() < view_.epoch ||
+             (proposal_ && (is_new_epoch || !is_member()))) {
+    end_role();
+  }
+  poll();
+}
+
+void Replica::handle_grant(const proto::Grant& grant) {
+  const Epoch epoch{grant.epoch()};
+  if (epoch == get_role_epoch()) return;
+  // The need may have passed since the request.
+  const MonotonicTime now = host_.get_runtime().get_time();
+  if (!requester_.is_awaiting(grant.attempt()) || !get_proposal_reason(now)) {
+    requester_.cancel_request();
+    return abandon_grant(epoch);
+  }
+  requester_.cancel_request();
+  std::shared_ptr<PeerLink> link = host_.get_link(DiskId{grant.candidate()});
+  if (epoch <= get_promise()) {
+    abandon_grant(epoch);
+    requester_.delay_next_attempt(kHeartbeatInterval);
+  } else if (!link->is_reachable()) {
+    abandon_grant(epoch);
+    requester_.record_candidate_failure(link->get_peer());
+  } else {
+    end_role();
+    waiting_prepare_.reset();
+    last_role_epoch_ = epoch;
+    proposal_ = std::make_unique<Proposal>(host_, grant, std::move(link), is_restarted_);
+  }
+  poll();
+}
+
+void Replica::handle_refusal(const proto::Refusal& refusal) {
+  if (proposal_ && proposal_->get_attempt() == refusal.attempt()) {
+    // Earlier, it is the late answer to a repeated request.
+    if (proposal_->get_step() != Proposal::Step::kCommitting) return;
+    end_role();
+  } else if (!requester_.is_awaiting(refusal.attempt())) {
+    return;
+  }
+  const Duration delay = std::max(1ms * refusal.retry_after_milliseconds(), 10ms);
+  requester_.delay_next_attempt(delay + add_jitter(host_.get_runtime(), delay / 4));
+  poll();
+}
+
+void Replica::handle_directive(const proto::Directive& directive) {
+  if (Epoch{directive.epoch()} != view_.epoch) return;
+  directive_end_ = host_.get_runtime().get_time() + kOptionalProposalTimeout;
+  poll();
+}
+
+void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
+                             std::vector<LogEntry> tail) {
+  if (is_buddy_of(*link, prepare.epoch)) return buddy_->handle_repeated_prepare();
+  if (waiting_prepare_ && waiting_prepare_->header.epoch > prepare.epoch) return;
+  waiting_prepare_ =
+      std::make_unique<ReceivedPrepare>(ReceivedPrepare{std::move(link), prepare, std::move(tail)});
+  poll();
+}
+
+void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry) {
+  if (is_buddy_of(link, append.epoch)) buddy_->handle_append(append.watermark, std::move(entry));
+}
+
+void Replica::handle_message(PeerLink& link, const PrepareReply& reply) {
+  if (!proposal_ || proposal_->get_epoch() != reply.epoch || proposal_->get_link().get() != &link) {
+    return;
+  }
+  proposal_->handle_prepare_reply(reply);
+  poll();
+}
+
+void Replica::handle_message(PeerLink& link, const Join& join) {
+  if (is_buddy_of(link, join.epoch)) return buddy_->handle_join();
+  link.send_urgent(Leave{volume_, join.epoch});
+}
+
+void Replica::handle_message(PeerLink& link, const JoinReply& reply) {
+  if (is_primary_of(link, reply.epoch)) primary_->handle_join_reply(reply);
+}
+
+void Replica::handle_message(PeerLink& link, const Leave& leave) {
+  const bool ends_role = has_role() && get_role_epoch() == leave.epoch;
+  if (ends_role) {
+    end_role();
+    // A healthy partner leaves in order to propose, so it goes first.
+    if (has_healthy_partner()) requester_.delay_next_attempt(kFailureTimeout);
+  }
+  link.send_urgent(LeaveReply{volume_, leave.epoch});
+  handle_message(link, LeaveReply{volume_, leave.epoch});
+}
+
+void Replica::handle_message(PeerLink& link, const LeaveReply& reply) {
+  if (&link == partner_link_.get() && reply.epoch == view_.epoch) partner_left_epoch_ = reply.epoch;
+  poll();
+}
+
+void Replica::handle_message(PeerLink& link, const AppendReply& reply) {
+  if (is_primary_of(link, reply.epoch)) primary_->handle_append_reply(reply);
+}
+
+void Replica::handle_message(PeerLink& link, const Watermark& watermark) {
+  if (is_buddy_of(link, watermark.epoch)) buddy_->handle_watermark(watermark.watermark);
+}
+
+Epoch Replica::get_promise() const {
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  return copy == nullptr ? Epoch{} : copy->promise;
+}
+
+Epoch Replica::get_role_epoch() const {
+  return has_role() ? last_role_epoch_ : Epoch{};
+}
+
+bool Replica::is_primary_of(const PeerLink& link, Epoch epoch) const {
+  return primary_ && last_role_epoch_ == epoch && &primary_->get_link() == &link;
+}
+
+bool Replica::is_buddy_of(const PeerLink& link, Epoch epoch) const {
+  return buddy_ && last_role_epoch_ == epoch && &buddy_->get_link() == &link;
+}
+
+std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
+  if (!is_member() || host_.is_isolated()) return std::nullopt;
+  if (view_.epoch == Epoch{}) {
+    return view_.primary == disk_ ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
+  }
+  const bool is_awaiting_commit = buddy_ && last_role_epoch_ > view_.epoch;
+  if (is_awaiting_commit && buddy_->get_link().is_reachable() &&
+      now < buddy_->get_start_time() + kCommitWaitTimeout) {
+    return std::nullopt;
+  }
+  if (view_.is_partner_lost || !has_reachable_partner()) return proto::REASON_REPLACE_PARTNER;
+
+  const bool is_self_healthy = host_.get_condition() == proto::CONDITION_HEALTHY;
+  const bool is_partner_healthy = has_healthy_partner();
+  if (!has_role() || is_awaiting_commit) {
+    const bool is_partner_usable =
+        is_partner_healthy && !requester_.is_excluded(partner_link_->get_peer());
+    return is_partner_usable ? proto::REASON_RENEW_PAIR : proto::REASON_REPLACE_PARTNER;
+  }
+  if (buddy_ && view_.is_buddy_complete && !view_.is_primary_complete) {
+    return proto::REASON_BECOME_COMPLETE_PRIMARY;
+  }
+  if (!is_self_healthy) return std::nullopt;
+  if (!is_partner_healthy) return proto::REASON_REPLACE_PARTNER;
+  if (buddy_ && view_.is_buddy_complete && now < handover_end_) {
+    return proto::REASON_CLIENT_HANDOVER;
+  }
+  if (now < directive_end_) return proto::REASON_DIRECTIVE;
+  return std::nullopt;
+}
+
+void Replica::advance_proposal() {
+  proposal_->advance(get_partner_lease_end());
+  const DiskId candidate = proposal_->get_link()->get_peer();
+  switch (proposal_->get_step()) {
+    case Proposal::Step::kAwaitingLeaseEnd:
+      return schedule_poll(get_partner_lease_end());
+    case Proposal::Step::kCandidateFailed:
+      log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
+                volume_, last_role_epoch_, candidate);
+      end_role();
+      return requester_.record_candidate_failure(candidate);
+    case Proposal::Step::kCandidateHasLongerLog:
+      end_role();
+      return requester_.delay_next_attempt(kFailureTimeout);
+    default:
+      return;
+  }
+}
+
+void Replica::abandon_grant(Epoch epoch) {
+  proto::AbandonedGrant& grant = *host_.get_control_batch().add_abandoned_grants();
+  grant.set_volume(to_integer(volume_));
+  grant.set_epoch(to_integer(epoch));
+}
+
+MonotonicTime Replica::get_partner_lease_end() const {
+  const bool may_hold_lease = view_.buddy == disk_ && partner_left_epoch_ != view_.epoch;
+  return may_hold_lease ? granted_lease_end_ : MonotonicTime::min();
+}
+
+void Replica::try_accept_prepare() {
+  Store& store = host_.get_store();
+  std::unique_ptr<ReceivedPrepare> received = std::move(waiting_prepare_);
+  const Prepare& prepare = received->header;
+  const auto refuse = [&](PrepareOutcome outcome) {
+    received->link->send_urgent(PrepareReply{volume_, prepare.epoch, outcome});
+  };
+  const proto::ServerCondition condition = host_.get_condition();
+  if (prepare.epoch <= get_promise() || condition == proto::CONDITION_FAILED_DISK ||
+      (condition != proto::CONDITION_HEALTHY && prepare.is_other_member == 0)) {
+    return refuse(PrepareOutcome::kRefused);
+  }
+
+  const CopyState* copy = store.find_copy(volume_);
+  const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
+  // Only a restarted proposer can have lost acknowledged entries.
+  if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 &&
+      prepare.start_sequence + received->tail.size() < last_sequence) {
+    refuse(PrepareOutcome::kLongerLog);
+    end_role();
+    return requester_.delay_next_attempt(Duration::zero());
+  }
+  if (last_sequence < prepare.keep_through) {
+    return host_.retire_disk(fmt::format("volume {}: the log ends at {}, below keep_through {}",
+                                         volume_, last_sequence, prepare.keep_through));
+  }
+  const uint64_t data_bytes = count_data_bytes(received->tail);
+  if (data_bytes > 0 && !store.can_write(data_bytes)) {
+    if (condition == proto::CONDITION_FULL_DISK) return refuse(PrepareOutcome::kRefused);
+    waiting_prepare_ = std::move(received);
+    return host_.notify_when_writable(volume_);
+  }
+
+  end_role();
+  requester_.cancel_request();
+  store.accept_prepare(volume_, {prepare.epoch,
+                                 prepare.keep_through,
+                                 prepare.start_sequence,
+                                 {prepare.attach_generation, prepare.attached_client},
+                                 std::move(received->tail)});
+  last_role_epoch_ = prepare.epoch;
+  buddy_ = std::make_unique<BuddyLog>(host_, volume_, prepare.epoch, received->link);
+}
+
+void Replica::schedule_poll(MonotonicTime time) {
+  Runtime& runtime = host_.get_runtime();
+  if (!poll_timer_) poll_timer_ = runtime.create_timer([this] { poll(); });
+  poll_timer_->start(std::max(time - runtime.get_time(), Duration::zero()));
+}
+
+}  // namespace buddy

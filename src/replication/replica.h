@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/buddy_log.h"
+#include "replication/grant_requester.h"
+#include "replication/primary.h"
+#include "replication/proposal.h"
+#include "replication/volume_view.h"
+
+namespace buddy {
+
+// One volume on one server. It is a primary, a buddy, a proposer, or has no role.
+//
+// - A role lasts until either member promises a higher epoch or leaves. Asking for a grant does not
+//   end it, so a pair outlives a short fault while the control plane is down.
+// - Roles are not durable. After a restart a member has no role and proposes a new configuration.
+// - Decisions are level-triggered: poll() derives the next step from the view, the role and the
+//   link, so a lost or repeated event changes only the timing.
+class Replica {
+ public:
+  Replica(ReplicaHost& host, VolumeId volume);
+
+  const VolumeView& get_view() const { return view_; }
+  bool is_member() const { return view_.has_member(disk_); }
+  bool is_primary() const { return primary_ != nullptr; }
+  bool has_role() const { return primary_ || buddy_ || proposal_; }
+  bool has_reachable_partner() const { return partner_link_ && partner_link_->is_reachable(); }
+  // The other member could take over this server's role.
+  bool has_healthy_partner() const {
+    return has_reachable_partner() && partner_link_->get_condition() == proto::CONDITION_HEALTHY;
+  }
+  // Nothing is lost by destroying it: there is no copy, so it has granted no lease.
+  bool is_disposable() const;
+
+  void handle_request(PendingRequest request);
+  void handle_store_progress();
+  void poll();
+  void end_role();
+
+  // From the controller.
+  void handle_view(const proto::VolumeView& view);
+  void handle_grant(const proto::Grant& grant);
+  void handle_refusal(const proto::Refusal& refusal);
+  void handle_directive(const proto::Directive& directive);
+
+  // From a peer.
+  void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
+                      std::vector<LogEntry> tail);
+  void handle_append(PeerLink& link, const Append& append, LogEntry entry);
+  void handle_message(PeerLink& link, const PrepareReply& reply);
+  void handle_message(PeerLink& link, const Join& join);
+  void handle_message(PeerLink& link, const JoinReply& reply);
+  void handle_message(PeerLink& link, const Leave& leave);
+  void handle_message(PeerLink& link, const LeaveReply& reply);
+  void handle_message(PeerLink& link, const AppendReply& reply);
+  void handle_message(PeerLink& link, const Watermark& watermark);
+
+ private:
+  struct ReceivedPrepare {
+    std::shared_ptr<PeerLink> link;
+    Prepare header;
+    std::vector<LogEntry> tail;
+  };
+
+  Epoch get_promise() const;
+  Epoch get_role_epoch() const;
+  bool is_primary_of(const PeerLink& link, Epoch epoch) const;
+  bool is_buddy_of(const PeerLink& link, Epoch epoch) const;
+
+  std::optional<proto::ProposalReason> get_proposal_reason(MonotonicTime now) const;
+  void advance_proposal();
+  void abandon_grant(Epoch epoch);
+  MonotonicTime get_partner_lease_end() const;
+  void try_accept_prepare();
+  void schedule_poll(MonotonicTime time);
+
+  ReplicaHost& host_;
+  const VolumeId volume_;
+  const DiskId disk_;
+  VolumeView view_;
+  std::shared_ptr<PeerLink> partner_link_;  // To the other member in view_.
+
+  // At most one of the three is set.
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<BuddyLog> buddy_;
+  std::unique_ptr<Proposal> proposal_;
+
+  GrantRequester requester_;
+  std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For room in the store.
+  std::unique_ptr<Timer> poll_timer_;
+
+  // Until this process has been in a committed configuration, its disk may have been rolled back
+  // without a trace.
+  bool is_restarted_ = true;
+  Epoch last_role_epoch_{};
+  // The end of every lease that this server granted as a buddy of this volume.
+  MonotonicTime granted_lease_end_;
+  // The other member has left this epoch for good.
+  Epoch partner_left_epoch_{};
+  MonotonicTime directive_end_{};
+  MonotonicTime handover_end_{};
+};
+
+}  // namespace buddy

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "replication/peer_link.h"
+#include "rpc/client_messages.h"
+#include "rpc/control.pb.h"
+#include "storage/store.h"
+
+namespace buddy {
+
+class BlockRepairer;
+
+// A client request together with the way back to its sender.
+struct PendingRequest {
+  ClientRequest header;
+  Buffer data;
+  ClientId client{};
+  uint64_t session = 0;
+  MonotonicTime arrival_time{};
+};
+
+enum class ClientPresence {
+  kConnected,
+  kRecentlyConnected,  // It may be reconnecting.
+  kAbsent,
+};
+
+// What the replication code needs from the server that runs it. No call re-enters a replica.
+class ReplicaHost {
+ public:
+  virtual ~ReplicaHost() = default;
+
+  virtual Runtime& get_runtime() = 0;
+  virtual Store& get_store() = 0;
+  virtual BlockRepairer& get_repairer() = 0;
+  virtual MonotonicTime get_start_time() const = 0;
+  virtual proto::ServerCondition get_condition() const = 0;
+
+  virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;
+  // This server has several links and all are silent, so the fault is probably its own.
+  virtual bool is_isolated() const = 0;
+
+  // The batch that leaves for the control leader at the end of this loop iteration. It is lost if
+  // the session ends.
+  virtual proto::ServerMessage& get_control_batch() = 0;
+  // Identifies the current session with the control leader; 0 without one.
+  virtual uint64_t get_control_session() const = 0;
+
+  // Call Replica::handle_store_progress once all mutations so far are durable, and once the store
+  // may accept data again.
+  virtual void notify_when_durable(VolumeId volume) = 0;
+  virtual void notify_when_writable(VolumeId volume) = 0;
+
+  // The store lacks data that it once made durable. The server quarantines it.
+  virtual void retire_disk(const std::string& reason) = 0;
+
+  // Fills in reply.request_id.
+  virtual void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) = 0;
+  virtual ClientPresence get_client_presence(ClientId client) const = 0;
+};
+
+}  // namespace buddy

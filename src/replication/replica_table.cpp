@@ -1,0 +1,133 @@
+#include "replication/replica_table.h"
+
+#include "common/log.h"
+#include "replication/wire_codec.h"
+
+namespace buddy {
+
+void ReplicaTable::handle_request(PendingRequest request) {
+  const auto found = replicas_.find(request.header.volume);
+  if (found == replicas_.end()) return host_.send_reply(request, {0, ReplyStatus::kNotPrimary}, {});
+  found->second.handle_request(std::move(request));
+}
+
+template <typename Message>
+bool ReplicaTable::deliver_message(PeerLink& link, const Frame& frame) {
+  Message message;
+  if (!frame.decode_header(message)) return false;
+  get_replica(message.volume).handle_message(link, message);
+  return true;
+}
+
+bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Frame& frame) {
+  switch (frame.type) {
+    case FrameType::kAppend: {
+      Append append;
+      if (!frame.decode_header(append)) return false;
+      auto entry = decode_entry(append.entry, std::move(frame.payload));
+      if (entry) get_replica(append.volume).handle_append(*link, append, std::move(*entry));
+      return entry.has_value();
+    }
+    case FrameType::kPrepare: {
+      Prepare prepare;
+      if (!frame.decode_header(prepare)) return false;
+      auto tail = decode_tail(frame.payload, prepare.start_sequence);
+      if (tail) get_replica(prepare.volume).handle_prepare(link, prepare, std::move(*tail));
+      return tail.has_value();
+    }
+    case FrameType::kBlockRequest: {
+      BlockRequest request;
+      if (!frame.decode_header(request)) return false;
+      host_.get_repairer().handle_request(link, request);
+      return true;
+    }
+    case FrameType::kBlockReply: {
+      BlockReply reply;
+      if (!frame.decode_header(reply)) return false;
+      host_.get_repairer().handle_reply(link->get_peer(), reply, std::move(frame.payload));
+      return true;
+    }
+    case FrameType::kAppendReply:
+      return deliver_message<AppendReply>(*link, frame);
+    case FrameType::kWatermark:
+      return deliver_message<Watermark>(*link, frame);
+    case FrameType::kPrepareReply:
+      return deliver_message<PrepareReply>(*link, frame);
+    case FrameType::kJoin:
+      return deliver_message<Join>(*link, frame);
+    case FrameType::kJoinReply:
+      return deliver_message<JoinReply>(*link, frame);
+    case FrameType::kLeave:
+      return deliver_message<Leave>(*link, frame);
+    case FrameType::kLeaveReply:
+      return deliver_message<LeaveReply>(*link, frame);
+    default:
+      return false;
+  }
+}
+
+void ReplicaTable::handle_controller_message(const proto::ControllerMessage& message) {
+  for (const auto& view : message.views()) get_replica(VolumeId{view.volume()}).handle_view(view);
+  for (const auto& grant : message.grants()) {
+    get_replica(VolumeId{grant.volume()}).handle_grant(grant);
+  }
+  for (const auto& refusal : message.refusals()) {
+    get_replica(VolumeId{refusal.volume()}).handle_refusal(refusal);
+  }
+  for (const auto& directive : message.directives()) {
+    get_replica(VolumeId{directive.volume()}).handle_directive(directive);
+  }
+}
+
+bool ReplicaTable::release_copy(VolumeId volume, Epoch number) {
+  Store& store = host_.get_store();
+  const CopyState* copy = store.find_copy(volume);
+  if (copy != nullptr && number <= std::max(copy->promise, copy->fill_fence)) return false;
+  get_replica(volume).end_role();
+  replicas_.erase(volume);
+  store.release_copy(volume, number);
+  log_event(LogLevel::kInfo, "copy_released", "volume={} number={}", volume, number);
+  return true;
+}
+
+void ReplicaTable::handle_store_progress() {
+  const StorePosition durable_position = host_.get_store().get_durable_position();
+  while (!durability_waiters_.empty() && durability_waiters_.front().first <= durable_position) {
+    const VolumeId volume = durability_waiters_.front().second;
+    durability_waiters_.pop_front();
+    notify_replica(volume);
+  }
+  for (size_t count = capacity_waiters_.size(); count > 0; --count) {
+    const VolumeId volume = capacity_waiters_.front();
+    capacity_waiters_.pop_front();
+    capacity_waiter_set_.erase(volume);
+    notify_replica(volume);
+  }
+}
+
+void ReplicaTable::poll() {
+  for (auto position = replicas_.begin(); position != replicas_.end();) {
+    position->second.poll();
+    position = position->second.is_disposable() ? replicas_.erase(position) : std::next(position);
+  }
+}
+
+void ReplicaTable::notify_when_durable(VolumeId volume) {
+  durability_waiters_.emplace_back(host_.get_store().get_position(), volume);
+}
+
+void ReplicaTable::notify_when_writable(VolumeId volume) {
+  if (capacity_waiter_set_.insert(volume).second) capacity_waiters_.push_back(volume);
+}
+
+Replica& ReplicaTable::get_replica(VolumeId volume) {
+  return replicas_.try_emplace(volume, host_, volume).first->second;
+}
+
+void ReplicaTable::notify_replica(VolumeId volume) {
+  if (const auto found = replicas_.find(volume); found != replicas_.end()) {
+    found->second.handle_store_progress();
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "replication/replica.h"
+
+namespace buddy {
+
+// All replicas of one disk. Routes messages and store notifications to them.
+class ReplicaTable {
+ public:
+  explicit ReplicaTable(ReplicaHost& host) : host_(host) {}
+
+  const std::map<VolumeId, Replica>& get_replicas() const { return replicas_; }
+
+  void handle_request(PendingRequest request);
+  // Returns false if the frame is malformed.
+  bool handle_peer_frame(const std::shared_ptr<PeerLink>& link, Frame& frame);
+  // Handles the views, grants, refusals and directives.
+  void handle_controller_message(const proto::ControllerMessage& message);
+  // Returns whether the copy was deleted. A delayed release is refused.
+  bool release_copy(VolumeId volume, Epoch number);
+  void handle_store_progress();
+  void poll();
+
+  void notify_when_durable(VolumeId volume);
+  void notify_when_writable(VolumeId volume);
+
+ private:
+  Replica& get_replica(VolumeId volume);
+  void notify_replica(VolumeId volume);
+  template <typename Message>
+  bool deliver_message(PeerLink& link, const Frame& frame);
+
+  ReplicaHost& host_;
+  std::map<VolumeId, Replica> replicas_;
+  std::deque<std::pair<StorePosition, VolumeId>> durability_waiters_;
+  // In arrival order, so that a heavy writer cannot starve another volume of store capacity.
+  std::deque<VolumeId> capacity_waiters_;
+  std::set<VolumeId> capacity_waiter_set_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "common/identifiers.h"
+
+namespace buddy {
+
+// This server's latest knowledge of the controller's record of a volume.
+struct VolumeView {
+  Epoch epoch{};
+  DiskId primary{};
+  DiskId buddy{};
+  bool is_primary_complete = false;
+  bool is_buddy_complete = false;
+  bool is_partner_lost = false;
+  uint64_t size_bytes = 0;
+  std::vector<DiskId> retained;
+
+  bool has_member(DiskId disk) const { return disk == primary || disk == buddy; }
+  DiskId get_partner(DiskId member) const { return member == primary ? buddy : primary; }
+
+  std::vector<DiskId> list_other_copies(DiskId disk) const {
+    std::vector<DiskId> copies = {primary, buddy};
+    copies.insert(copies.end(), retained.begin(), retained.end());
+    std::erase(copies, disk);
+    std::erase(copies, DiskId{});
+    if (is_partner_lost) std::erase(copies, get_partner(disk));
+    return copies;
+  }
+};
+
+}  // namespace buddy

@@ -1,0 +1,133 @@
+#include "replication/wire_codec.h"
+
+#include <algorithm>
+
+namespace buddy {
+namespace {
+
+bool is_valid_block_range(uint64_t first_block, uint64_t block_count, uint64_t max_block_count) {
+  return block_count > 0 && block_count <= max_block_count &&
+         first_block <= kMaxVolumeBlocks - block_count;
+}
+
+std::byte* copy_bytes(ByteSpan bytes, std::byte* destination) {
+  return std::ranges::copy(bytes, destination).out;
+}
+
+// Takes block_count blocks from the front of `remainder`, which is a suffix of `payload`.
+std::optional<Buffer> consume_blocks(const Buffer& payload, ByteSpan& remainder,
+                                     uint64_t block_count) {
+  if (block_count > remainder.size() / kBlockBytes) return std::nullopt;
+  if (block_count == 0) return Buffer();
+  Buffer data = payload.slice(payload.size() - remainder.size(), block_count * kBlockBytes);
+  remainder = remainder.subspan(data.size());
+  return data;
+}
+
+}  // namespace
+
+EntryHeader encode_entry_header(const LogEntry& entry) {
+  const bool is_attach = entry.kind == EntryKind::kAttach;
+  return {entry.sequence, to_integer(entry.kind),
+          is_attach ? entry.attachment.generation : entry.first_block,
+          is_attach ? to_integer(entry.attachment.client) : entry.block_count};
+}
+
+std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
+  if (header.kind == to_integer(EntryKind::kAttach) && data.empty()) {
+    return LogEntry{
+        .sequence = header.sequence,
+        .kind = EntryKind::kAttach,
+        .attachment = {header.first_block_or_generation, ClientId{header.block_count_or_client}}};
+  }
+  const bool is_write = header.kind == to_integer(EntryKind::kWrite);
+  const uint64_t block_count = header.block_count_or_client;
+  if ((!is_write && header.kind != to_integer(EntryKind::kZero)) ||
+      !is_valid_block_range(header.first_block_or_generation, block_count,
+                            is_write ? kMaxEntryBlocks : kMaxVolumeBlocks) ||
+      data.size() != (is_write ? block_count * kBlockBytes : 0)) {
+    return std::nullopt;
+  }
+  return LogEntry{.sequence = header.sequence,
+                  .kind = static_cast<EntryKind>(header.kind),
+                  .first_block = header.first_block_or_generation,
+                  .block_count = block_count,
+                  .data = std::move(data)};
+}
+
+Buffer encode_tail(const std::deque<LogEntry>& tail) {
+  Buffer payload = Buffer::allocate(tail.size() * sizeof(EntryHeader) + count_data_bytes(tail));
+  std::byte* cursor = payload.data();
+  for (const LogEntry& entry : tail) {
+    cursor = copy_bytes(encode_struct(encode_entry_header(entry)), cursor);
+    cursor = copy_bytes(entry.data.span(), cursor);
+  }
+  return payload;
+}
+
+std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence) {
+  if (start_sequence >= kMaxSequence - kMaxTailEntries) return std::nullopt;
+  std::vector<LogEntry> tail;
+  ByteSpan remainder = payload.span();
+  while (!remainder.empty()) {
+    EntryHeader header;
+    if (tail.size() == kMaxTailEntries || !consume_struct(remainder, header) ||
+        header.sequence != start_sequence + tail.size() + 1) {
+      return std::nullopt;
+    }
+    const bool has_data = header.kind == to_integer(EntryKind::kWrite);
+    auto data = consume_blocks(payload, remainder, has_data ? header.block_count_or_client : 0);
+    auto entry = data ? decode_entry(header, std::move(*data)) : std::nullopt;
+    if (!entry) return std::nullopt;
+    tail.push_back(std::move(*entry));
+  }
+  if (count_data_bytes(tail) > kMaxTailBytes) return std::nullopt;
+  return tail;
+}
+
+Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents) {
+  const ByteSpan range_bytes = std::as_bytes(ranges.get_ranges());
+  Buffer payload = Buffer::allocate(range_bytes.size() + extents.size() * sizeof(ExtentHeader) +
+                                    count_data_bytes(extents));
+  std::byte* cursor = copy_bytes(range_bytes, payload.data());
+  for (const Extent& extent : extents) {
+    const ExtentHeader header{extent.first_block, extent.block_count, extent.version,
+                              to_integer(extent.kind)};
+    cursor = copy_bytes(encode_struct(header), cursor);
+    cursor = copy_bytes(extent.data.span(), cursor);
+  }
+  return payload;
+}
+
+std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t range_count) {
+  if (range_count > kMaxFillRanges) return std::nullopt;
+  FillPayload decoded;
+  ByteSpan remainder = payload.span();
+  for (uint64_t index = 0; index < range_count; ++index) {
+    SequenceRange range;
+    if (!consume_struct(remainder, range)) return std::nullopt;
+    decoded.ranges.add(range);
+  }
+  uint64_t minimum_block = 0;
+  while (!remainder.empty()) {
+    ExtentHeader header;
+    if (!consume_struct(remainder, header) || header.kind < to_integer(ExtentKind::kData) ||
+        header.kind > to_integer(ExtentKind::kDamaged)) {
+      return std::nullopt;
+    }
+    const auto kind = static_cast<ExtentKind>(header.kind);
+    auto data =
+        consume_blocks(payload, remainder, kind == ExtentKind::kData ? header.block_count : 0);
+    if (!data || !decoded.ranges.contains(header.version) || header.first_block < minimum_block ||
+        !is_valid_block_range(header.first_block, header.block_count,
+                              kind == ExtentKind::kZero ? kMaxVolumeBlocks : kMaxEntryBlocks)) {
+      return std::nullopt;
+    }
+    minimum_block = header.first_block + header.block_count;
+    decoded.extents.push_back(
+        {kind, header.first_block, header.block_count, header.version, std::move(*data)});
+  }
+  return decoded;
+}
+
+}  // namespace buddy

@@ -1,0 +1,37 @@
+#pragma once
+
+// Converts log entries and extents to and from frames. The decoders validate everything that the
+// store requires of its arguments.
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "rpc/fill_messages.h"
+#include "rpc/peer_messages.h"
+#include "storage/store.h"
+
+namespace buddy {
+
+EntryHeader encode_entry_header(const LogEntry& entry);
+std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data);
+
+Buffer encode_tail(const std::deque<LogEntry>& tail);
+// The entries must be consecutive from start_sequence + 1, and within the tail limits.
+std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence);
+
+struct FillPayload {
+  SequenceRanges ranges;
+  std::vector<Extent> extents;
+};
+
+Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents);
+std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t range_count);
+
+uint64_t count_data_bytes(const auto& entries_or_extents) {
+  uint64_t size_bytes = 0;
+  for (const auto& element : entries_or_extents) size_bytes += element.data.size();
+  return size_bytes;
+}
+
+}  // namespace buddy

@@ -1,0 +1,50 @@
+#pragma once
+
+// The protocol from a fill source to the target's fill port. One channel carries all fills of that
+// flow. The target answers each frame with one FillReply.
+
+#include <cstdint>
+
+#include "common/identifiers.h"
+#include "rpc/frame_type.h"
+
+namespace buddy {
+
+// Starts or resumes a fill. The payload is an array of SequenceRange.
+struct FillOpen {
+  static constexpr FrameType kType = FrameType::kFillOpen;
+  VolumeId volume{};
+  Epoch number{};
+  DiskId target{};
+};
+
+struct ExtentHeader {
+  uint64_t first_block = 0;
+  uint64_t block_count = 0;
+  Sequence version = 0;
+  uint64_t kind = 0;
+};
+
+// All matching blocks in [first_block, next_block). The payload is range_count SequenceRange
+// values, then each extent's ExtentHeader and data. The last frame has next_block kMaxVolumeBlocks.
+struct FillData {
+  static constexpr FrameType kType = FrameType::kFillData;
+  VolumeId volume{};
+  Epoch number{};
+  uint64_t first_block = 0;
+  uint64_t next_block = 0;
+  uint64_t range_count = 0;
+};
+
+struct FillReply {
+  static constexpr FrameType kType = FrameType::kFillReply;
+  VolumeId volume{};
+  Epoch number{};
+  // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
+  uint64_t next_block = 0;
+  uint32_t is_refused = 0;
+  // The target's foreground latency has risen.
+  uint32_t is_congested = 0;
+};
+
+}  // namespace buddy

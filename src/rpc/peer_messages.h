@@ -1,0 +1,143 @@
+#pragma once
+
+// The protocol on the link between two servers. There is one frame per volume and step; the channel
+// batches them. Heartbeats, joins, leaves and prepare replies are urgent frames, and leases rely on
+// their mutual order: a Leave arrives before every heartbeat that was sent after it.
+
+#include <cstdint>
+
+#include "common/identifiers.h"
+#include "rpc/frame_type.h"
+
+namespace buddy {
+
+// The first frame in each direction.
+struct PeerHello {
+  static constexpr FrameType kType = FrameType::kPeerHello;
+  DiskId sender{};
+  DiskId receiver{};
+};
+
+struct PeerHeartbeat {
+  static constexpr FrameType kType = FrameType::kPeerHeartbeat;
+  int64_t sent_time = 0;  // The sender's monotonic clock, in nanoseconds.
+  // The latest sent_time received on this channel. It renews the receiver's lease.
+  int64_t echoed_time = 0;
+  uint32_t condition = 0;  // A proto::ServerCondition.
+  uint16_t has_echo = 0;
+  uint8_t requests_reply = 0;
+  uint8_t needs_link = 0;
+};
+
+// Primary to buddy: continue `epoch` on this channel.
+struct Join {
+  static constexpr FrameType kType = FrameType::kJoin;
+  VolumeId volume{};
+  Epoch epoch{};
+};
+
+// A buddy that cannot continue answers with Leave instead.
+struct JoinReply {
+  static constexpr FrameType kType = FrameType::kJoinReply;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence received_sequence = 0;
+  Sequence durable_sequence = 0;
+};
+
+// The sender will never act in `epoch` again.
+struct Leave {
+  static constexpr FrameType kType = FrameType::kLeave;
+  VolumeId volume{};
+  Epoch epoch{};
+};
+
+// Neither will the receiver of the Leave, so its lease need not be waited out.
+struct LeaveReply {
+  static constexpr FrameType kType = FrameType::kLeaveReply;
+  VolumeId volume{};
+  Epoch epoch{};
+};
+
+// A LogEntry without its data.
+struct EntryHeader {
+  Sequence sequence = 0;
+  uint64_t kind = 0;
+  uint64_t first_block_or_generation = 0;
+  uint64_t block_count_or_client = 0;
+};
+
+// The payload is the entry's data.
+struct Append {
+  static constexpr FrameType kType = FrameType::kAppend;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence watermark = 0;
+  EntryHeader entry;
+};
+
+struct AppendReply {
+  static constexpr FrameType kType = FrameType::kAppendReply;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence durable_sequence = 0;
+};
+
+// Carries the watermark when no Append follows.
+struct Watermark {
+  static constexpr FrameType kType = FrameType::kWatermark;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence watermark = 0;
+};
+
+// The payload is the tail: for each entry, its EntryHeader and its data.
+struct Prepare {
+  static constexpr FrameType kType = FrameType::kPrepare;
+  VolumeId volume{};
+  Epoch epoch{};
+  Sequence start_sequence = 0;
+  Sequence keep_through = 0;
+  uint64_t attach_generation = 0;
+  ClientId attached_client{};
+  uint32_t is_other_member = 0;
+  uint32_t is_proposer_restarted = 0;
+};
+
+enum class PrepareOutcome : uint64_t {
+  kAccepted = 1,  // Also joins the epoch on this channel.
+  kRefused,
+  kLongerLog,  // The candidate is the other member, and proposes instead.
+};
+
+struct PrepareReply {
+  static constexpr FrameType kType = FrameType::kPrepareReply;
+  VolumeId volume{};
+  Epoch epoch{};
+  PrepareOutcome outcome{};
+  uint64_t durable_position = 0;
+};
+
+// Asks for an intact copy of one version of a block.
+struct BlockRequest {
+  static constexpr FrameType kType = FrameType::kBlockRequest;
+  VolumeId volume{};
+  uint64_t request_id = 0;
+  uint64_t block = 0;
+  Sequence version = 0;
+};
+
+enum class BlockOutcome : uint64_t {
+  kFound = 1,   // The payload is the block.
+  kSuperseded,  // A later version is committed.
+  kAbsent,      // Not stored, or damaged here too.
+  kUnknown,     // The version may be in the tail, or the disk has failed.
+};
+
+struct BlockReply {
+  static constexpr FrameType kType = FrameType::kBlockReply;
+  uint64_t request_id = 0;
+  BlockOutcome outcome{};
+};
+
+}  // namespace buddy

@@ -1,0 +1,121 @@
+#include "server/client_sessions.h"
+
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kPresenceTimeout = 3 * kClientKeepaliveInterval;
+// After its channel has closed, a live client reconnects within this time.
+constexpr Duration kReconnectTimeout = 2 * kClientKeepaliveInterval;
+constexpr Duration kSilentSessionTimeout = 2min;
+constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
+constexpr Duration kResumeCheckInterval = 5ms;
+
+}  // namespace
+
+class ClientSessions::Session final : public Connection::Handler {
+ public:
+  Session(ClientSessions& owner, uint64_t number, ClientId client,
+          std::unique_ptr<Connection> connection)
+      : owner_(owner), number_(number), client_(client), connection_(std::move(connection)) {
+    connection_->set_handler(*this);
+  }
+
+  ClientId get_client() const { return client_; }
+  Channel& get_channel() const { return connection_->get_channel(); }
+
+  // Returns whether receiving is paused.
+  bool apply_back_pressure() {
+    const bool is_full = get_channel().get_unsent_bytes() > kMaxUnsentReplyBytes;
+    if (is_full != is_paused_) get_channel().set_receive_paused(is_full);
+    is_paused_ = is_full;
+    return is_paused_;
+  }
+
+ private:
+  void handle_frame(Connection& /*connection*/, Frame& frame) override {
+    ClientRequest header;
+    ClientPing ping;
+    if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
+      owner_.on_request_({header, std::move(frame.payload), client_, number_,
+                          get_channel().get_last_receive_time()});
+    } else if (frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
+      get_channel().send(ping, {}, Priority::kUrgent);
+    } else {
+      log_event(LogLevel::kWarning, "client_frame_invalid", "client={:016x} type={}", client_,
+                frame.type);
+      return owner_.close_session(number_);
+    }
+    if (apply_back_pressure()) owner_.resume_timer_->start(kResumeCheckInterval);
+  }
+
+  void handle_close(Connection& /*connection*/, const Error& /*error*/) override {
+    owner_.close_session(number_);
+  }
+
+  ClientSessions& owner_;
+  const uint64_t number_;
+  const ClientId client_;
+  std::unique_ptr<Connection> connection_;
+  bool is_paused_ = false;
+};
+
+ClientSessions::ClientSessions(Runtime& runtime, DiskId disk,
+                               std::function<void(PendingRequest)> on_request)
+    : runtime_(runtime),
+      disk_(disk),
+      on_request_(std::move(on_request)),
+      resume_timer_(runtime.create_timer([this] { resume_drained_sessions(); })) {}
+
+ClientSessions::~ClientSessions() = default;
+
+void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
+                                       const Frame& first_frame) {
+  ClientHello hello;
+  if (!first_frame.decode_header(hello) || hello.server != disk_ || hello.client == ClientId{}) {
+    return;
+  }
+  const uint64_t number = ++session_count_;
+  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, std::move(connection));
+}
+
+void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {
+  if (const auto found = sessions_.find(session); found != sessions_.end()) {
+    found->second->get_channel().send(reply, std::move(payload));
+  }
+}
+
+ClientPresence ClientSessions::get_presence(ClientId client) const {
+  const MonotonicTime threshold = runtime_.get_time() - kPresenceTimeout;
+  for (const auto& [number, session] : sessions_) {
+    if (session->get_client() == client &&
+        session->get_channel().get_last_receive_time() > threshold) {
+      return ClientPresence::kConnected;
+    }
+  }
+  return close_times_.contains(client) ? ClientPresence::kRecentlyConnected
+                                       : ClientPresence::kAbsent;
+}
+
+void ClientSessions::maintain() {
+  const MonotonicTime now = runtime_.get_time();
+  std::erase_if(close_times_,
+                [now](const auto& entry) { return now > entry.second + kReconnectTimeout; });
+  std::erase_if(sessions_, [now](const auto& entry) {
+    return now > entry.second->get_channel().get_last_receive_time() + kSilentSessionTimeout;
+  });
+}
+
+void ClientSessions::close_session(uint64_t session) {
+  close_times_[sessions_.at(session)->get_client()] = runtime_.get_time();
+  sessions_.erase(session);
+}
+
+void ClientSessions::resume_drained_sessions() {
+  for (const auto& [number, session] : sessions_) {
+    if (session->apply_back_pressure()) resume_timer_->start(kResumeCheckInterval);
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "replication/replica_host.h"
+#include "server/connection.h"
+
+namespace buddy {
+
+// The channels from clients. A client that does not read its replies is not read from either.
+class ClientSessions {
+ public:
+  ClientSessions(Runtime& runtime, DiskId disk, std::function<void(PendingRequest)> on_request);
+  ~ClientSessions();
+
+  void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
+  // Discards the reply if the session has ended.
+  void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
+  ClientPresence get_presence(ClientId client) const;
+  size_t get_session_count() const { return sessions_.size(); }
+
+  // Call every kHeartbeatInterval.
+  void maintain();
+
+ private:
+  class Session;
+
+  void close_session(uint64_t session);
+  void resume_drained_sessions();
+
+  Runtime& runtime_;
+  const DiskId disk_;
+  std::function<void(PendingRequest)> on_request_;
+  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  uint64_t session_count_ = 0;
+  std::map<ClientId, MonotonicTime> close_times_;
+  std::unique_ptr<Timer> resume_timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,146 @@
+#include "server/control_session.h"
+
+#include <tuple>
+
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kRegistrationRetryDelay = 1s;
+// A new term is saved at once, a new index at most this often.
+constexpr Duration kSaveInterval = 10s;
+
+}  // namespace
+
+ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, Store& store,
+                               Handlers handlers)
+    : runtime_(runtime),
+      options_(options),
+      store_(store),
+      handlers_(std::move(handlers)),
+      incarnation_(runtime.generate_random() | 1),
+      batch_timer_(runtime.create_timer([this] { send_batch(); })),
+      registration_timer_(runtime.create_timer([this] { send_registration(); })),
+      connection_(
+          connect_controllers(runtime, options.controller_addresses, options.credential,
+                              {.on_session_started = [this] { start_session(); },
+                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+  // A new store has no record.
+  ByteSpan bytes = std::as_bytes(std::span(store.get_owner_record()));
+  std::ignore = consume_struct(bytes, record_);
+}
+
+uint64_t ControlSession::get_session() const {
+  return is_accepted_ && !is_refused_ && connection_->has_session() ? session_count_ : 0;
+}
+
+proto::ServerMessage& ControlSession::get_batch() {
+  if (!batch_timer_->is_started()) batch_timer_->start(Duration::zero());
+  return batch_;
+}
+
+void ControlSession::send_heartbeat() {
+  proto::ServerMessage message;
+  fill_heartbeat(*message.mutable_heartbeat());
+  connection_->send_to_leader(FrameType::kServerMessage, message);
+  connection_->send_to_standbys(FrameType::kServerMessage, message);
+}
+
+void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
+  heartbeat.set_disk(to_integer(store_.get_disk_id()));
+  heartbeat.set_incarnation(incarnation_);
+  heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
+  heartbeat.set_durable_position(store_.get_durable_position());
+  heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);
+  handlers_.complete_heartbeat(heartbeat);
+}
+
+void ControlSession::start_session() {
+  ++session_count_;
+  is_refused_ = false;
+  batch_.Clear();
+  registration_timer_->stop();
+  handlers_.on_session_started();
+  send_registration();
+}
+
+void ControlSession::send_registration() {
+  proto::ServerMessage message;
+  proto::Register& registration = *message.mutable_registration();
+  proto::ServerDescription& description = *registration.mutable_description();
+  description.set_name(options_.name);
+  description.set_loop_index(options_.loop_index);
+  description.set_loop_count(options_.loop_count);
+  description.set_zone(options_.zone);
+  description.set_rack(options_.rack);
+  description.set_address(options_.address);
+  description.set_fill_address(options_.fill_address);
+  description.set_capacity_bytes(store_.get_space_usage().capacity_bytes);
+  registration.set_is_first(!is_accepted_);
+  registration.set_cluster_id(record_.cluster_id);
+  proto::LogPosition& position = *registration.mutable_seen_position();
+  position.set_term(record_.term);
+  position.set_index(record_.index);
+  position.set_term_nonce(record_.term_nonce);
+  fill_heartbeat(*message.mutable_heartbeat());
+  connection_->send_to_leader(FrameType::kServerMessage, message);
+}
+
+void ControlSession::send_batch() {
+  if (get_session() != 0) {
+    handlers_.complete_batch(batch_);
+    connection_->send_to_leader(FrameType::kServerMessage, batch_);
+  }
+  batch_.Clear();
+}
+
+void ControlSession::handle_frame(const Frame& frame) {
+  proto::ControllerMessage message;
+  if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) {
+    return log_event(LogLevel::kWarning, "controller_frame_invalid", "type={}", frame.type);
+  }
+  // After a restart, a deposed leader may be the first to answer.
+  const bool is_deposed = connection_->get_term() < record_.term;
+  if (message.has_register_reply() &&
+      (!is_deposed || message.register_reply().outcome() == proto::REGISTRATION_REFUSED)) {
+    handle_register_reply(message.register_reply());
+  }
+  if (is_deposed || get_session() == 0) return;
+  remember_position(message.position());
+  handlers_.on_message(message);
+}
+
+void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
+  is_refused_ = reply.outcome() != proto::REGISTRATION_ACCEPTED;
+  if (reply.outcome() == proto::REGISTRATION_DISK_RETIRED) {
+    return handlers_.on_retired(reply.message());
+  }
+  if (is_refused_) {
+    log_event(LogLevel::kError, "registration_refused", "reason=\"{}\"", reply.message());
+    return registration_timer_->start(add_jitter(runtime_, kRegistrationRetryDelay));
+  }
+  if (!std::exchange(is_accepted_, true)) {
+    log_event(LogLevel::kInfo, "registration_accepted", "disk={:016x} term={}",
+              store_.get_disk_id(), connection_->get_term());
+  }
+  if (std::exchange(record_.cluster_id, reply.cluster_id()) != reply.cluster_id()) save_record();
+}
+
+void ControlSession::remember_position(const proto::LogPosition& position) {
+  if (std::pair(position.term(), position.index()) <= std::pair(record_.term, record_.index)) {
+    return;
+  }
+  const bool is_new_term = position.term() != record_.term;
+  record_.term = position.term();
+  record_.index = position.index();
+  record_.term_nonce = position.term_nonce();
+  if (is_new_term || runtime_.get_time() >= next_save_time_) save_record();
+}
+
+void ControlSession::save_record() {
+  next_save_time_ = runtime_.get_time() + kSaveInterval;
+  store_.set_owner_record({reinterpret_cast<const char*>(&record_), sizeof(record_)});
+}
+
+}  // namespace buddy

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "rpc/control.pb.h"
+#include "rpc/controller_connection.h"
+#include "server/server_options.h"
+#include "storage/store.h"
+
+namespace buddy {
+
+// A server's conversation with the controllers: registration, heartbeats and outgoing batches. It
+// also remembers, durably, the cluster and the highest control-log position that it has seen.
+class ControlSession {
+ public:
+  struct Handlers {
+    // A session began. Orders and leases of the previous one are void.
+    std::function<void()> on_session_started;
+    std::function<void(const proto::ControllerMessage&)> on_message;
+    std::function<void(const std::string& reason)> on_retired;
+    // Adds the server's state to a heartbeat, and to a batch that is about to leave.
+    std::function<void(proto::Heartbeat&)> complete_heartbeat;
+    std::function<void(proto::ServerMessage&)> complete_batch;
+  };
+
+  ControlSession(Runtime& runtime, const ServerOptions& options, Store& store, Handlers handlers);
+
+  // Until a controller has checked that the disk is not old, the store must not change.
+  bool is_accepted() const { return is_accepted_; }
+  // 0 without a session, or before the first acceptance.
+  uint64_t get_session() const;
+
+  // Leaves at the end of this loop iteration.
+  proto::ServerMessage& get_batch();
+  // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
+  void send_heartbeat();
+
+ private:
+  // The format of the store's owner record.
+  struct DurableRecord {
+    uint64_t format_version = 1;
+    uint64_t cluster_id = 0;
+    uint64_t term = 0;
+    uint64_t index = 0;
+    uint64_t term_nonce = 0;
+  };
+
+  void fill_heartbeat(proto::Heartbeat& heartbeat);
+  void start_session();
+  void send_registration();
+  void send_batch();
+  void handle_frame(const Frame& frame);
+  void handle_register_reply(const proto::RegisterReply& reply);
+  void remember_position(const proto::LogPosition& position);
+  void save_record();
+
+  Runtime& runtime_;
+  const ServerOptions& options_;
+  Store& store_;
+  Handlers handlers_;
+  const uint64_t incarnation_;
+  bool is_accepted_ = false;
+  bool is_refused_ = false;
+  uint64_t session_count_ = 0;
+  DurableRecord record_;
+  MonotonicTime next_save_time_ = MonotonicTime::min();
+  proto::ServerMessage batch_;
+  std::unique_ptr<Timer> batch_timer_;
+  std::unique_ptr<Timer> registration_timer_;
+  std::unique_ptr<ControllerConnection> connection_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,42 @@
+#include "server/copy_reporter.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kFirstReportDelay = 3s;
+constexpr Duration kReportInterval = 4s;
+constexpr Duration kFullReportInterval = 1min;
+
+}  // namespace
+
+void CopyReporter::maintain() {
+  Runtime& runtime = host_.get_runtime();
+  const MonotonicTime now = runtime.get_time();
+  if (session_ != host_.get_control_session()) {
+    session_ = host_.get_control_session();
+    next_report_time_ = next_full_report_time_ = now + add_jitter(runtime, kFirstReportDelay);
+  }
+  if (session_ == 0 || now < next_report_time_) return;
+  next_report_time_ = now + kReportInterval;
+  if (now >= next_full_report_time_) {
+    next_full_report_time_ = now + kFullReportInterval;
+    reported_bytes_.clear();
+  }
+
+  const Store& store = host_.get_store();
+  std::map<VolumeId, uint64_t> current_bytes;
+  for (const VolumeId volume : store.list_copies()) {
+    const CopyState& copy = *store.find_copy(volume);
+    current_bytes.emplace_hint(current_bytes.end(), volume, copy.stored_bytes);
+    const auto reported = reported_bytes_.find(volume);
+    if (reported != reported_bytes_.end() && reported->second == copy.stored_bytes) continue;
+    proto::CopyReport& report = *host_.get_control_batch().add_copy_reports();
+    report.set_volume(to_integer(volume));
+    report.set_stored_bytes(copy.stored_bytes);
+    report.set_promise(to_integer(copy.promise));
+    report.set_last_sequence(copy.get_last_sequence());
+  }
+  reported_bytes_ = std::move(current_bytes);
+}
+
+}  // namespace buddy

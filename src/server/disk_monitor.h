@@ -1,0 +1,23 @@
+#pragma once
+
+#include "common/units.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// Judges a disk by its I/O progress, since a server with a hung disk still sends heartbeats.
+class DiskMonitor {
+ public:
+  // Call every kHeartbeatInterval. Returns the disk's condition.
+  proto::ServerCondition observe(Duration oldest_io_age, bool is_full, MonotonicTime now);
+  // Permanent, because a failed write cannot be retried safely.
+  void record_failure() { has_failed_ = true; }
+
+ private:
+  bool has_failed_ = false;
+  // Smoothed share of the observations that found a slow operation.
+  double slow_share_ = 0;
+  MonotonicTime slow_end_ = MonotonicTime::min();
+};
+
+}  // namespace buddy

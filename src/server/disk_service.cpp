@@ -1,0 +1,236 @@
+#include "server/disk_service.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kTicksPerSecond = 1s / kHeartbeatInterval;
+
+bool has_cluster_access(const Connection& connection) {
+  return connection.get_channel().get_peer_access() == AccessLevel::kCluster;
+}
+
+}  // namespace
+
+DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& store,
+                         std::function<void(const std::string&)> on_retired)
+    : runtime_(runtime),
+      options_(options),
+      store_(store),
+      on_retired_(std::move(on_retired)),
+      start_time_(runtime.get_time()),
+      poll_timer_(runtime.create_timer([this] { replicas_.poll(); })),
+      tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
+      links_(make_link_context(), addresses_),
+      clients_(runtime, store.get_disk_id(),
+               [this](PendingRequest request) { replicas_.handle_request(std::move(request)); }),
+      control_(runtime, options, store, make_control_handlers()),
+      repairer_(*this),
+      replicas_(*this),
+      fill_sender_({*this, options.credential, addresses_, statistics_}),
+      fill_receiver_(*this, congestion_),
+      scrubber_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
+      copy_reporter_(*this),
+      acceptor_(runtime, options.credential,
+                [this](std::unique_ptr<Connection> connection, Frame& frame) {
+                  route_connection(std::move(connection), frame);
+                }),
+      fill_acceptor_(runtime, options.credential,
+                     [this](std::unique_ptr<Connection> connection, Frame& frame) {
+                       if (has_cluster_access(*connection) && frame.type == FrameType::kFillOpen) {
+                         fill_receiver_.accept_connection(std::move(connection), frame);
+                       }
+                     }) {
+  const auto on_progress = [this] {
+    replicas_.handle_store_progress();
+    fill_receiver_.handle_store_progress();
+  };
+  const auto on_failed = [this](const Error& error) {
+    log_event(LogLevel::kError, "disk_failed", "error=\"{}\"", error.message);
+    disk_monitor_.record_failure();
+    update_condition();
+  };
+  store_.set_handlers({on_progress, on_failed});
+  tick_timer_->start(add_jitter(runtime, kHeartbeatInterval));
+}
+
+void DiskService::accept_stream(std::unique_ptr<Stream> stream) {
+  if (control_.is_accepted()) acceptor_.accept(std::move(stream));
+}
+
+void DiskService::accept_fill_stream(std::unique_ptr<Stream> stream) {
+  if (control_.is_accepted()) fill_acceptor_.accept(std::move(stream));
+}
+
+void DiskService::start_handover() {
+  is_stopping_ = true;
+  update_condition();
+}
+
+bool DiskService::is_handover_finished() const {
+  return std::ranges::none_of(replicas_.get_replicas(), [](const auto& entry) {
+    return entry.second.is_member() && entry.second.has_healthy_partner();
+  });
+}
+
+void DiskService::collect_metrics(MetricList& metrics) const {
+  const auto add_metric = [&metrics](const char* name, const char* help, MetricType type,
+                                     uint64_t value) {
+    metrics.push_back({name, help, type, static_cast<double>(value)});
+  };
+  const auto count_replicas = [this](bool (Replica::*predicate)() const) {
+    return std::ranges::count_if(replicas_.get_replicas(), [predicate](const auto& entry) {
+      return (entry.second.*predicate)();
+    });
+  };
+  constexpr MetricType kGauge = MetricType::kGauge;
+  add_metric("buddy_server_condition",
+             "0 healthy, 1 stopping, 2 slow disk, 3 full disk, 4 failed disk.", kGauge, condition_);
+  add_metric("buddy_server_has_control_session", "1 while registered with the control leader.",
+             kGauge, control_.get_session() != 0 ? 1 : 0);
+  add_metric("buddy_server_memberships", "Volumes of which this disk is a member.", kGauge,
+             count_replicas(&Replica::is_member));
+  add_metric("buddy_server_primaries", "Volumes of which this disk is the primary.", kGauge,
+             count_replicas(&Replica::is_primary));
+  add_metric("buddy_server_links", "Links to other servers.", kGauge, links_.get_link_count());
+  add_metric("buddy_server_unreachable_links", "Links whose peer is silent.", kGauge,
+             links_.list_unreachable_peers().size());
+  add_metric("buddy_server_client_sessions", "Channels from clients.", kGauge,
+             clients_.get_session_count());
+  add_metric("buddy_server_damaged_blocks", "Damaged blocks that the scrub could not repair.",
+             kGauge, scrubber_.get_damaged_block_count());
+  add_metric("buddy_server_repaired_blocks_total", "Damaged blocks repaired from another copy.",
+             MetricType::kCounter, repairer_.get_repaired_count());
+  add_metric("buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
+             MetricType::kCounter, scrubber_.get_scrubbed_bytes());
+  statistics_.collect_metrics(metrics);
+  store_.collect_metrics(metrics);
+}
+
+// The failed condition keeps the replicas from acting until this object is destroyed.
+void DiskService::retire_disk(const std::string& reason) {
+  disk_monitor_.record_failure();
+  condition_ = proto::CONDITION_FAILED_DISK;
+  on_retired_(reason);
+}
+
+void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
+  reply.request_id = request.header.request_id;
+  statistics_.record_reply(request, reply.status, runtime_.get_time());
+  clients_.send_reply(request.session, reply, std::move(payload));
+}
+
+LinkContext DiskService::make_link_context() {
+  return {.runtime = runtime_,
+          .credential = options_.credential,
+          .disk = store_.get_disk_id(),
+          .on_frame = [this](const std::shared_ptr<PeerLink>& link,
+                             Frame& frame) { return replicas_.handle_peer_frame(link, frame); },
+          .on_change = [this] { schedule_poll(); }};
+}
+
+ControlSession::Handlers DiskService::make_control_handlers() {
+  const auto on_session_started = [this] {
+    fill_sender_.cancel_all_orders();
+    schedule_poll();
+  };
+  const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
+    heartbeat.set_condition(condition_);
+    heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
+  };
+  const auto complete_batch = [this](proto::ServerMessage& batch) {
+    if (batch.partner_requests().empty()) return;
+    for (const DiskId peer : links_.list_unreachable_peers()) {
+      batch.add_unreachable_peers(to_integer(peer));
+    }
+  };
+  return {.on_session_started = on_session_started,
+          .on_message = [this](const auto& message) { handle_controller_message(message); },
+          .on_retired = [this](const std::string& reason) { retire_disk(reason); },
+          .complete_heartbeat = complete_heartbeat,
+          .complete_batch = complete_batch};
+}
+
+void DiskService::route_connection(std::unique_ptr<Connection> connection,
+                                   const Frame& first_frame) {
+  if (first_frame.type == FrameType::kClientHello) {
+    clients_.accept_connection(std::move(connection), first_frame);
+  } else if (first_frame.type == FrameType::kPeerHello && has_cluster_access(*connection)) {
+    links_.accept_connection(std::move(connection), first_frame);
+  }
+}
+
+void DiskService::handle_controller_message(const proto::ControllerMessage& message) {
+  for (const auto& address : message.addresses()) addresses_.update(address);
+  if (message.has_settings()) {
+    links_.set_partners(message.settings().partners());
+    scrubber_.set_rate_limit(message.settings().scrub_bytes_per_second());
+    is_feedback_enabled_ = !message.settings().is_latency_feedback_disabled();
+  }
+  replicas_.handle_controller_message(message);
+  for (const auto& cancellation : message.fill_cancellations()) {
+    fill_sender_.cancel_orders(VolumeId{cancellation.volume()}, Epoch{cancellation.number()});
+  }
+  for (const auto& release : message.releases()) {
+    const VolumeId volume{release.volume()};
+    if (replicas_.release_copy(volume, Epoch{release.number()})) {
+      fill_sender_.cancel_orders(volume, Epoch{std::numeric_limits<uint64_t>::max()});
+    }
+  }
+  for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
+  if (message.has_rate_lease() && fill_sender_.apply_lease(message.rate_lease())) {
+    control_.send_heartbeat();
+  }
+}
+
+void DiskService::run_periodic_work() {
+  tick_timer_->start(kHeartbeatInterval);
+  update_condition();
+  links_.maintain();
+  replicas_.poll();
+  control_.send_heartbeat();
+  clients_.maintain();
+  copy_reporter_.maintain();
+  if (++tick_count_ % kTicksPerSecond != 0) return;
+
+  const bool was_filling = fill_receiver_.maintain() || fill_sender_.has_orders();
+  congestion_.observe(statistics_.finish_interval(CongestionDetector::kQuantile), was_filling);
+  fill_sender_.maintain(is_feedback_enabled_, congestion_.is_congested());
+  acceptor_.close_silent_connections();
+  fill_acceptor_.close_silent_connections();
+  report_statistics();
+}
+
+void DiskService::report_statistics() {
+  if (control_.get_session() == 0) return;
+  proto::Statistics& report = *control_.get_batch().mutable_statistics();
+  statistics_.write_report(report, repairer_.get_repaired_count());
+  report.set_damaged_block_count(scrubber_.get_damaged_block_count());
+}
+
+void DiskService::update_condition() {
+  proto::ServerCondition condition = disk_monitor_.observe(
+      store_.get_oldest_io_age(), store_.get_space_usage().is_full, runtime_.get_time());
+  if (is_stopping_ && condition != proto::CONDITION_FAILED_DISK) {
+    condition = proto::CONDITION_STOPPING;
+  }
+  if (condition == condition_) return;
+  condition_ = condition;
+  log_event(LogLevel::kWarning, "condition_changed", "condition={}",
+            proto::ServerCondition_Name(condition));
+  control_.send_heartbeat();
+  links_.set_condition(condition);
+  schedule_poll();
+}
+
+std::vector<DiskId> DiskService::list_other_copies(VolumeId volume) const {
+  const auto found = replicas_.get_replicas().find(volume);
+  if (found == replicas_.get_replicas().end()) return {};
+  return found->second.get_view().list_other_copies(store_.get_disk_id());
+}
+
+}  // namespace buddy

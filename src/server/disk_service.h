@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/replica_table.h"
+#include "replication/scrubber.h"
+#include "server/client_sessions.h"
+#include "server/control_session.h"
+#include "server/copy_reporter.h"
+#include "server/disk_monitor.h"
+#include "server/fill_receiver.h"
+#include "server/fill_sender.h"
+#include "server/link_table.h"
+
+namespace buddy {
+
+// Everything that runs on one open store. It connects the replicas to the links, the clients, the
+// controller and the fills, and drives their periodic work from one timer.
+class DiskService final : private ReplicaHost {
+ public:
+  // `on_retired` must not destroy this object before returning. The store must run no callback
+  // after this object's destruction.
+  DiskService(Runtime& runtime, const ServerOptions& options, Store& store,
+              std::function<void(const std::string& reason)> on_retired);
+
+  void accept_stream(std::unique_ptr<Stream> stream);
+  void accept_fill_stream(std::unique_ptr<Stream> stream);
+
+  // Asks the partners to replace this server.
+  void start_handover();
+  // No role remains that a partner could still take.
+  bool is_handover_finished() const;
+
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  Runtime& get_runtime() override { return runtime_; }
+  Store& get_store() override { return store_; }
+  BlockRepairer& get_repairer() override { return repairer_; }
+  MonotonicTime get_start_time() const override { return start_time_; }
+  proto::ServerCondition get_condition() const override { return condition_; }
+  std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
+  bool is_isolated() const override { return links_.is_isolated(); }
+  proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
+  uint64_t get_control_session() const override { return control_.get_session(); }
+  void notify_when_durable(VolumeId volume) override { replicas_.notify_when_durable(volume); }
+  void notify_when_writable(VolumeId volume) override { replicas_.notify_when_writable(volume); }
+  void retire_disk(const std::string& reason) override;
+  void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) override;
+  ClientPresence get_client_presence(ClientId client) const override {
+    return clients_.get_presence(client);
+  }
+
+  LinkContext make_link_context();
+  ControlSession::Handlers make_control_handlers();
+  void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
+  void handle_controller_message(const proto::ControllerMessage& message);
+  void schedule_poll() { poll_timer_->start(Duration::zero()); }
+  void run_periodic_work();
+  void report_statistics();
+  void update_condition();
+  std::vector<DiskId> list_other_copies(VolumeId volume) const;
+
+  Runtime& runtime_;
+  const ServerOptions& options_;
+  Store& store_;
+  std::function<void(const std::string&)> on_retired_;
+  const MonotonicTime start_time_;
+  proto::ServerCondition condition_ = proto::CONDITION_HEALTHY;
+  bool is_stopping_ = false;
+  bool is_feedback_enabled_ = true;
+  uint64_t tick_count_ = 0;
+
+  AddressBook addresses_;
+  DiskMonitor disk_monitor_;
+  CongestionDetector congestion_;
+  TrafficStatistics statistics_;
+  std::unique_ptr<Timer> poll_timer_;
+  std::unique_ptr<Timer> tick_timer_;
+  LinkTable links_;
+  ClientSessions clients_;
+  ControlSession control_;
+  BlockRepairer repairer_;
+  ReplicaTable replicas_;
+  FillSender fill_sender_;
+  FillReceiver fill_receiver_;
+  Scrubber scrubber_;
+  CopyReporter copy_reporter_;
+  Acceptor acceptor_;
+  Acceptor fill_acceptor_;
+};
+
+}  // namespace buddy

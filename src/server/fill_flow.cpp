@@ -1,0 +1,178 @@
+#include "server/fill_flow.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxOpenFills = 4;
+// The channel's framing, and the TCP/IP headers of the frame's first packet.
+constexpr uint64_t kFrameOverheadBytes = 96;
+// Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
+// own burst.
+constexpr uint64_t kMinWindowBytes = 32 * kKiB;
+constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
+constexpr Duration kReconnectDelay = 500ms;
+constexpr Duration kReplyTimeout = 5s;
+
+}  // namespace
+
+FillFlow::FillFlow(FlowContext& context, DiskId target)
+    : context_(context),
+      runtime_(context.host.get_runtime()),
+      target_(target),
+      pump_timer_(runtime_.create_timer([this] { pump(); })) {}
+
+bool FillFlow::is_idle() const {
+  return fills_.empty() && pacer_.get_rate(runtime_.get_time()) == 0;
+}
+
+void FillFlow::add_order(const proto::FillOrder& order) {
+  const FillKey key{order.priority(), Epoch{order.number()}};
+  if (fills_.contains(key)) return;
+  cancel_order(VolumeId{order.volume()}, key.second);
+  fills_[key].order = order;
+  schedule_pump();
+}
+
+void FillFlow::cancel_order(VolumeId volume, Epoch number) {
+  const auto is_cancelled = [&](const auto& entry) {
+    return VolumeId{entry.second.order.volume()} == volume && entry.first.second <= number;
+  };
+  if (std::erase_if(fills_, is_cancelled) > 0) schedule_pump();
+}
+
+void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
+  pacer_.set_lease(bytes_per_second, expiry, runtime_.get_time());
+  schedule_pump();
+}
+
+void FillFlow::maintain(bool is_feedback_enabled, bool is_source_congested) {
+  const MonotonicTime now = runtime_.get_time();
+  const bool is_congested = std::exchange(is_target_congested_, false) || is_source_congested;
+  pacer_.apply_feedback(is_feedback_enabled && is_congested, now);
+  for (const auto& [key, fill] : fills_) {
+    if (fill.is_opened) report_fill(fill, false);
+  }
+  if (!unanswered_frames_.empty() &&
+      now > std::max(unanswered_frames_.front().send_time,
+                     connection_->get_channel().get_last_receive_time()) +
+                kReplyTimeout) {
+    close_connection();
+  }
+}
+
+void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
+  FillReply reply;
+  if (frame.type != FrameType::kFillReply || !frame.decode_header(reply) ||
+      unanswered_frames_.empty() || unanswered_frames_.front().key.second != reply.number) {
+    log_event(LogLevel::kWarning, "fill_reply_invalid", "target={:016x}", target_);
+    return close_connection();
+  }
+  const SentFrame sent = unanswered_frames_.front();
+  unanswered_frames_.pop_front();
+  unanswered_bytes_ -= sent.wire_bytes;
+  is_target_congested_ |= reply.is_congested != 0;
+  schedule_pump();
+
+  const auto found = fills_.find(sent.key);
+  if (found == fills_.end()) return;
+  Fill& fill = found->second;
+  if (reply.is_refused != 0 || (!sent.is_open && reply.next_block == kMaxVolumeBlocks)) {
+    report_fill(fill, reply.is_refused != 0);
+    fills_.erase(found);
+  } else if (sent.is_open) {
+    fill.source = std::make_unique<FillSource>(context_.host, fill.order, reply.next_block,
+                                               [this] { schedule_pump(); });
+  }
+}
+
+void FillFlow::handle_close(Connection& /*connection*/, const Error& /*error*/) {
+  close_connection();
+}
+
+void FillFlow::close_connection() {
+  connection_.reset();
+  unanswered_frames_.clear();
+  unanswered_bytes_ = 0;
+  for (auto& [key, fill] : fills_) {
+    fill.is_opened = false;
+    fill.source.reset();
+  }
+  next_connect_time_ = runtime_.get_time() + add_jitter(runtime_, kReconnectDelay);
+  schedule_pump();
+}
+
+void FillFlow::schedule_pump(Duration delay) {
+  pump_timer_->start(delay);
+}
+
+void FillFlow::pump() {
+  const MonotonicTime now = runtime_.get_time();
+  if (fills_.empty() || pacer_.get_rate(now) == 0) return;
+  if (!connection_) {
+    if (now < next_connect_time_) return schedule_pump(next_connect_time_ - now);
+    Connection::Handler& handler = *this;
+    connection_ = std::make_unique<Connection>(
+        runtime_, context_.addresses.get(target_).fill_address(), context_.credential, handler);
+  }
+  bool can_send = true;
+  size_t open_count = 0;
+  for (auto& [key, fill] : fills_) {
+    can_send = can_send && advance_fill(key, fill);
+    if (fill.source) fill.source->read_chunk(pacer_.get_chunk_bytes(now));
+    const bool is_finished = fill.source && fill.source->is_finished();
+    if (!is_finished && ++open_count == kMaxOpenFills) break;
+  }
+}
+
+bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
+  if (!fill.is_opened) {
+    fill.is_opened = try_send(key, FillOpen{VolumeId{fill.order.volume()}, key.second, target_},
+                              FillSource::encode_ranges(fill.order));
+    return fill.is_opened;
+  }
+  if (!fill.source) return true;
+  const auto& chunk = fill.source->get_chunk();
+  if (!chunk) return true;
+  // The rate has fallen since the chunk was read, and it would now exceed a burst.
+  if (chunk->data_bytes > 2 * pacer_.get_chunk_bytes(runtime_.get_time())) {
+    fill.source->discard_chunk();
+    return true;
+  }
+  if (!try_send(key, chunk->header, chunk->payload)) return false;
+  fill.sent_bytes += chunk->data_bytes;
+  context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());
+  fill.source->advance();
+  return true;
+}
+
+template <typename Header>
+bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& payload) {
+  const MonotonicTime now = runtime_.get_time();
+  const uint64_t rate = pacer_.get_rate(now);
+  const uint64_t window_bytes =
+      std::clamp(rate / (1s / FillPacer::kBurstDuration), kMinWindowBytes, kMaxWindowBytes);
+  if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
+  const uint64_t wire_bytes = sizeof(Header) + payload.size() + kFrameOverheadBytes;
+  if (const Duration delay = pacer_.try_consume(wire_bytes, now); delay > Duration::zero()) {
+    schedule_pump(delay);
+    return false;
+  }
+  connection_->get_channel().send(header, payload);
+  unanswered_frames_.push_back({key, std::is_same_v<Header, FillOpen>, wire_bytes, now});
+  unanswered_bytes_ += wire_bytes;
+  return true;
+}
+
+void FillFlow::report_fill(const Fill& fill, bool has_failed) {
+  proto::FillReport& report = *context_.host.get_control_batch().add_fill_reports();
+  report.set_volume(fill.order.volume());
+  report.set_number(fill.order.number());
+  report.set_sent_bytes(fill.sent_bytes);
+  report.set_has_failed(has_failed);
+}
+
+}  // namespace buddy

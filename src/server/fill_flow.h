@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "replication/fill_source.h"
+#include "server/address_book.h"
+#include "server/connection.h"
+#include "server/fill_pacer.h"
+#include "server/traffic_statistics.h"
+
+namespace buddy {
+
+// What all flows of a server share.
+struct FlowContext {
+  ReplicaHost& host;
+  Credential credential;
+  const AddressBook& addresses;
+  TrafficStatistics& statistics;
+};
+
+// Sends this server's fills to one target, in priority order and at the leased rate. The first few
+// are open at once, so that small fills do not each wait for a round trip.
+class FillFlow : private Connection::Handler {
+ public:
+  FillFlow(FlowContext& context, DiskId target);
+
+  bool has_orders() const { return !fills_.empty(); }
+  // It has neither orders nor a lease.
+  bool is_idle() const;
+
+  // Replaces the volume's lower-numbered order.
+  void add_order(const proto::FillOrder& order);
+  // Drops the volume's order if its number is at most `number`.
+  void cancel_order(VolumeId volume, Epoch number);
+  void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
+
+  // Call about once a second. Reports progress, adapts the rate, and reopens a silent channel.
+  void maintain(bool is_feedback_enabled, bool is_source_congested);
+
+ private:
+  using FillKey = std::pair<uint32_t, Epoch>;  // Priority, then number.
+
+  struct Fill {
+    proto::FillOrder order;
+    bool is_opened = false;
+    std::unique_ptr<FillSource> source;  // Set once the target has answered FillOpen.
+    uint64_t sent_bytes = 0;
+  };
+
+  struct SentFrame {
+    FillKey key;
+    bool is_open = false;
+    uint64_t wire_bytes = 0;
+    MonotonicTime send_time{};
+  };
+
+  void handle_frame(Connection& connection, Frame& frame) override;
+  void handle_close(Connection& connection, const Error& error) override;
+  void close_connection();
+  void schedule_pump(Duration delay = Duration::zero());
+  void pump();
+  // Returns false if the flow must wait before it sends anything else.
+  bool advance_fill(const FillKey& key, Fill& fill);
+  template <typename Header>
+  bool try_send(const FillKey& key, const Header& header, const Buffer& payload);
+  void report_fill(const Fill& fill, bool has_failed);
+
+  FlowContext& context_;
+  Runtime& runtime_;
+  const DiskId target_;
+  std::map<FillKey, Fill> fills_;
+  FillPacer pacer_;
+  std::unique_ptr<Timer> pump_timer_;
+  std::unique_ptr<Connection> connection_;
+  MonotonicTime next_connect_time_ = MonotonicTime::min();
+  std::deque<SentFrame> unanswered_frames_;
+  uint64_t unanswered_bytes_ = 0;
+  bool is_target_congested_ = false;
+};
+
+}  // namespace buddy

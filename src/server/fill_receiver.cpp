@@ -1,0 +1,161 @@
+#include "server/fill_receiver.h"
+
+#include <deque>
+
+#include "common/log.h"
+#include "replication/fill_target.h"
+
+namespace buddy {
+namespace {
+
+// Twice a source's largest window.
+constexpr uint64_t kMaxWaitingBytes = 16 * kMiB;
+constexpr Duration kSilentSourceTimeout = 1min;
+
+}  // namespace
+
+class FillReceiver::Source final : private Connection::Handler {
+ public:
+  Source(FillReceiver& owner, std::unique_ptr<Connection> connection)
+      : owner_(owner), store_(owner.host_.get_store()), connection_(std::move(connection)) {
+    connection_->set_handler(*this);
+  }
+
+  // Durable chunks are still reported after the channel has closed.
+  bool is_finished() const { return !connection_ && replies_.empty(); }
+
+  void close_if_silent(MonotonicTime now) {
+    if (connection_ &&
+        now > connection_->get_channel().get_last_receive_time() + kSilentSourceTimeout) {
+      close_connection();
+    }
+  }
+
+  void receive_frame(Frame& frame) {
+    std::optional<Request> request = decode_request(frame);
+    if (!request || waiting_bytes_ > kMaxWaitingBytes) {
+      log_event(LogLevel::kWarning, "fill_frame_invalid", "type={}", frame.type);
+      return close_connection();
+    }
+    owner_.has_received_data_ = true;
+    waiting_bytes_ += request->size_bytes;
+    requests_.push_back(std::move(*request));
+    advance();
+  }
+
+  void advance() {
+    while (!requests_.empty() && try_apply(requests_.front())) {
+      waiting_bytes_ -= requests_.front().size_bytes;
+      requests_.pop_front();
+    }
+    while (!replies_.empty() && replies_.front().position <= store_.get_durable_position()) {
+      send_reply(replies_.front());
+      replies_.pop_front();
+    }
+  }
+
+ private:
+  struct Request {
+    bool is_open = false;
+    FillData header;
+    FillPayload payload;
+    uint64_t size_bytes = 0;
+  };
+
+  struct Reply {
+    FillReply header;
+    StorePosition position = 0;
+    bool finishes_fill = false;
+  };
+
+  void handle_frame(Connection& /*connection*/, Frame& frame) override { receive_frame(frame); }
+  void handle_close(Connection& /*connection*/, const Error& /*error*/) override {
+    close_connection();
+  }
+
+  void close_connection() {
+    connection_.reset();
+    requests_.clear();
+  }
+
+  std::optional<Request> decode_request(const Frame& frame) const {
+    Request request{.is_open = frame.type == FrameType::kFillOpen,
+                    .size_bytes = frame.header.size() + frame.payload.size()};
+    if (request.is_open) {
+      FillOpen open;
+      if (!frame.decode_header(open) || open.target != store_.get_disk_id()) return std::nullopt;
+      request.header = {.volume = open.volume,
+                        .number = open.number,
+                        .range_count = frame.payload.size() / sizeof(SequenceRange)};
+    } else if (frame.type != FrameType::kFillData || !frame.decode_header(request.header)) {
+      return std::nullopt;
+    }
+    auto payload = decode_fill_payload(frame.payload, request.header.range_count);
+    if (!payload) return std::nullopt;
+    request.payload = std::move(*payload);
+    return request;
+  }
+
+  // Returns false if the store cannot take the data yet.
+  bool try_apply(Request& request) {
+    const FillData& header = request.header;
+    const proto::ServerCondition condition = owner_.host_.get_condition();
+    Reply reply{{header.volume, header.number, header.next_block, /*is_refused=*/1}};
+    if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK) {
+      // The controller plans the fill again.
+    } else if (request.is_open) {
+      const auto block =
+          find_resume_block(store_, header.volume, header.number, request.payload.ranges);
+      reply.header = {header.volume, header.number, block.value_or(0), block ? 0U : 1U};
+    } else if (!store_.can_write(count_data_bytes(request.payload.extents))) {
+      return false;
+    } else if (store_fill_chunk(store_, header, std::move(request.payload))) {
+      reply.header.is_refused = 0;
+      reply.position = store_.get_position();
+      reply.finishes_fill = header.next_block == kMaxVolumeBlocks;
+    }
+    replies_.push_back(reply);
+    return true;
+  }
+
+  void send_reply(Reply& reply) {
+    reply.header.is_congested = owner_.congestion_.is_congested() ? 1 : 0;
+    if (connection_) connection_->get_channel().send(reply.header);
+    if (!reply.finishes_fill) return;
+    proto::FillResult& result = *owner_.host_.get_control_batch().add_fill_results();
+    result.set_volume(to_integer(reply.header.volume));
+    result.set_number(to_integer(reply.header.number));
+    result.set_durable_position(store_.get_durable_position());
+  }
+
+  FillReceiver& owner_;
+  Store& store_;
+  std::unique_ptr<Connection> connection_;
+  std::deque<Request> requests_;
+  uint64_t waiting_bytes_ = 0;
+  std::deque<Reply> replies_;
+};
+
+FillReceiver::FillReceiver(ReplicaHost& host, const CongestionDetector& congestion)
+    : host_(host), congestion_(congestion) {}
+
+FillReceiver::~FillReceiver() = default;
+
+void FillReceiver::accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame) {
+  sources_.emplace_back(*this, std::move(connection)).receive_frame(first_frame);
+}
+
+void FillReceiver::handle_store_progress() {
+  for (Source& source : sources_) source.advance();
+}
+
+bool FillReceiver::maintain() {
+  for (Source& source : sources_) {
+    source.close_if_silent(host_.get_runtime().get_time());
+    source.advance();
+  }
+  sources_.remove_if([](const Source& source) { return source.is_finished(); });
+  return std::exchange(has_received_data_, false);
+}
+
+}  // namespace buddy

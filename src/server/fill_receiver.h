@@ -1,0 +1,33 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "replication/replica_host.h"
+#include "server/congestion_detector.h"
+#include "server/connection.h"
+
+namespace buddy {
+
+// The channels on the fill port. Stores each chunk, answers in order once it is durable, and
+// reports finished fills to the controller. The sources' windows bound what waits here.
+class FillReceiver {
+ public:
+  FillReceiver(ReplicaHost& host, const CongestionDetector& congestion);
+  ~FillReceiver();
+
+  void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
+  void handle_store_progress();
+  // Call about once a second. Returns whether data has arrived since the previous call.
+  bool maintain();
+
+ private:
+  class Source;
+
+  ReplicaHost& host_;
+  const CongestionDetector& congestion_;
+  std::list<Source> sources_;
+  bool has_received_data_ = false;
+};
+
+}  // namespace buddy

@@ -1,0 +1,59 @@
+#include "server/fill_sender.h"
+
+#include <algorithm>
+
+namespace buddy {
+
+bool FillSender::has_orders() const {
+  return std::ranges::any_of(flows_, [](const auto& entry) { return entry.second.has_orders(); });
+}
+
+void FillSender::add_order(const proto::FillOrder& order) {
+  if (FillSource::accept_order(context_.host, order)) {
+    return get_flow(DiskId{order.target()}).add_order(order);
+  }
+  proto::FillReport& report = *context_.host.get_control_batch().add_fill_reports();
+  report.set_volume(order.volume());
+  report.set_number(order.number());
+  report.set_has_failed(true);
+}
+
+void FillSender::cancel_orders(VolumeId volume, Epoch number) {
+  for (auto& [target, flow] : flows_) flow.cancel_order(volume, number);
+}
+
+void FillSender::cancel_all_orders() {
+  flows_.clear();
+  leased_rates_.clear();
+}
+
+bool FillSender::apply_lease(const proto::RateLease& lease) {
+  if (lease.number() < lease_number_) return false;
+  lease_number_ = lease.number();
+  const MonotonicTime expiry =
+      MonotonicTime(Duration(lease.heartbeat_time())) + 1ms * lease.duration_milliseconds();
+  std::map<DiskId, uint64_t> rates;
+  for (const proto::FlowRate& flow : lease.flows()) {
+    rates[DiskId{flow.target()}] = flow.bytes_per_second();
+    get_flow(DiskId{flow.target()}).set_lease(flow.bytes_per_second(), expiry);
+  }
+  bool has_rate_fallen = false;
+  for (const auto& [target, previous_rate] : leased_rates_) {
+    const auto found = rates.find(target);
+    if (found == rates.end()) get_flow(target).set_lease(0, expiry);
+    has_rate_fallen |= found == rates.end() || found->second < previous_rate;
+  }
+  leased_rates_ = std::move(rates);
+  return has_rate_fallen;
+}
+
+void FillSender::maintain(bool is_feedback_enabled, bool is_congested) {
+  std::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
+  for (auto& [target, flow] : flows_) flow.maintain(is_feedback_enabled, is_congested);
+}
+
+FillFlow& FillSender::get_flow(DiskId target) {
+  return flows_.try_emplace(target, context_, target).first->second;
+}
+
+}  // namespace buddy

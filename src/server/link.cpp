@@ -1,0 +1,172 @@
+#include "server/link.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+// A silent channel is reopened, because TCP's own retransmissions back off for minutes.
+constexpr Duration kSilentChannelTimeout = 2s;
+constexpr Duration kMaxConnectDelay = 2s;
+constexpr Duration kUnusedTimeout = 10s;
+// A heartbeat joins other frames after this interval, which saves its own packet and keeps the
+// lease of a busy link fresh.
+constexpr Duration kPiggybackInterval = kHeartbeatInterval / 3;
+
+}  // namespace
+
+Link::Link(LinkContext& context, DiskId peer)
+    : context_(context),
+      peer_(peer),
+      connect_delay_(kHeartbeatInterval),
+      suspicion_time_(context.runtime.get_time() + kFailureTimeout),
+      last_needed_time_(context.runtime.get_time()) {}
+
+bool Link::check_lease() {
+  if (context_.runtime.get_time() < lease_end_) return true;
+  if (!std::exchange(is_lease_awaited_, true)) send_heartbeat(true);
+  return false;
+}
+
+MonotonicTime Link::get_suspicion_time() const {
+  if (session_ == 0) return suspicion_time_;
+  return std::max(suspicion_time_,
+                  connection_->get_channel().get_last_receive_time() + kFailureTimeout);
+}
+
+bool Link::is_unused(MonotonicTime now) const {
+  return !is_needed_ && now > last_needed_time_ + kUnusedTimeout;
+}
+
+void Link::adopt_connection(std::unique_ptr<Connection> connection) {
+  // When both sides connect at once, both keep the connection of the lower disk.
+  if (connection_ && is_outgoing_ && context_.disk < peer_ &&
+      connection_->get_channel().is_ready() &&
+      context_.runtime.get_time() < connect_time_ + kSilentChannelTimeout / 2) {
+    return;
+  }
+  close_connection();
+  connection_ = std::move(connection);
+  connection_->set_handler(*this);
+  is_outgoing_ = false;
+  connection_->get_channel().send(PeerHello{context_.disk, peer_}, {}, Priority::kUrgent);
+  start_session();
+}
+
+void Link::maintain(const std::string& address, bool is_needed) {
+  const MonotonicTime now = context_.runtime.get_time();
+  is_needed_ = is_needed;
+  if (is_needed) last_needed_time_ = now;
+  if (connection_ &&
+      now > connection_->get_channel().get_last_receive_time() + kSilentChannelTimeout &&
+      !is_reachable_) {
+    close_connection();
+  }
+  if (!connection_ && is_needed && !address.empty() && now >= next_connect_time_) {
+    Connection::Handler& handler = *this;
+    connection_ =
+        std::make_unique<Connection>(context_.runtime, address, context_.credential, handler);
+    connection_->get_channel().send(PeerHello{context_.disk, peer_}, {}, Priority::kUrgent);
+    is_outgoing_ = true;
+    connect_time_ = now;
+    next_connect_time_ = now + add_jitter(context_.runtime, connect_delay_);
+    connect_delay_ = std::min(2 * connect_delay_, kMaxConnectDelay);
+  }
+  if (now >= last_heartbeat_time_ + kHeartbeatInterval / 2) send_heartbeat(is_lease_awaited_);
+}
+
+void Link::update_reachability() {
+  const bool is_reachable = context_.runtime.get_time() < get_suspicion_time();
+  // Only a received frame makes a peer reachable again.
+  if (is_reachable || !is_reachable_) return;
+  is_reachable_ = false;
+  log_event(LogLevel::kWarning, "peer_unreachable", "peer={:016x}", peer_);
+  context_.on_change();
+}
+
+void Link::send_heartbeat(bool requests_reply) {
+  if (session_ == 0) return;
+  last_heartbeat_time_ = context_.runtime.get_time();
+  const PeerHeartbeat heartbeat{.sent_time = last_heartbeat_time_.time_since_epoch().count(),
+                                .echoed_time = time_to_echo_.value_or(0),
+                                .condition = static_cast<uint32_t>(context_.condition),
+                                .has_echo = time_to_echo_.has_value(),
+                                .requests_reply = requests_reply,
+                                .needs_link = is_needed_};
+  connection_->get_channel().send(heartbeat, {}, Priority::kUrgent);
+}
+
+void Link::send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) {
+  if (session_ == 0) return;
+  if (context_.runtime.get_time() >= last_heartbeat_time_ + kPiggybackInterval) {
+    send_heartbeat(false);
+  }
+  connection_->get_channel().send_frame(type, header, std::move(payload), priority);
+}
+
+void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
+  bool is_valid = false;
+  if (session_ == 0) {
+    PeerHello hello;
+    is_valid =
+        frame.type == FrameType::kPeerHello && frame.decode_header(hello) && hello.sender == peer_;
+    if (is_valid) start_session();
+  } else if (frame.type == FrameType::kPeerHeartbeat) {
+    PeerHeartbeat heartbeat;
+    is_valid = frame.decode_header(heartbeat) &&
+               proto::ServerCondition_IsValid(static_cast<int>(heartbeat.condition));
+    if (is_valid) handle_heartbeat(heartbeat);
+  } else {
+    is_valid = context_.on_frame(shared_from_this(), frame);
+  }
+  if (!is_valid) {
+    log_event(LogLevel::kWarning, "peer_frame_invalid", "peer={:016x} type={}", peer_, frame.type);
+    close_connection();
+  }
+}
+
+void Link::handle_close(Connection& /*connection*/, const Error& error) {
+  log_event(LogLevel::kDebug, "link_closed", "peer={:016x} error=\"{}\"", peer_, error.message);
+  close_connection();
+}
+
+void Link::start_session() {
+  session_ = ++session_count_;
+  connect_delay_ = kHeartbeatInterval;
+  is_reachable_ = true;
+  send_heartbeat(true);
+  context_.on_change();
+}
+
+void Link::close_connection() {
+  suspicion_time_ = get_suspicion_time();
+  connection_.reset();
+  session_ = 0;
+  time_to_echo_.reset();
+  lease_end_ = MonotonicTime::min();
+}
+
+void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
+  const MonotonicTime now = context_.runtime.get_time();
+  time_to_echo_ = heartbeat.sent_time;
+  granted_lease_end_ = now + add_drift_margin(kLeaseDuration);
+  if (heartbeat.has_echo != 0) {
+    lease_end_ = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now) + kLeaseDuration;
+  }
+  if (heartbeat.needs_link != 0) last_needed_time_ = now;
+  if (heartbeat.requests_reply != 0) send_heartbeat(false);
+
+  const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
+  const bool has_lease_arrived = is_lease_awaited_ && now < lease_end_;
+  if (has_lease_arrived) is_lease_awaited_ = false;
+  if (has_lease_arrived || condition != peer_condition_ || !is_reachable_) {
+    peer_condition_ = condition;
+    is_reachable_ = true;
+    context_.on_change();
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/address_book.h"
+#include "server/link.h"
+
+namespace buddy {
+
+// One link per peer. A link stays open while it is referenced, names a partner, or the peer needs
+// it.
+class LinkTable {
+ public:
+  LinkTable(LinkContext context, const AddressBook& addresses);
+
+  std::shared_ptr<Link> get_link(DiskId peer);
+  // Keeps warm links to `partners`, so that a failover needs no new connection.
+  void set_partners(const google::protobuf::RepeatedField<uint64_t>& partners);
+  void set_condition(proto::ServerCondition condition);
+  void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
+
+  // Call every kHeartbeatInterval.
+  void maintain();
+
+  std::vector<DiskId> list_unreachable_peers() const;
+  size_t get_link_count() const { return links_.size(); }
+  // True for a limited time after several links have all become silent.
+  bool is_isolated() const;
+
+ private:
+  void detect_failures();
+
+  LinkContext context_;
+  const AddressBook& addresses_;
+  std::map<DiskId, std::shared_ptr<Link>> links_;
+  std::vector<std::shared_ptr<Link>> partners_;
+  std::unique_ptr<Timer> detection_timer_;
+  MonotonicTime next_detection_time_;
+  MonotonicTime isolation_end_ = MonotonicTime::min();
+};
+
+}  // namespace buddy

@@ -1,0 +1,136 @@
+#include "server/server.h"
+
+#include "common/log.h"
+#include "server/disk_service.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kHandoverTimeout = 5s;
+constexpr Duration kHandoverCheckInterval = 20ms;
+
+// Owns the ports and the store's life cycle: open, serve, and quarantine and format anew when the
+// store turns out to be old or damaged.
+class StorageServer final : public Server {
+ public:
+  StorageServer(Runtime& runtime, ServerOptions options, std::function<void(Result<>)> on_stopped)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        on_stopped_(std::move(on_stopped)),
+        step_timer_(runtime.create_timer([this] { std::exchange(next_step_, {})(); })) {
+    schedule_step(Duration::zero(), [this] { start(); });
+  }
+
+  void shut_down() override {
+    if (!on_stopped_ || handover_deadline_) return;
+    handover_deadline_ = runtime_.get_time() + kHandoverTimeout;
+    if (service_) service_->start_handover();
+    schedule_step(kHandoverCheckInterval, [this] { check_handover(); });
+  }
+
+  void collect_metrics(MetricList& metrics) const override {
+    if (service_) service_->collect_metrics(metrics);
+  }
+
+  Store* get_store() override { return service_ ? store_.get() : nullptr; }
+
+ private:
+  // Steps may destroy the store and the service, so they never run inside those objects' callbacks.
+  void schedule_step(Duration delay, std::function<void()> step) {
+    next_step_ = std::move(step);
+    step_timer_->start(delay);
+  }
+
+  void start() {
+    if (Result<> result = open_listeners(); !result) return stop(std::move(result));
+    open_disk();
+  }
+
+  Result<> open_listeners() {
+    auto listener = runtime_.listen(options_.listen_address, [this](auto stream) {
+      if (service_) service_->accept_stream(std::move(stream));
+    });
+    RETURN_IF_ERROR(listener);
+    listener_ = std::move(*listener);
+    listener = runtime_.listen(options_.fill_listen_address, [this](auto stream) {
+      if (service_) service_->accept_fill_stream(std::move(stream));
+    });
+    RETURN_IF_ERROR(listener);
+    fill_listener_ = std::move(*listener);
+    return {};
+  }
+
+  void open_disk() {
+    store_ = open_store(runtime_,
+                        {.path = options_.store_path,
+                         .capacity_bytes = options_.capacity_bytes,
+                         .cache_bytes = options_.cache_bytes},
+                        [this](const Result<>& result) { handle_opened(result); });
+  }
+
+  void handle_opened(const Result<>& result) {
+    if (handover_deadline_) return;
+    if (result) {
+      service_ = std::make_unique<DiskService>(
+          runtime_, options_, *store_, [this](const std::string& reason) { retire_disk(reason); });
+    } else if (result.error().code == ErrorCode::kDamaged) {
+      retire_disk(result.error().message);
+    } else {
+      schedule_step(Duration::zero(), [this, result] { stop(result); });
+    }
+  }
+
+  // The file is kept, since it may hold the last copy of something.
+  void retire_disk(const std::string& reason) {
+    schedule_step(Duration::zero(), [this, reason] {
+      close_disk();
+      const std::string quarantine_path =
+          fmt::format("{}.quarantined-{:016x}", options_.store_path, runtime_.generate_random());
+      log_event(LogLevel::kError, "disk_quarantined", "path=\"{}\" reason=\"{}\"", quarantine_path,
+                reason);
+      Result<> result = runtime_.rename_file(options_.store_path, quarantine_path);
+      if (!result || handover_deadline_) return stop(std::move(result));
+      open_disk();
+    });
+  }
+
+  void check_handover() {
+    if (!service_ || service_->is_handover_finished() ||
+        runtime_.get_time() >= handover_deadline_) {
+      return stop({});
+    }
+    schedule_step(kHandoverCheckInterval, [this] { check_handover(); });
+  }
+
+  void close_disk() {
+    service_.reset();
+    store_.reset();
+  }
+
+  void stop(Result<> result) {
+    close_disk();
+    listener_.reset();
+    fill_listener_.reset();
+    std::exchange(on_stopped_, {})(std::move(result));
+  }
+
+  Runtime& runtime_;
+  const ServerOptions options_;
+  std::function<void(Result<>)> on_stopped_;
+  std::function<void()> next_step_;
+  std::unique_ptr<Timer> step_timer_;
+  std::optional<MonotonicTime> handover_deadline_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Listener> fill_listener_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<DiskService> service_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options,
+                                     std::function<void(Result<>)> on_stopped) {
+  return std::make_unique<StorageServer>(runtime, std::move(options), std::move(on_stopped));
+}
+
+}  // namespace buddy

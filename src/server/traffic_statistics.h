@@ -1,0 +1,40 @@
+#pragma once
+
+#include "common/latency_histogram.h"
+#include "common/metrics.h"
+#include "replication/replica_host.h"
+
+namespace buddy {
+
+// Counts a server's foreground and fill traffic, for the control leader and for Prometheus.
+class TrafficStatistics {
+ public:
+  void record_reply(const PendingRequest& request, ReplyStatus status, MonotonicTime now);
+  void record_fill(uint64_t data_bytes, bool is_full_copy);
+
+  // Ends the current latency interval. Returns its small writes' latency at `quantile`, or zero if
+  // there were too few to tell.
+  Duration finish_interval(double quantile);
+  // Moves the increments since the previous call into `report`.
+  void write_report(proto::Statistics& report, uint64_t repaired_block_count);
+  void collect_metrics(MetricList& metrics) const;
+
+ private:
+  struct Counters {
+    uint64_t read_count = 0;
+    uint64_t write_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+    uint64_t refusal_count = 0;
+    uint64_t replay_bytes = 0;
+    uint64_t full_copy_bytes = 0;
+    uint64_t repaired_block_count = 0;
+  };
+
+  Counters total_;
+  Counters reported_;
+  LatencyHistogram current_latency_;
+  LatencyHistogram finished_latency_;
+};
+
+}  // namespace buddy
