@@ -1,0 +1,45 @@
+#include "server/disk_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+class DiskMonitorTest : public testing::Test {
+ protected:
+  proto::ServerCondition observe_for(Duration duration, Duration io_age) {
+    proto::ServerCondition condition{};
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += kHeartbeatInterval) {
+      condition = monitor_.observe(io_age, false, now_);
+    }
+    return condition;
+  }
+
+  DiskMonitor monitor_;
+  MonotonicTime now_{1h};
+};
+
+TEST_F(DiskMonitorTest, ToleratesABriefSlowdown) {
+  EXPECT_EQ(observe_for(1s, 900ms), proto::CONDITION_HEALTHY);
+}
+
+TEST_F(DiskMonitorTest, ReportsSustainedSlownessUntilTheDiskHasRecovered) {
+  EXPECT_EQ(observe_for(5s, 200ms), proto::CONDITION_SLOW_DISK);
+  EXPECT_EQ(observe_for(5s, 0s), proto::CONDITION_SLOW_DISK);
+  EXPECT_EQ(observe_for(10s, 0s), proto::CONDITION_HEALTHY);
+}
+
+TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_SLOW_DISK);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 11s), proto::CONDITION_FAILED_DISK);
+}
+
+TEST_F(DiskMonitorTest, FailureIsPermanent) {
+  monitor_.record_failure();
+  EXPECT_EQ(observe_for(1min, 0s), proto::CONDITION_FAILED_DISK);
+}
+
+}  // namespace
+}  // namespace buddy

@@ -1,0 +1,62 @@
+#include "server/fill_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace buddy {
+namespace {
+
+constexpr MonotonicTime kStart{1h};
+
+// Sends chunks as fast as the pacer allows, and returns the bytes sent before `end`.
+uint64_t send_until(FillPacer& pacer, MonotonicTime now, MonotonicTime end) {
+  uint64_t sent_bytes = 0;
+  while (now < end && pacer.get_rate(now) > 0) {
+    const uint64_t chunk_bytes = pacer.get_chunk_bytes(now);
+    const Duration delay = pacer.try_consume(chunk_bytes, now);
+    if (delay == Duration::zero()) sent_bytes += chunk_bytes;
+    now += delay;
+  }
+  return sent_bytes;
+}
+
+TEST(FillPacerTest, UsesTheLeaseWithoutExceedingIt) {
+  for (const uint64_t rate : {8 * kKiB, kMiB, 100 * kMiB, 10 * kGiB}) {
+    FillPacer pacer;
+    pacer.set_lease(rate, kStart + 1h, kStart);
+    const uint64_t sent_bytes = send_until(pacer, kStart, kStart + 10s);
+    EXPECT_LE(sent_bytes, 10 * rate);
+    EXPECT_GE(sent_bytes, 10 * rate * 94 / 100);
+  }
+}
+
+TEST(FillPacerTest, IdleTimeSavesAtMostOneBurst) {
+  FillPacer pacer;
+  pacer.set_lease(10 * kMiB, kStart + 1h, kStart);
+  EXPECT_LE(send_until(pacer, kStart + 1min, kStart + 1min + 1s), 11 * kMiB);
+}
+
+TEST(FillPacerTest, LowerLeaseDiscardsTheSavedBurst) {
+  FillPacer pacer;
+  pacer.set_lease(kGiB, kStart + 1h, kStart);
+  pacer.set_lease(kMiB, kStart + 1h, kStart + 1s);
+  EXPECT_LE(send_until(pacer, kStart + 1s, kStart + 2s), kMiB + kMiB / 10);
+}
+
+TEST(FillPacerTest, StopsWhenTheLeaseExpires) {
+  FillPacer pacer;
+  pacer.set_lease(kMiB, kStart + 1s, kStart);
+  EXPECT_LE(send_until(pacer, kStart, kStart + 10s), kMiB);
+  EXPECT_EQ(pacer.get_rate(kStart + 1s), 0U);
+}
+
+TEST(FillPacerTest, BacksOffToAFloorAndRecovers) {
+  FillPacer pacer;
+  pacer.set_lease(1000 * kKiB, kStart + 1h, kStart);
+  for (int second = 0; second < 30; ++second) pacer.apply_feedback(true, kStart);
+  EXPECT_EQ(pacer.get_rate(kStart), 100 * kKiB);
+  for (int second = 0; second < 10; ++second) pacer.apply_feedback(false, kStart);
+  EXPECT_EQ(pacer.get_rate(kStart), 1000 * kKiB);
+}
+
+}  // namespace
+}  // namespace buddy
