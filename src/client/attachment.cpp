@@ -33,7 +33,7 @@ Attachment::Attachment(ClientContext& context, ActiveList& active_list, const pr
 
 void Attachment::attach(CompletionQueue<Request>& completions, bool is_forced,
                         std::optional<uint64_t> previous_generation,
-                        Volume::Callback<void> callback) {
+                        AttachedVolume::Callback<void> callback) {
   completions_ = &completions;
   is_forced_ = is_forced;
   is_possibly_attached_ = previous_generation.has_value();

@@ -32,7 +32,7 @@ class Attachment final : public ServerLink::User,
   // Submits the attach, which must be the first request. Finished requests go to `completions`
   // until release(). `previous_generation` is set if this client may still hold the volume.
   void attach(CompletionQueue<Request>& completions, bool is_forced,
-              std::optional<uint64_t> previous_generation, Volume::Callback<void> callback);
+              std::optional<uint64_t> previous_generation, AttachedVolume::Callback<void> callback);
   void submit(Request request);
   // Drops the requests without their callbacks, and detaches in the background.
   void release();

@@ -12,11 +12,11 @@ namespace buddy {
 namespace {
 
 // The application's reference to an attachment, which outlives it to detach in the background.
-class AttachedVolume final : public Volume {
+class VolumeHandle final : public AttachedVolume {
  public:
-  AttachedVolume(Runtime& runtime, std::shared_ptr<Attachment> attachment)
+  VolumeHandle(Runtime& runtime, std::shared_ptr<Attachment> attachment)
       : completions_(runtime, run_callback), attachment_(std::move(attachment)) {}
-  ~AttachedVolume() override { attachment_->release(); }
+  ~VolumeHandle() override { attachment_->release(); }
 
   void attach(bool is_forced, std::optional<uint64_t> previous_generation,
               Callback<void> callback) {
@@ -66,7 +66,7 @@ class NativeClient final : public Client {
   }
 
   void attach_volume(const std::string& name, bool is_forced,
-                     Callback<std::shared_ptr<Volume>> callback) override {
+                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
     context_.directory.look_up(
         name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
@@ -112,7 +112,7 @@ class NativeClient final : public Client {
 
  private:
   void start_attach(const proto::Route& route, bool is_forced,
-                    const Callback<std::shared_ptr<Volume>>& callback) {
+                    const Callback<std::shared_ptr<AttachedVolume>>& callback) {
     std::shared_ptr<Attachment>& attachment = attachments_[VolumeId{route.volume()}];
     std::optional<uint64_t> previous_generation;
     if (attachment != nullptr && !attachment->is_closed()) {
@@ -129,9 +129,9 @@ class NativeClient final : public Client {
     attachment = std::make_shared<Attachment>(context_, active_attachments_, route);
 
     const auto entry = attaching_volumes_.insert(
-        attaching_volumes_.end(), std::make_shared<AttachedVolume>(context_.runtime, attachment));
+        attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, attachment));
     (*entry)->attach(is_forced, previous_generation, [this, entry, callback](Result<> result) {
-      std::shared_ptr<Volume> volume = std::move(*entry);
+      std::shared_ptr<AttachedVolume> volume = std::move(*entry);
       attaching_volumes_.erase(entry);
       if (result) return callback(std::move(volume));
       volume.reset();
@@ -169,7 +169,7 @@ class NativeClient final : public Client {
   ClientContext context_;
   Attachment::ActiveList active_attachments_;
   std::map<VolumeId, std::shared_ptr<Attachment>> attachments_;
-  std::list<std::shared_ptr<AttachedVolume>> attaching_volumes_;
+  std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -28,7 +28,8 @@ struct ClientOptions {
 struct VolumeInfo {
   VolumeId id{};
   uint64_t size_bytes = 0;
-  // From Volume::get_info: the volume has been fenced, deleted or detached, so all requests fail.
+  // From AttachedVolume::get_info: the volume has been fenced, deleted or detached, so all requests
+  // fail.
   bool is_closed = false;
 };
 
@@ -44,12 +45,12 @@ struct BlockStatus {
 //
 // Destroying it cancels the callbacks and detaches in the background. It must not outlive its
 // Client.
-class Volume {
+class AttachedVolume {
  public:
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
 
-  virtual ~Volume() = default;
+  virtual ~AttachedVolume() = default;
 
   // The size grows after a resize.
   virtual VolumeInfo get_info() const = 0;
@@ -75,9 +76,9 @@ class Client {
 
   // Fails with kNotFound, or with kAttachedElsewhere while another live client is attached. With
   // `is_forced` it fences that client, whose requests then fail with kFenced. One Client has at
-  // most one Volume per name, not counting those that are closed or detaching.
+  // most one AttachedVolume per name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
-                             Callback<std::shared_ptr<Volume>> callback) = 0;
+                             Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
   virtual void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) = 0;
   virtual void list_volumes(Callback<std::vector<std::string>> callback) = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;

@@ -32,15 +32,16 @@ std::vector<BlockStatus> decode_block_status(const Request& request) {
   return statuses;
 }
 
-void pass_result(Request&, const Volume::Callback<void>& callback) {
+void pass_result(Request&, const AttachedVolume::Callback<void>& callback) {
   callback({});
 }
 
-void pass_result(Request& request, const Volume::Callback<Buffer>& callback) {
+void pass_result(Request& request, const AttachedVolume::Callback<Buffer>& callback) {
   callback(std::move(request.data));
 }
 
-void pass_result(Request& request, const Volume::Callback<std::vector<BlockStatus>>& callback) {
+void pass_result(Request& request,
+                 const AttachedVolume::Callback<std::vector<BlockStatus>>& callback) {
   callback(decode_block_status(request));
 }
 

@@ -10,15 +10,15 @@
 
 namespace buddy {
 
-// One call on a Volume, of any alignment and length.
+// One call on an AttachedVolume, of any alignment and length.
 struct Request {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
   // The data of a write, the result of a read, or the StatusRun array of a block status request.
   Buffer data;
-  std::variant<Volume::Callback<void>, Volume::Callback<Buffer>,
-               Volume::Callback<std::vector<BlockStatus>>>
+  std::variant<AttachedVolume::Callback<void>, AttachedVolume::Callback<Buffer>,
+               AttachedVolume::Callback<std::vector<BlockStatus>>>
       callback;
   MonotonicTime deadline{};
   std::optional<Error> error;
