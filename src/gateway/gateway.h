@@ -22,14 +22,18 @@ struct GatewayOptions {
   ClientOptions client{.io_timeout = 30min};
   // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
   std::vector<std::string> listen_addresses = {"127.0.0.1:10809"};
-  // Take a volume from another live client, which is then fenced, instead of refusing the export.
+  // Take a volume from another live client, which is then fenced, instead of refusing the export. A
+  // volume from which this gateway has been fenced is not forced back.
   bool is_attach_forced = false;
+  // If false, a new connection to an export closes the older ones. Use that over remote TCP, where
+  // a connection that the client has abandoned can still deliver an outdated write.
+  bool is_multi_connection_enabled = true;
 
   size_t max_connection_count = 16384;
   // From the accept until an export is chosen, which includes the attach.
   Duration handshake_timeout = 60s;
   // Limits on the buffered payloads of requests and replies. A connection that reaches one is not
-  // read until memory is released. Neither may be below kMaxNbdPayloadBytes.
+  // read until memory is released. The minimums are 32 MiB and 128 MiB.
   uint64_t max_connection_buffer_bytes = 64 * kMiB;
   uint64_t max_total_buffer_bytes = 1 * kGiB;
   // How long shut_down waits for outstanding requests.

@@ -54,6 +54,8 @@ class Stream {
   virtual size_t get_unsent_bytes() const = 0;
   // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
   virtual void set_receive_paused(bool is_paused) = 0;
+  // Whether the peer is known to have closed, even if bytes before the close are still unread.
+  virtual bool has_peer_closed() const { return false; }
 };
 
 class Listener {

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// Shares the gateway's buffer memory among connections. An account never takes more than remains
+// free afterwards, so connections that are stalled, for example on unavailable volumes, always
+// leave memory for the others.
+class MemoryBudget {
+ public:
+  class Account {
+   public:
+    // `on_available` runs from a timer when a refused reservation is worth repeating.
+    Account(MemoryBudget& budget, std::function<void()> on_available)
+        : budget_(budget), on_available_(std::move(on_available)) {}
+    Account(const Account&) = delete;
+    Account& operator=(const Account&) = delete;
+    ~Account();
+
+    [[nodiscard]] bool try_reserve(uint64_t size_bytes);
+    void release(uint64_t size_bytes);
+
+   private:
+    friend class MemoryBudget;
+
+    MemoryBudget& budget_;
+    std::function<void()> on_available_;
+    uint64_t used_bytes_ = 0;
+    bool is_waiting_ = false;
+  };
+
+  // An empty account may exceed account_limit_bytes with one reservation.
+  MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes, uint64_t account_limit_bytes);
+
+  uint64_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  void notify_waiting_accounts();
+
+  const uint64_t total_limit_bytes_;
+  const uint64_t account_limit_bytes_;
+  uint64_t used_bytes_ = 0;
+  std::list<Account*> waiting_accounts_;
+  std::unique_ptr<Timer> notification_timer_;
+};
+
+}  // namespace buddy

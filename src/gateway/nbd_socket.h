@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// A stream whose reader may stop in the middle of the received bytes. The rest is kept, and the
+// stream is not read until the reader has consumed it.
+class NbdSocket {
+ public:
+  // None of these may destroy the socket.
+  struct Handlers {
+    // Removes what it consumes from the front of the bytes. If it leaves any, call resume_input.
+    std::function<void(ByteSpan&)> consume_input;
+    std::function<void()> on_drained;
+    // Runs once, also inside close(). Unconsumed input has been discarded.
+    std::function<void()> on_closed;
+  };
+
+  NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers);
+
+  // Both do nothing once the socket is closed.
+  void send(Buffer buffer);
+  void send_copy(ByteSpan bytes);
+
+  template <PackedStruct Value>
+  void send_struct(const Value& value) {
+    send_copy(encode_struct(value));
+  }
+  void send_text(std::string_view text) { send_copy(std::as_bytes(std::span(text))); }
+
+  // Not from inside consume_input.
+  void resume_input();
+  // Discards all further input.
+  void stop_input();
+  // Stops the input, and closes once everything has been sent.
+  void close_after_sending();
+  void close();
+  // Logs the reason and closes.
+  void close_with_error(std::string_view reason);
+
+  bool is_open() const { return stream_ != nullptr; }
+  bool is_accepting_input() const { return !is_input_stopped_; }
+  bool has_peer_closed() const { return is_open() && stream_->has_peer_closed(); }
+  size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
+
+ private:
+  void handle_data(ByteSpan bytes);
+  void handle_drained();
+
+  std::unique_ptr<Stream> stream_;
+  const Handlers handlers_;
+  std::vector<std::byte> backlog_;
+  size_t consumed_backlog_bytes_ = 0;
+  bool is_input_stopped_ = false;
+  bool is_closing_ = false;
+};
+
+// Fills a fixed-size destination from input that arrives in pieces.
+class PartialRead {
+ public:
+  // Returns true when `destination` is full, and is then ready for the next one.
+  bool fill(std::span<std::byte> destination, ByteSpan& input);
+
+  template <PackedStruct Value>
+  bool fill_struct(Value& value, ByteSpan& input) {
+    return fill(std::as_writable_bytes(std::span(&value, 1)), input);
+  }
+
+ private:
+  size_t filled_bytes_ = 0;
+};
+
+}  // namespace buddy
