@@ -4,55 +4,55 @@
 #include <list>
 #include <map>
 
-#include "client/attachment.h"
 #include "client/client_context.h"
 #include "client/client_timing.h"
+#include "client/volume_session.h"
 
 namespace buddy {
 namespace {
 
-// The application's reference to an attachment, which outlives it to detach in the background.
+// The application's reference to a session, which outlives it to detach in the background.
 class VolumeHandle final : public AttachedVolume {
  public:
-  VolumeHandle(Runtime& runtime, std::shared_ptr<Attachment> attachment)
-      : completions_(runtime, run_callback), attachment_(std::move(attachment)) {}
-  ~VolumeHandle() override { attachment_->release(); }
+  VolumeHandle(Runtime& runtime, std::shared_ptr<VolumeSession> session)
+      : completions_(runtime, run_callback), session_(std::move(session)) {}
+  ~VolumeHandle() override { session_->release(); }
 
   void attach(bool is_forced, std::optional<uint64_t> previous_generation,
               Callback<void> callback) {
-    attachment_->attach(completions_, is_forced, previous_generation, std::move(callback));
+    session_->attach(completions_, is_forced, previous_generation, std::move(callback));
   }
 
-  VolumeInfo get_info() const override { return attachment_->get_info(); }
+  VolumeInfo get_info() const override { return session_->get_info(); }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
-    attachment_->submit({Operation::kRead, offset_bytes, length_bytes, {}, std::move(callback)});
+    session_->submit({Operation::kRead, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
   void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
     const uint64_t length_bytes = data.size();
-    attachment_->submit(
+    session_->submit(
         {Operation::kWrite, offset_bytes, length_bytes, std::move(data), std::move(callback)});
   }
 
   void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
                     Callback<void> callback) override {
-    attachment_->submit({Operation::kZero, offset_bytes, length_bytes, {}, std::move(callback)});
+    session_->submit({Operation::kZero, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
   void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<std::vector<BlockStatus>> callback) override {
-    attachment_->submit(
+    session_->submit(
         {Operation::kBlockStatus, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
   void detach(Callback<void> callback) override {
-    attachment_->submit({.operation = Operation::kDetach, .callback = std::move(callback)});
+    session_->submit({.operation = Operation::kDetach, .callback = std::move(callback)});
   }
 
  private:
-  CompletionQueue<Request> completions_;
-  std::shared_ptr<Attachment> attachment_;
+  CompletionQueue<VolumeRequest> completions_;
+  std::shared_ptr<VolumeSession> session_;
 };
 
 class NativeClient final : public Client {
@@ -92,7 +92,7 @@ class NativeClient final : public Client {
     };
     const ClientCounters& counters = context_.counters;
     add_metric("attached_volumes", "Volumes that are attached, attaching or detaching.",
-               MetricType::kGauge, attachments_.size());
+               MetricType::kGauge, sessions_.size());
     add_metric("server_links", "Servers that this client uses.", MetricType::kGauge,
                context_.links.size());
     add_metric("unreachable_servers", "Used servers that do not answer.", MetricType::kGauge,
@@ -113,23 +113,23 @@ class NativeClient final : public Client {
  private:
   void start_attach(const proto::Route& route, bool is_forced,
                     const Callback<std::shared_ptr<AttachedVolume>>& callback) {
-    std::shared_ptr<Attachment>& attachment = attachments_[VolumeId{route.volume()}];
+    std::shared_ptr<VolumeSession>& session = sessions_[VolumeId{route.volume()}];
     std::optional<uint64_t> previous_generation;
-    if (attachment != nullptr && !attachment->is_closed()) {
-      if (!attachment->is_detaching()) {
+    if (session != nullptr && !session->is_closed()) {
+      if (!session->is_detaching()) {
         return callback(make_error(ErrorCode::kAttachedElsewhere,
                                    "volume '{}' is already attached to this client", route.name()));
       }
       // The new generation fences the unfinished detach, so there is no need to wait for it.
-      previous_generation = attachment->get_generation();
-      attachment->close(
+      previous_generation = session->get_generation();
+      session->close(
           {ErrorCode::kFenced, fmt::format("volume '{}' has been attached again", route.name())});
     }
-    if (attachment != nullptr) attachment->unlink();
-    attachment = std::make_shared<Attachment>(context_, active_attachments_, route);
+    if (session != nullptr) session->unlink();
+    session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
 
     const auto entry = attaching_volumes_.insert(
-        attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, attachment));
+        attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, session));
     (*entry)->attach(is_forced, previous_generation, [this, entry, callback](Result<> result) {
       std::shared_ptr<AttachedVolume> volume = std::move(*entry);
       attaching_volumes_.erase(entry);
@@ -140,35 +140,35 @@ class NativeClient final : public Client {
   }
 
   void handle_route(const proto::Route& route) {
-    const auto entry = attachments_.find(VolumeId{route.volume()});
-    if (entry != attachments_.end()) entry->second->apply_route(route);
+    const auto entry = sessions_.find(VolumeId{route.volume()});
+    if (entry != sessions_.end()) entry->second->apply_route(route);
   }
 
   void handle_deletion(VolumeId volume) {
-    const auto entry = attachments_.find(volume);
-    if (entry == attachments_.end()) return;
+    const auto entry = sessions_.find(volume);
+    if (entry == sessions_.end()) return;
     entry->second->close({ErrorCode::kNotFound,
                           fmt::format("volume '{}' has been deleted", entry->second->get_name())});
   }
 
-  // Visits the links and the attachments that have requests, never the idle attachments.
+  // Visits the links and the sessions that have requests, never the idle sessions.
   void handle_tick() {
     tick_timer_->start(kClientTickInterval);
     const MonotonicTime now = context_.runtime.get_time();
     context_.directory.expire_lookups(now);
     std::erase_if(context_.links, [](const auto& link) { return link.second.is_obsolete(); });
     for (auto& [disk, link] : context_.links) link.handle_tick();
-    for (auto next = active_attachments_.begin(); next != active_attachments_.end();) {
-      Attachment& attachment = *next++;
-      if (attachment.handle_tick(now)) continue;
-      attachment.unlink();
-      if (attachment.is_closed()) attachments_.erase(attachment.get_info().id);
+    for (auto next = active_sessions_.begin(); next != active_sessions_.end();) {
+      VolumeSession& session = *next++;
+      if (session.handle_tick(now)) continue;
+      session.unlink();
+      if (session.is_closed()) sessions_.erase(session.get_info().id);
     }
   }
 
   ClientContext context_;
-  Attachment::ActiveList active_attachments_;
-  std::map<VolumeId, std::shared_ptr<Attachment>> attachments_;
+  VolumeSession::ActiveList active_sessions_;
+  std::map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
   std::unique_ptr<Timer> tick_timer_;
 };

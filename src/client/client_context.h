@@ -16,7 +16,7 @@ struct ClientCounters {
   uint64_t handover_request_count = 0;
 };
 
-// What the attachments of one client share.
+// What the volume sessions of one client share.
 struct ClientContext {
   ClientContext(Runtime& client_runtime, ClientOptions client_options,
                 RouteDirectory::Handlers handlers)

@@ -19,7 +19,7 @@ bool is_valid_status_payload(ByteSpan payload) {
 }
 
 // Clips the runs, which start at a block boundary, to the request's range.
-std::vector<BlockStatus> decode_block_status(const Request& request) {
+std::vector<BlockStatus> decode_block_status(const VolumeRequest& request) {
   std::vector<BlockStatus> statuses;
   ByteSpan payload = request.data.span();
   uint64_t skipped_bytes = request.offset_bytes % kBlockBytes;
@@ -32,15 +32,15 @@ std::vector<BlockStatus> decode_block_status(const Request& request) {
   return statuses;
 }
 
-void pass_result(Request&, const AttachedVolume::Callback<void>& callback) {
+void pass_result(VolumeRequest&, const AttachedVolume::Callback<void>& callback) {
   callback({});
 }
 
-void pass_result(Request& request, const AttachedVolume::Callback<Buffer>& callback) {
+void pass_result(VolumeRequest& request, const AttachedVolume::Callback<Buffer>& callback) {
   callback(std::move(request.data));
 }
 
-void pass_result(Request& request,
+void pass_result(VolumeRequest& request,
                  const AttachedVolume::Callback<std::vector<BlockStatus>>& callback) {
   callback(decode_block_status(request));
 }
@@ -99,7 +99,7 @@ RequestPart split_next_part(RequestList::iterator request) {
   return part;
 }
 
-void run_callback(Request& request) {
+void run_callback(VolumeRequest& request) {
   std::visit(
       [&](const auto& callback) {
         if (!callback) return;

@@ -11,7 +11,7 @@
 namespace buddy {
 
 // One call on an AttachedVolume, of any alignment and length.
-struct Request {
+struct VolumeRequest {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
@@ -34,7 +34,7 @@ struct Request {
 };
 
 // A request moves between lists by splicing, so it is allocated once and iterators stay valid.
-using RequestList = std::list<Request>;
+using RequestList = std::list<VolumeRequest>;
 
 // A piece of a request that fits one ClientRequest.
 struct RequestPart {
@@ -57,6 +57,6 @@ struct RequestPart {
 RequestPart split_next_part(RequestList::iterator request);
 
 // Passes the request's error or result to its callback.
-void run_callback(Request& request);
+void run_callback(VolumeRequest& request);
 
 }  // namespace buddy

@@ -5,15 +5,15 @@
 namespace buddy {
 namespace {
 
-bool is_barrier(const Request& request) {
+bool is_barrier(const VolumeRequest& request) {
   return request.operation == Operation::kAttach || request.operation == Operation::kDetach;
 }
 
-bool is_modification(const Request& request) {
+bool is_modification(const VolumeRequest& request) {
   return request.operation == Operation::kWrite || request.operation == Operation::kZero;
 }
 
-bool are_conflicting(const Request& left, const Request& right) {
+bool are_conflicting(const VolumeRequest& left, const VolumeRequest& right) {
   if (is_barrier(left) || is_barrier(right)) return true;
   return left.offset_bytes < right.get_end_bytes() && right.offset_bytes < left.get_end_bytes() &&
          (is_modification(left) || is_modification(right));
@@ -21,7 +21,7 @@ bool are_conflicting(const Request& left, const Request& right) {
 
 }  // namespace
 
-void RequestQueue::push(Request request) {
+void RequestQueue::push(VolumeRequest request) {
   waiting_.push_back(std::move(request));
   admit_waiting_requests();
 }
@@ -48,8 +48,10 @@ RequestPart RequestQueue::take_ready_part() {
 void RequestQueue::admit_waiting_requests() {
   while (!waiting_.empty() && admitted_.size() < kMaxRequestsInFlight) {
     const auto request = waiting_.begin();
-    request->blocker_count = static_cast<uint32_t>(std::ranges::count_if(
-        admitted_, [&](const Request& earlier) { return are_conflicting(earlier, *request); }));
+    request->blocker_count =
+        static_cast<uint32_t>(std::ranges::count_if(admitted_, [&](const VolumeRequest& earlier) {
+          return are_conflicting(earlier, *request);
+        }));
     admitted_.splice(admitted_.end(), waiting_, request);
     if (request->blocker_count == 0) {
       ready_.push_back(request);

@@ -12,7 +12,7 @@ namespace buddy {
 // ranges overlap and one of them modifies data; an attach or a detach conflicts with everything.
 class RequestQueue {
  public:
-  void push(Request request);
+  void push(VolumeRequest request);
   // Moves `request`, which has been ready or is the oldest, to the end of `destination`.
   void remove(RequestList::iterator request, RequestList& destination);
 

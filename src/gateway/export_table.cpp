@@ -13,7 +13,7 @@ void ExportTable::open_export(const std::string& name, OpenCallback callback) {
   callbacks.push_back(std::move(callback));
   if (callbacks.size() > 1) return;
   client_.attach_volume(name, is_attach_forced_ && !fenced_names_.contains(name),
-                        [this, name](Result<std::shared_ptr<Volume>> volume) {
+                        [this, name](Result<std::shared_ptr<AttachedVolume>> volume) {
                           handle_attach_result(name, std::move(volume));
                         });
 }
@@ -37,7 +37,7 @@ std::shared_ptr<Export> ExportTable::find_usable_export(const std::string& name)
 }
 
 void ExportTable::handle_attach_result(const std::string& name,
-                                       Result<std::shared_ptr<Volume>> volume) {
+                                       Result<std::shared_ptr<AttachedVolume>> volume) {
   const std::vector<OpenCallback> callbacks = std::move(pending_opens_.extract(name).mapped());
   if (!volume) {
     log_event(LogLevel::kWarning, "export_refused", "reason={:?}", volume.error().message);
@@ -56,7 +56,7 @@ void ExportTable::handle_attach_result(const std::string& name,
   for (const OpenCallback& callback : callbacks) callback(opened);
 }
 
-void ExportTable::close_export(const std::string& name, std::shared_ptr<Volume> volume) {
+void ExportTable::close_export(const std::string& name, std::shared_ptr<AttachedVolume> volume) {
   log_event(LogLevel::kInfo, "export_closed", "volume={}", name);
   const auto entry = exports_.find(name);
   // A fenced export may have been replaced while it still had connections.

@@ -12,10 +12,10 @@
 
 namespace buddy {
 
-// An attached volume. All of its connections submit to this one Volume, which orders their
+// An attached volume. All of its connections submit to this one AttachedVolume, which orders their
 // overlapping requests.
 struct Export {
-  std::shared_ptr<Volume> volume;
+  std::shared_ptr<AttachedVolume> volume;
   std::vector<NbdSocket*> sockets;
 };
 
@@ -37,15 +37,16 @@ class ExportTable {
 
  private:
   std::shared_ptr<Export> find_usable_export(const std::string& name);
-  void handle_attach_result(const std::string& name, Result<std::shared_ptr<Volume>> volume);
-  void close_export(const std::string& name, std::shared_ptr<Volume> volume);
+  void handle_attach_result(const std::string& name,
+                            Result<std::shared_ptr<AttachedVolume>> volume);
+  void close_export(const std::string& name, std::shared_ptr<AttachedVolume> volume);
 
   Client& client_;
   const bool is_attach_forced_;
   const std::function<void()> on_detached_;
   std::map<std::string, std::weak_ptr<Export>> exports_;
   std::map<std::string, std::vector<OpenCallback>> pending_opens_;
-  std::list<std::shared_ptr<Volume>> detaching_volumes_;
+  std::list<std::shared_ptr<AttachedVolume>> detaching_volumes_;
   // Two gateways that both force would otherwise fence each other at every reconnect.
   std::set<std::string> fenced_names_;
 };

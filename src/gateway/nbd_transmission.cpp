@@ -131,7 +131,7 @@ nbd::ErrorNumber NbdTransmission::validate_command() const {
 }
 
 template <typename Value>
-Volume::Callback<Value> NbdTransmission::make_callback() {
+AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
   return [this, command = commands_.insert(commands_.end(), header_)](Result<Value> result) {
     if (!result) {
       handle_failure(*command, result.error());
@@ -147,7 +147,7 @@ Volume::Callback<Value> NbdTransmission::make_callback() {
 }
 
 void NbdTransmission::submit_command() {
-  Volume& volume = *negotiated_.shared_export->volume;
+  AttachedVolume& volume = *negotiated_.shared_export->volume;
   const uint64_t offset_bytes = header_.offset_bytes;
   const uint64_t length_bytes = header_.length_bytes;
   switch (header_.command) {

@@ -40,7 +40,7 @@ class NbdTransmission {
   void submit_command();
 
   template <typename Value>
-  Volume::Callback<Value> make_callback();
+  AttachedVolume::Callback<Value> make_callback();
   void handle_failure(const nbd::RequestHeader& command, const Error& error);
   void account_for_reply(const nbd::RequestHeader& command);
 

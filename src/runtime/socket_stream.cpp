@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include "runtime/send_queue.h"
 
@@ -59,6 +60,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     start_receiving();
   }
 
+  bool has_peer_closed() const {
+    if (state_ != State::kConnected) return state_ == State::kClosed;
+    pollfd entry{.fd = socket_.get(), .events = POLLRDHUP, .revents = 0};
+    return poll(&entry, 1, 0) > 0;
+  }
+
   // No handler runs afterwards.
   void close() {
     failure_timer_.reset();
@@ -106,6 +113,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ == State::kClosed) return;
     if (completion.result == -ENOBUFS && is_receive_enabled()) completion = receive_without_pool();
     const int result = completion.result;
+    // A peer that has shut down only its sending side still gets replies. The next receive reports
+    // the end again.
+    if (result == 0 && is_receive_paused_) return;
     if (result > 0) {
       context_.transferred_bytes += result;
       handlers_.on_data(completion.received);
@@ -197,6 +207,7 @@ class SocketStream final : public Stream {
   }
   size_t get_unsent_bytes() const override { return connection_->get_unsent_bytes(); }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
+  bool has_peer_closed() const override { return connection_->has_peer_closed(); }
 
  private:
   std::shared_ptr<Connection> connection_;

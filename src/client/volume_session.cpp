@@ -1,4 +1,4 @@
-#include "client/attachment.h"
+#include "client/volume_session.h"
 
 #include <algorithm>
 
@@ -19,7 +19,8 @@ bool is_final(ReplyStatus status) {
 
 }  // namespace
 
-Attachment::Attachment(ClientContext& context, ActiveList& active_list, const proto::Route& route)
+VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
+                             const proto::Route& route)
     : context_(context),
       active_list_(active_list),
       volume_(VolumeId{route.volume()}),
@@ -31,9 +32,9 @@ Attachment::Attachment(ClientContext& context, ActiveList& active_list, const pr
   apply_route(route);
 }
 
-void Attachment::attach(CompletionQueue<Request>& completions, bool is_forced,
-                        std::optional<uint64_t> previous_generation,
-                        AttachedVolume::Callback<void> callback) {
+void VolumeSession::attach(CompletionQueue<VolumeRequest>& completions, bool is_forced,
+                           std::optional<uint64_t> previous_generation,
+                           AttachedVolume::Callback<void> callback) {
   completions_ = &completions;
   is_forced_ = is_forced;
   is_possibly_attached_ = previous_generation.has_value();
@@ -42,7 +43,7 @@ void Attachment::attach(CompletionQueue<Request>& completions, bool is_forced,
           std::min(context_.options.io_timeout, kMaxSetupTimeout));
 }
 
-void Attachment::submit(Request request) {
+void VolumeSession::submit(VolumeRequest request) {
   const bool is_detach = request.operation == Operation::kDetach;
   Result<> validity = validate_request(request);
   // A closed attachment holds nothing, so its detach succeeds.
@@ -54,7 +55,7 @@ void Attachment::submit(Request request) {
   enqueue(std::move(request), context_.options.io_timeout);
 }
 
-void Attachment::release() {
+void VolumeSession::release() {
   completions_ = nullptr;
   if (is_closed()) return;
   const Error error{ErrorCode::kCancelled, "the volume has been released"};
@@ -64,7 +65,7 @@ void Attachment::release() {
   enqueue({.operation = Operation::kDetach}, kUnlimitedTimeout);
 }
 
-void Attachment::close(Error error) {
+void VolumeSession::close(Error error) {
   if (is_closed()) return;
   fail_all_requests(error);
   close_reason_ = std::move(error);
@@ -72,7 +73,7 @@ void Attachment::close(Error error) {
   if (!is_linked()) active_list_.push_back(*this);
 }
 
-void Attachment::apply_route(const proto::Route& route) {
+void VolumeSession::apply_route(const proto::Route& route) {
   if (!route_) return;
   size_bytes_ = std::max(size_bytes_, route.size_bytes());
   operation_limiter_.set_rate(route.max_operations_per_second());
@@ -84,7 +85,7 @@ void Attachment::apply_route(const proto::Route& route) {
   start_ready_parts();
 }
 
-bool Attachment::handle_tick(MonotonicTime now) {
+bool VolumeSession::handle_tick(MonotonicTime now) {
   while (!queue_.is_empty() && queue_.get_oldest()->deadline <= now) {
     ++context_.counters.timeout_count;
     fail_request(queue_.get_oldest(), make_timeout_error());
@@ -103,7 +104,7 @@ bool Attachment::handle_tick(MonotonicTime now) {
   return true;
 }
 
-void Attachment::handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) {
+void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) {
   if (!route_) return;
   const auto part = std::ranges::find(parts_, reply.request_id, &RequestPart::request_id);
   const bool is_handover_reply = part == parts_.end();
@@ -121,20 +122,20 @@ void Attachment::handle_reply(ServerLink& link, const ClientReply& reply, Buffer
   if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
-    handle_final_error(*part, reply);
+    handle_final_error(*part, reply.status);
   } else {
     handle_refusal(*part, reply);
   }
   start_ready_parts();
 }
 
-void Attachment::handle_link_change(ServerLink& link) {
+void VolumeSession::handle_link_change(ServerLink& link) {
   if (!route_ || &link != route_->get_primary()) return;
   if (link.is_ready()) return send_unsent_parts();
   abandon_all_attempts();
 }
 
-Result<> Attachment::validate_request(const Request& request) const {
+Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
   if (close_reason_) return tl::unexpected(*close_reason_);
   if (is_detaching_) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is detaching", name_);
@@ -151,14 +152,14 @@ Result<> Attachment::validate_request(const Request& request) const {
   return {};
 }
 
-void Attachment::enqueue(Request request, Duration timeout) {
+void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   request.deadline = compute_deadline(context_.runtime.get_time(), timeout);
   queue_.push(std::move(request));
   if (!is_linked()) active_list_.push_back(*this);
   start_ready_parts();
 }
 
-void Attachment::start_ready_parts() {
+void VolumeSession::start_ready_parts() {
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight && !is_throttled()) {
     RequestPart& part = parts_.emplace_back(queue_.take_ready_part());
@@ -173,7 +174,7 @@ void Attachment::start_ready_parts() {
   }
 }
 
-bool Attachment::is_throttled() {
+bool VolumeSession::is_throttled() {
   if (!operation_limiter_.is_limited() && !byte_limiter_.is_limited()) return false;
   const MonotonicTime now = context_.runtime.get_time();
   const Duration delay = std::max(operation_limiter_.get_delay(now), byte_limiter_.get_delay(now));
@@ -182,7 +183,7 @@ bool Attachment::is_throttled() {
   return true;
 }
 
-void Attachment::send_part(RequestPart& part) {
+void VolumeSession::send_part(RequestPart& part) {
   if (!route_) return;
   ServerLink* primary = route_->get_primary();
   if (primary == nullptr || !primary->is_ready()) return;
@@ -201,15 +202,22 @@ void Attachment::send_part(RequestPart& part) {
                         part.get_payload(), *this);
 }
 
-void Attachment::send_unsent_parts() {
+void VolumeSession::send_unsent_parts() {
   for (RequestPart& part : parts_) {
     if (part.request_id == 0) send_part(part);
   }
 }
 
-void Attachment::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
+  if (part->operation == Operation::kDetach && !is_attached_ &&
+      std::exchange(is_possibly_attached_, false)) {
+    // An unanswered attach may have advanced the generation. The server ignores a detach by a
+    // client that is not the holder.
+    generation_ = reply.attach_generation;
+    return send_part(*part);
+  }
   const auto request = part->request;
   if (!part->store_reply_payload(std::move(payload))) {
     return fail_request(request, {ErrorCode::kProtocolViolation,
@@ -230,7 +238,7 @@ void Attachment::handle_success(PartIterator part, const ClientReply& reply, Buf
   }
 }
 
-void Attachment::handle_refusal(RequestPart& part, const ClientReply& reply) {
+void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) {
   ++context_.counters.refusal_count;
   last_refusal_ = reply.status;
   if (part.operation == Operation::kAttach) {
@@ -248,31 +256,22 @@ void Attachment::handle_refusal(RequestPart& part, const ClientReply& reply) {
   schedule_retry();
 }
 
-void Attachment::handle_final_error(RequestPart& part, const ClientReply& reply) {
-  if (part.operation == Operation::kDetach && !is_attached_ &&
-      std::exchange(is_possibly_attached_, false) && reply.attach_generation != generation_) {
-    // An unanswered attach may have advanced the generation. The server checks the holder.
-    generation_ = reply.attach_generation;
-    return send_part(part);
-  }
-  Error error = make_reply_error(name_, part, reply.status);
-  if (part.operation == Operation::kDetach && reply.status == ReplyStatus::kFenced) {
-    return handle_success(parts_.begin(), reply, {});
-  }
-  if (reply.status == ReplyStatus::kFenced || reply.status == ReplyStatus::kAttachedElsewhere ||
-      part.operation == Operation::kDetach) {
+void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
+  Error error = make_reply_error(name_, part, status);
+  const bool is_never_attached = status == ReplyStatus::kAttachedElsewhere;
+  if (is_never_attached || status == ReplyStatus::kFenced || part.operation == Operation::kDetach) {
     return close(std::move(error));
   }
   fail_request(part.request, std::move(error));
 }
 
-void Attachment::schedule_retry() {
+void VolumeSession::schedule_retry() {
   if (retry_timer_->is_started()) return;
   retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
   retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
 }
 
-void Attachment::abandon_attempt(RequestPart& part) {
+void VolumeSession::abandon_attempt(RequestPart& part) {
   if (part.request_id == 0 || !route_) return;
   ++context_.counters.abandoned_attempt_count;
   route_->get_primary()->cancel_request(std::exchange(part.request_id, 0));
@@ -280,20 +279,20 @@ void Attachment::abandon_attempt(RequestPart& part) {
   if (part.operation == Operation::kAttach) is_possibly_attached_ = true;
 }
 
-void Attachment::abandon_all_attempts() {
+void VolumeSession::abandon_all_attempts() {
   for (RequestPart& part : parts_) abandon_attempt(part);
   retry_timer_->stop();
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
 }
 
-void Attachment::finish_request(RequestList::iterator request) {
+void VolumeSession::finish_request(RequestList::iterator request) {
   RequestList finished;
   queue_.remove(request, finished);
   if (completions_ != nullptr) completions_->push_all(finished);
 }
 
-void Attachment::fail_request(RequestList::iterator request, Error error) {
+void VolumeSession::fail_request(RequestList::iterator request, Error error) {
   for (RequestPart& part : parts_) {
     if (part.request != request) continue;
     abandon_attempt(part);
@@ -304,11 +303,11 @@ void Attachment::fail_request(RequestList::iterator request, Error error) {
   finish_request(request);
 }
 
-void Attachment::fail_all_requests(const Error& error) {
+void VolumeSession::fail_all_requests(const Error& error) {
   while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
 }
 
-Error Attachment::make_timeout_error() const {
+Error VolumeSession::make_timeout_error() const {
   const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
   const std::string cause =
       primary == nullptr ? "the volume has not started"

@@ -19,28 +19,28 @@
 
 namespace buddy {
 
-class Attachment final : public ServerLink::User,
-                         public boost::intrusive::list_base_hook<
-                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class VolumeSession final : public ServerLink::User,
+                            public boost::intrusive::list_base_hook<
+                                boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  // The attachments that need ticks: those with requests, and those that have just been closed.
+  // The sessions that need ticks: those with requests, and those that have just been closed.
   using ActiveList =
-      boost::intrusive::list<Attachment, boost::intrusive::constant_time_size<false>>;
+      boost::intrusive::list<VolumeSession, boost::intrusive::constant_time_size<false>>;
 
-  Attachment(ClientContext& context, ActiveList& active_list, const proto::Route& route);
+  VolumeSession(ClientContext& context, ActiveList& active_list, const proto::Route& route);
 
   // Submits the attach, which must be the first request. Finished requests go to `completions`
   // until release(). `previous_generation` is set if this client may still hold the volume.
-  void attach(CompletionQueue<Request>& completions, bool is_forced,
+  void attach(CompletionQueue<VolumeRequest>& completions, bool is_forced,
               std::optional<uint64_t> previous_generation, AttachedVolume::Callback<void> callback);
-  void submit(Request request);
+  void submit(VolumeRequest request);
   // Drops the requests without their callbacks, and detaches in the background.
   void release();
   // Fails the current and all later requests, and stops using the network.
   void close(Error error);
 
   void apply_route(const proto::Route& route);
-  // Returns whether the attachment still needs ticks.
+  // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 
   VolumeInfo get_info() const { return {volume_, size_bytes_, is_closed()}; }
@@ -55,8 +55,8 @@ class Attachment final : public ServerLink::User,
   void handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) override;
   void handle_link_change(ServerLink& link) override;
 
-  Result<> validate_request(const Request& request) const;
-  void enqueue(Request request, Duration timeout);
+  Result<> validate_request(const VolumeRequest& request) const;
+  void enqueue(VolumeRequest request, Duration timeout);
   void start_ready_parts();
   bool is_throttled();
   void send_part(RequestPart& part);
@@ -64,7 +64,7 @@ class Attachment final : public ServerLink::User,
 
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);
-  void handle_final_error(RequestPart& part, const ClientReply& reply);
+  void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
 
   void abandon_attempt(RequestPart& part);
@@ -82,7 +82,7 @@ class Attachment final : public ServerLink::User,
   // Empty once closed.
   std::optional<VolumeRoute> route_;
   std::optional<Error> close_reason_;
-  CompletionQueue<Request>* completions_ = nullptr;
+  CompletionQueue<VolumeRequest>* completions_ = nullptr;
 
   // Until the attach succeeds, the generation that it expects.
   uint64_t generation_ = 0;
