@@ -41,13 +41,13 @@ void BenchWorker::attach_volumes() {
          started_count_ - completed_count_ < kMaxConcurrentAttachments) {
     const size_t index = started_count_++;
     client_.attach_volume(names_[index], options_.is_attach_forced,
-                          [this, index](Result<std::shared_ptr<Volume>> volume) {
+                          [this, index](Result<std::shared_ptr<AttachedVolume>> volume) {
                             handle_attachment(index, std::move(volume));
                           });
   }
 }
 
-void BenchWorker::handle_attachment(size_t index, Result<std::shared_ptr<Volume>> volume) {
+void BenchWorker::handle_attachment(size_t index, Result<std::shared_ptr<AttachedVolume>> volume) {
   if (!on_prepared_) return;
   if (!volume) {
     return complete_preparation(make_error(volume.error().code, "cannot attach {}: {}",

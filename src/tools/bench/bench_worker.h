@@ -27,7 +27,7 @@ class BenchWorker {
 
  private:
   void attach_volumes();
-  void handle_attachment(size_t index, Result<std::shared_ptr<Volume>> volume);
+  void handle_attachment(size_t index, Result<std::shared_ptr<AttachedVolume>> volume);
   void prefill_volumes();
   void verify_volumes();
   void detach_volumes();

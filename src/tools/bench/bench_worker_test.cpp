@@ -36,7 +36,7 @@ struct FaultPlan {
 };
 
 // A volume in memory that completes each request after 1 ms.
-class FakeVolume : public Volume {
+class FakeVolume : public AttachedVolume {
  public:
   FakeVolume(Runtime& runtime, const FaultPlan& faults, VolumeId id)
       : runtime_(runtime), faults_(faults), id_(id) {}
@@ -103,7 +103,7 @@ class FakeClient : public Client {
   FakeClient(Runtime& runtime, const FaultPlan& faults) : runtime_(runtime), faults_(faults) {}
 
   void attach_volume(const std::string&, bool,
-                     Callback<std::shared_ptr<Volume>> callback) override {
+                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
     const VolumeId id{timers_.size() + 1};
     timers_.push_back(runtime_.create_timer(
         [this, id, callback] { callback(std::make_shared<FakeVolume>(runtime_, faults_, id)); }));

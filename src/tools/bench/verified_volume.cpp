@@ -17,7 +17,7 @@ std::string describe_sector(const SectorLabel& label) {
 }  // namespace
 
 VerifiedVolume::VerifiedVolume(BenchContext& context, std::string name,
-                               std::shared_ptr<Volume> volume)
+                               std::shared_ptr<AttachedVolume> volume)
     : context_(context),
       name_(std::move(name)),
       id_(volume->get_info().id),

@@ -46,7 +46,7 @@ class VerifiedVolume {
  public:
   using CompletionHandler = std::function<void(const BenchRequest&)>;
 
-  VerifiedVolume(BenchContext& context, std::string name, std::shared_ptr<Volume> volume);
+  VerifiedVolume(BenchContext& context, std::string name, std::shared_ptr<AttachedVolume> volume);
 
   const std::string& get_name() const { return name_; }
   uint64_t get_sector_count() const { return sector_count_; }
@@ -59,7 +59,7 @@ class VerifiedVolume {
   // Cancels and returns the outstanding requests. If there were any, the volume is closed.
   std::vector<BenchRequest> abandon_requests();
   bool is_closed() const { return volume_ == nullptr; }
-  void detach(Volume::Callback<void> callback) { volume_->detach(std::move(callback)); }
+  void detach(AttachedVolume::Callback<void> callback) { volume_->detach(std::move(callback)); }
 
  private:
   struct Outstanding {
@@ -88,7 +88,7 @@ class VerifiedVolume {
   VolumeModel model_;
   CompletionHandler on_completed_;
   std::list<Outstanding> outstanding_;
-  std::shared_ptr<Volume> volume_;
+  std::shared_ptr<AttachedVolume> volume_;
 };
 
 }  // namespace buddy
