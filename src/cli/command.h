@@ -38,6 +38,8 @@ class Command {
   virtual ~Command() = default;
 
   virtual void declare_options(OptionList& /*options*/) {}
+  // A command that parses its own arguments, --help included, returns where to store them.
+  virtual std::vector<std::string>* get_unparsed_arguments() { return nullptr; }
   // An error is printed on standard error and gives exit status 1.
   virtual Result<> run(const GlobalOptions& global) = 0;
 };

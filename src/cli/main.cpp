@@ -68,6 +68,7 @@ std::list<DeclaredCommand> declare_commands(CLI::App& root, GlobalOptions& globa
       auto& declared = commands.emplace_back(DeclaredCommand{parser, definition.create()});
       declared.command->declare_options(declared.options);
       for (const Option& option : declared.options.get_options()) add_option(*parser, option);
+      if (declared.command->get_unparsed_arguments()) parser->prefix_command()->set_help_flag();
     }
     add_global_options(*parser, global);
   }
@@ -108,6 +109,7 @@ int run_program(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", root.help());
     return kUsageExitStatus;
   }
+  if (auto* unparsed = selected->command->get_unparsed_arguments()) *unparsed = parser.remaining();
   const Result<> result = selected->command->run(global);
   std::fflush(stdout);
   if (!result) fmt::print(stderr, "error: {}\n", result.error().message);

@@ -1,1 +1,7 @@
 add_component(tools buddy_server buddy_control buddy_gateway)
+
+# `buddy drill` finds its Python package under share/buddy, in the build tree as when installed.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share)
+file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/drill ${PROJECT_BINARY_DIR}/share/buddy SYMBOLIC)
+install(DIRECTORY drill/buddy_drill ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/buddy
+        PATTERN __pycache__ EXCLUDE)

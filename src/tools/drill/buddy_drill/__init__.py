@@ -1,0 +1,1 @@
+"""Runs fault scenarios on a local cluster, and reports on local and multi-machine runs."""

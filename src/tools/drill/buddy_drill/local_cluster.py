@@ -1,0 +1,99 @@
+"""A cluster made by `buddy cluster up`, with each host in its own network namespace."""
+
+import contextlib
+import os
+import shutil
+import time
+from pathlib import Path
+
+from . import network
+from .commands import AdminClient, Document, DrillError
+from .scenario import ClusterTable
+from .topology import Process
+
+OUTSIDE_CLIENT = Process("client", "client", zone="", host="10.0.0.10")
+EXIT_TIMEOUT_SECONDS = 30
+
+
+def is_running(pid: int) -> bool:
+    return Path(f"/proc/{pid}").exists()
+
+
+class LocalCluster:
+    def __init__(self, directory: Path, table: ClusterTable) -> None:
+        """Writes the configuration and creates the network, but starts no process."""
+        self.directory = directory
+        self._pids: dict[str, int] = {}
+        # Administrators, like the clients, are outside every zone.
+        self.admin = AdminClient(network.get_launcher(OUTSIDE_CLIENT.host))
+        os.environ["BUDDY_CONFIG"] = str(directory / "cluster.toml")
+        network.create_router()
+        self._run_cluster_command(
+            "up",
+            "--no-start",
+            f"--servers={table.servers}",
+            f"--network-namespaces={network.NAMESPACE_DIRECTORY}",
+            *table.arguments,
+        )
+        entries = self._list_processes()
+        self._data_directories = {entry["name"]: entry["data_directory"] for entry in entries}
+        self.fill_ports = {port for entry in entries for port in entry.get("fill_ports") or []}
+        self.processes = [
+            Process(entry["name"], entry["role"], entry["zone"], entry["rack"] or "", entry["host"])
+            for entry in entries
+        ]
+        self.servers = [process for process in self.processes if process.role == "server"]
+        self.zone_clients = [
+            Process(f"client-{index + 1}", "client", zone, host=f"10.{index + 1}.0.10")
+            for index, zone in enumerate(sorted({server.zone for server in self.servers}))
+        ]
+        clients = [OUTSIDE_CLIENT, *self.zone_clients]
+        network.create_hosts(sorted({process.host for process in self.processes + clients}))
+
+    def start_all(self) -> None:
+        self._run_cluster_command("up")
+        self._update_pids(self.processes)
+
+    def start_processes(self, processes: list[Process]) -> None:
+        self._run_cluster_command("start", *(process.name for process in processes))
+        self._update_pids(processes)
+
+    def send_signal(self, processes: list[Process], signal_number: int) -> None:
+        for process in processes:
+            if process.name in self._pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(self._pids[process.name], signal_number)
+
+    def wait_for_exit(self, processes: list[Process]) -> None:
+        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        for process in processes:
+            pid = self._pids.pop(process.name, None)
+            while pid is not None and is_running(pid):
+                if time.monotonic() > deadline:
+                    raise DrillError(f"{process.name} did not exit in {EXIT_TIMEOUT_SECONDS} s")
+                time.sleep(0.02)
+
+    def wipe_data(self, processes: list[Process]) -> None:
+        for process in processes:
+            shutil.rmtree(self._data_directories[process.name])
+
+    def find_crashed_names(self) -> list[str]:
+        """Returns the processes that have exited although the drill did not stop them."""
+        return sorted(name for name, pid in self._pids.items() if not is_running(pid))
+
+    def find_leader(self) -> Process:
+        name = self.admin.query_json("status")["control"]["leader"]
+        return next(process for process in self.processes if process.name == name)
+
+    def _run_cluster_command(self, command: str, *arguments: str) -> None:
+        AdminClient().run_command("cluster", command, "--dir", self.directory, *arguments)
+
+    def _list_processes(self) -> list[Document]:
+        return list(AdminClient().query_json("cluster", "ps", "--dir", self.directory))
+
+    def _update_pids(self, started: list[Process]) -> None:
+        pids = {entry["name"]: entry["pid"] for entry in self._list_processes()}
+        for process in started:
+            if pids[process.name] is None:
+                raise DrillError(f"{process.name} exited after its start; see its log")
+            self._pids[process.name] = pids[process.name]

@@ -1,0 +1,81 @@
+"""Counts one machine's fill traffic from the kernel's TCP statistics, without nftables.
+
+A server's inbound link is counted where it runs, and every other link at the sender, so the samples
+of all machines add up. What a socket carries between the last sample and its closing is missed.
+"""
+
+import re
+import socket
+import tomllib
+from collections import Counter
+from pathlib import Path
+
+from .commands import AdminClient, DrillError, run_program
+from .topology import Process, get_server_link, get_shared_links
+
+SOCKET_PATTERN = re.compile(r"^\S+ +\d+ +\d+ +(\S+) +(\S+) .*?pid=(\d+).*$", re.MULTILINE)
+
+
+def load_fill_addresses(admin: AdminClient) -> dict[str, Process]:
+    """Maps each "IP:port" of a fill listener to its server."""
+    servers = {}
+    for entry in admin.query_json("server-admin", "list"):
+        for address in entry["fill_addresses"]:
+            host, _, port = address.rpartition(":")
+            server = Process(entry["name"], "server", entry["zone"], entry["rack"])
+            servers[f"{socket.gethostbyname(host)}:{port}"] = server
+    return servers
+
+
+def find_server_name(pid: int) -> str:
+    """Reads the name from the configuration file on the command line of process `pid`."""
+    directory = Path("/proc", str(pid))
+    command_line = (directory / "cmdline").read_text()
+    match = re.search(r"--config[=\0]([^\0]+)", command_line)
+    if match is None:
+        raise DrillError(f"process {pid} sends to a fill port, but has no --config argument")
+    return str(tomllib.loads((directory / "cwd" / match[1]).read_text())["server"]["name"])
+
+
+def parse_counter(line: str, name: str) -> int:
+    """ss omits a counter that is zero."""
+    match = re.search(rf" {name}:(\d+)", line)
+    return int(match[1]) if match else 0
+
+
+class SocketCounters:
+    def __init__(self, servers_by_fill_address: dict[str, Process]) -> None:
+        self._targets = servers_by_fill_address
+        self._servers = {server.name: server for server in self._targets.values()}
+        self._sources: dict[int, Process] = {}
+        self._socket_bytes: dict[tuple[str, str], int] = {}
+        self._totals: Counter[str] = Counter()
+
+    def read_totals(self) -> Counter[str]:
+        """Returns the cumulative bytes of each link."""
+        listing = run_program(["ss", "-4", "-H", "--oneline", "--tcp", "--info", "-n", "-p"])
+        previous_bytes, self._socket_bytes = self._socket_bytes, {}
+        for match in SOCKET_PATTERN.finditer(listing):
+            local, peer = match[1], match[2]
+            if local in self._targets:
+                byte_count = parse_counter(match[0], "bytes_received")
+                links = [get_server_link(self._targets[local], "in")]
+            elif peer in self._targets and (source := self._find_source(int(match[3]))):
+                byte_count = parse_counter(match[0], "bytes_acked")
+                links = [get_server_link(source, "out")]
+                links += get_shared_links(source, self._targets[peer])
+            else:
+                continue
+            self._socket_bytes[local, peer] = byte_count
+            for link in links:
+                self._totals[link] += max(byte_count - previous_bytes.get((local, peer), 0), 0)
+        return self._totals.copy()
+
+    def _find_source(self, pid: int) -> Process | None:
+        """Returns None if the process has exited since its socket was listed."""
+        if pid not in self._sources:
+            try:
+                self._sources[pid] = self._servers[find_server_name(pid)]
+            except (FileNotFoundError, ProcessLookupError):
+                return None
+        return self._sources[pid]
