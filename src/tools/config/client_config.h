@@ -4,18 +4,26 @@
 #include <string>
 #include <vector>
 
+#include "client/client.h"
 #include "common/result.h"
 #include "rpc/credentials.h"
+#include "tools/config/config_table.h"
 
 namespace buddy {
 
-// How to reach a cluster: the [cluster] table, which every configuration file has.
+// How to reach a cluster: the [cluster] table, which every configuration file but etcd's has.
 struct ClientConfig {
   std::vector<std::string> controller_addresses;
   Credential credential;
+  std::string zone;  // Where a client runs. Optional.
 };
 
-// Reads cluster.toml or any daemon's configuration file, and the key file that it names.
-Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// Also loads the key file, which must grant `required_access`.
+ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access);
+
+// These read cluster.toml or a daemon's configuration file.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path,
+                                        AccessLevel required_access = AccessLevel::kClient);
+Result<ClientOptions> load_client_options(const std::filesystem::path& path);
 
 }  // namespace buddy

@@ -1,0 +1,98 @@
+#include "tools/admin/admin_client.h"
+
+#include <fmt/ranges.h>
+
+#include "tools/config/client_config.h"
+#include "tools/config/quantities.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+}  // namespace
+
+Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem::path& config_path,
+                                                          Duration leader_timeout) {
+  auto config = load_client_config(config_path, AccessLevel::kCluster);
+  RETURN_IF_ERROR(config);
+  auto loop = create_event_loop();
+  RETURN_IF_ERROR(loop);
+
+  auto client = std::make_unique<AdminClient>();
+  AdminClient& self = *client;
+  self.controller_addresses_ = config->controller_addresses;
+  self.leader_timeout_ = leader_timeout;
+  self.loop_ = std::move(*loop);
+  self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });
+  const auto on_session_started = [&self] {
+    ++self.session_count_;
+    self.send_request();
+  };
+  self.connection_ =
+      connect_controllers(*self.loop_, config->controller_addresses, config->credential,
+                          {on_session_started, [&self](Frame& frame) { self.handle_frame(frame); }});
+  return client;
+}
+
+Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
+  request.set_request_id(loop_->generate_random() | 1);
+  request_ = std::move(request);
+  reply_.reset();
+  is_request_sent_ = false;
+  send_request();
+
+  const MonotonicTime start_time = loop_->get_time();
+  MonotonicTime last_session_time = start_time;
+  std::optional<Error> error;
+  while (!reply_ && !error) {
+    pause(kPollInterval);
+    const MonotonicTime now = loop_->get_time();
+    if (connection_->has_session()) {
+      last_session_time = now;
+    } else if (now - last_session_time > leader_timeout_ ||
+               connection_->get_last_error().code == ErrorCode::kUnauthenticated) {
+      error = describe_missing_leader();
+    }
+    if (now - start_time > kReplyTimeout) {
+      error = Error{ErrorCode::kTimeout,
+                    "the leader has not answered within " + format_duration(kReplyTimeout)};
+    }
+  }
+  request_.reset();
+  if (reply_ || !error) return check_reply(std::move(reply_).value_or(proto::AdminReply()));
+  if (is_request_sent_) error->message += "; the request was sent and may still take effect";
+  return tl::unexpected(*error);
+}
+
+void AdminClient::pause(Duration duration) {
+  wake_timer_->start(duration);
+  loop_->run();
+}
+
+void AdminClient::send_request() {
+  if (!request_ || !connection_->has_session()) return;
+  connection_->send_to_leader(FrameType::kAdminRequest, *request_);
+  is_request_sent_ = true;
+}
+
+void AdminClient::handle_frame(const Frame& frame) {
+  proto::AdminReply reply;
+  if (frame.type != FrameType::kAdminReply || !frame.decode_message(reply)) return;
+  if (!request_ || reply.request_id() != request_->request_id()) return;
+  reply_ = std::move(reply);
+  loop_->stop();
+}
+
+Error AdminClient::describe_missing_leader() const {
+  const Error cause = connection_->get_last_error();
+  return {cause.code, fmt::format("no leader among the controllers {}: {}",
+                                  fmt::join(controller_addresses_, ", "), cause.message)};
+}
+
+Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
+  if (reply.error_code() == 0) return reply;
+  return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
+}
+
+}  // namespace buddy

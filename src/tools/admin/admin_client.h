@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "rpc/admin.pb.h"
+#include "rpc/controller_connection.h"
+#include "runtime/io_uring_runtime.h"
+
+namespace buddy {
+
+// Sends administrative requests to the leader, one at a time, and blocks for the reply.
+class AdminClient {
+ public:
+  static constexpr Duration kDefaultLeaderTimeout = 8s;
+  static constexpr Duration kReplyTimeout = 60s;
+
+  // Does not wait for a connection. A call fails after `leader_timeout` without a leader.
+  static Result<std::unique_ptr<AdminClient>> connect(
+      const std::filesystem::path& config_path, Duration leader_timeout = kDefaultLeaderTimeout);
+
+  // Repeats the request in each new session; the controller applies it once. A refusal becomes an
+  // Error.
+  Result<proto::AdminReply> call(proto::AdminRequest request);
+
+  // Keeps the connections alive for `duration`.
+  void pause(Duration duration);
+  // Increases when the leader or the connection to it changes.
+  uint64_t get_session_count() const { return session_count_; }
+
+ private:
+  void send_request();
+  void handle_frame(const Frame& frame);
+  Error describe_missing_leader() const;
+
+  std::vector<std::string> controller_addresses_;
+  Duration leader_timeout_{};
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Timer> wake_timer_;
+  std::unique_ptr<ControllerConnection> connection_;
+  uint64_t session_count_ = 0;
+  std::optional<proto::AdminRequest> request_;
+  bool is_request_sent_ = false;
+  std::optional<proto::AdminReply> reply_;
+};
+
+// Converts a reply's error fields.
+Result<proto::AdminReply> check_reply(proto::AdminReply reply);
+
+}  // namespace buddy

@@ -1,0 +1,44 @@
+#pragma once
+
+// Daemons that outlive the command that starts them.
+//
+// A daemon holds a POSIX record lock on its lock file for as long as it lives. The kernel reports
+// the holder, so a reused pid, a zombie or a reboot cannot be mistaken for a running daemon, and no
+// daemon can be started twice.
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/units.h"
+
+namespace buddy {
+
+struct LaunchRequest {
+  std::vector<std::string> arguments;  // For this executable.
+  std::filesystem::path lock_path;
+  std::filesystem::path log_path;                // Output is appended.
+  std::filesystem::path network_namespace_path;  // Optional.
+  // Whether the daemon calls notify_ready.
+  bool is_readiness_reported = true;
+};
+
+// Returns when each process is ready or has exited, or after a timeout.
+Result<> launch_processes(const std::vector<LaunchRequest>& requests);
+
+// Tells launch_processes that this daemon has started. Does nothing in other processes.
+void notify_ready();
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& lock_path);
+// Like find_lock_holder, but omits a process that has been killed and is still exiting.
+std::optional<pid_t> find_running_process(const std::filesystem::path& lock_path);
+
+// Polls `condition`, and returns false if it is still false after `timeout`.
+bool wait_until(const std::function<bool()>& condition, Duration timeout);
+
+}  // namespace buddy
