@@ -1,0 +1,177 @@
+// Retries, route changes and failure detection.
+
+#include "client/client_fixture.h"
+
+namespace buddy::test {
+namespace {
+
+// Starts with one unanswered write.
+class ClientFailoverTest : public ClientFixture {
+ protected:
+  ClientFailoverTest() {
+    attach_volume();
+    world.run_for(2s);
+    write_block(0, write);
+    first_attempt = take_request(primary);
+  }
+
+  Outcome<> write;
+  ReceivedRequest first_attempt;
+};
+
+TEST_F(ClientFailoverTest, ResendsAtOnceOnNewRoute) {
+  set_configuration(11, /*primary_disk=*/2, /*buddy_disk=*/3);
+  const ReceivedRequest retry = take_request(buddy, kDeliveryTime);
+  EXPECT_EQ(retry.epoch, Epoch{11});
+  EXPECT_GT(retry.connection_number, first_attempt.connection_number);
+
+  first_attempt.reply();
+  deliver_messages();
+  EXPECT_TRUE(write.is_pending());
+  retry.reply();
+  deliver_messages();
+  EXPECT_TRUE(write.has_succeeded());
+}
+
+TEST_F(ClientFailoverTest, FollowsWrongEpochAndIgnoresOlderRoute) {
+  first_attempt.reply({.status = ReplyStatus::kWrongEpoch, .epoch = Epoch{12}});
+  const ReceivedRequest retry = take_request(primary, kDeliveryTime);
+  EXPECT_EQ(retry.epoch, Epoch{12});
+  set_configuration(11, /*primary_disk=*/2, /*buddy_disk=*/1);
+  retry.reply({.status = ReplyStatus::kUnavailable});
+  EXPECT_EQ(take_request(primary).epoch, Epoch{12});
+  EXPECT_TRUE(buddy.requests.empty());
+}
+
+TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
+  size_t attempt_count = 0;
+  primary.on_request = [&](const ReceivedRequest& request) {
+    ++attempt_count;
+    request.reply({.status = ReplyStatus::kWrongEpoch, .epoch = Epoch{9}});
+  };
+  first_attempt.reply({.status = ReplyStatus::kNotPrimary, .epoch = Epoch{15}});
+  world.run_for(4800ms);
+  EXPECT_TRUE(write.is_pending());
+  world.run_for(200ms);
+  EXPECT_EQ(write.get_error_code(), ErrorCode::kTimeout);
+  EXPECT_GE(attempt_count, 25);
+  EXPECT_LE(attempt_count, 55);
+}
+
+TEST_F(ClientFailoverTest, RefreshesRouteWhileRefused) {
+  primary.on_request = [](const ReceivedRequest& request) {
+    request.reply({.status = ReplyStatus::kNotPrimary});
+  };
+  primary.on_request(first_attempt);
+  route.set_epoch(11);
+  route.set_primary(3);
+  EXPECT_EQ(take_request(spare, 1s).epoch, Epoch{11});
+}
+
+TEST_F(ClientFailoverTest, KeepsWaitingForSlowServerThatAnswersPings) {
+  world.run_for(4s);
+  EXPECT_EQ(primary.get_accepted_count(), 1);
+  EXPECT_TRUE(primary.requests.empty());
+  EXPECT_TRUE(buddy.requests.empty());
+  first_attempt.reply();
+  deliver_messages();
+  EXPECT_TRUE(write.has_succeeded());
+}
+
+TEST_F(ClientFailoverTest, SupersedesTimedOutWrite) {
+  world.run_for(5s);
+  EXPECT_EQ(write.get_error_code(), ErrorCode::kTimeout);
+  volume->read(0, 512, {});
+  EXPECT_GT(take_request(primary).connection_number, first_attempt.connection_number);
+}
+
+TEST_F(ClientFailoverTest, SupersedesUnansweredWriteAcrossReattach) {
+  volume.reset();
+  EXPECT_EQ(take_request(primary).operation, Operation::kDetach);
+  attach_volume();
+  volume->read(0, 512, {});
+  EXPECT_GT(take_request(primary).connection_number, first_attempt.connection_number);
+  EXPECT_TRUE(write.is_pending());
+}
+
+TEST_F(ClientFailoverTest, ResendsAfterConnectionReset) {
+  network.reset_connections(client_host, &primary_host);
+  EXPECT_GT(take_request(primary, 150ms).connection_number, first_attempt.connection_number);
+}
+
+TEST_F(ClientFailoverTest, ReopensSilentChannel) {
+  network.partition_hosts(client_host, primary_host);
+  world.run_for(2s);
+  network.heal_partitions();
+  const ReceivedRequest retry = take_request(primary, 2s);
+  EXPECT_NE(retry.channel, first_attempt.channel);
+  EXPECT_GT(retry.connection_number, first_attempt.connection_number);
+}
+
+TEST_F(ClientFailoverTest, RequestsHandoverAndFollowsBuddyWithoutController) {
+  controller.stop();
+  network.partition_hosts(client_host, primary_host);
+  world.run_for(1s);
+  EXPECT_TRUE(buddy.requests.empty());
+  const ReceivedRequest handover = take_request(buddy, 500ms);
+  EXPECT_EQ(handover.operation, Operation::kHandover);
+  handover.reply({.status = ReplyStatus::kUnavailable});
+
+  take_request(buddy, 1s).reply({.epoch = Epoch{11}});
+  const ReceivedRequest retry = take_request(buddy, kDeliveryTime);
+  EXPECT_EQ(retry.operation, Operation::kWrite);
+  EXPECT_EQ(retry.epoch, Epoch{11});
+}
+
+TEST_F(ClientFailoverTest, OwnPauseCausesNoHandoverOrReconnect) {
+  client_host.pause();
+  world.run_for(3s);
+  client_host.resume();
+  world.run_for(1s);
+  EXPECT_TRUE(buddy.requests.empty());
+  EXPECT_EQ(primary.get_accepted_count(), 1);
+}
+
+TEST_F(ClientFailoverTest, OwnIsolationCausesNoHandover) {
+  network.isolate_host(client_host);
+  world.run_for(2s);
+  network.heal_partitions();
+  network.partition_hosts(client_host, primary_host);
+  ASSERT_TRUE(world.run_until([&] { return buddy.get_accepted_count() > 1; }, 2s));
+  world.run_for(800ms);
+  EXPECT_TRUE(buddy.requests.empty());
+}
+
+TEST_F(ClientFailoverTest, ResubscribesInNewSession) {
+  controller.stop();
+  set_configuration(11, /*primary_disk=*/3, /*buddy_disk=*/2);
+  controller.start();
+  EXPECT_EQ(take_request(spare, 2s).epoch, Epoch{11});
+}
+
+TEST_F(ClientFailoverTest, FencingFailsCurrentAndLaterRequests) {
+  Outcome<> queued;
+  write_block(0, queued);
+  first_attempt.reply({.status = ReplyStatus::kFenced});
+  deliver_messages();
+  Outcome<> later;
+  write_block(1, later);
+  deliver_messages();
+  for (const auto* outcome : {&write, &queued, &later}) {
+    EXPECT_EQ(outcome->get_error_code(), ErrorCode::kFenced);
+  }
+  EXPECT_TRUE(volume->get_info().is_closed);
+  EXPECT_TRUE(primary.requests.empty());
+}
+
+TEST_F(ClientFailoverTest, DeletionFailsRequests) {
+  proto::RouteUpdate update;
+  update.add_deleted_volumes(route.volume());
+  controller.push_update(update);
+  deliver_messages();
+  ASSERT_EQ(write.get_error_code(), ErrorCode::kNotFound);
+  EXPECT_EQ(write.result.value().error().message, "volume 'disk' has been deleted");
+}
+
+}  // namespace
+}  // namespace buddy::test

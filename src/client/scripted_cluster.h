@@ -1,0 +1,148 @@
+#pragma once
+
+// Test doubles for a controller and for storage servers, on simulated hosts.
+
+#include <deque>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "common/check.h"
+#include "rpc/channel.h"
+#include "rpc/client_messages.h"
+#include "rpc/control.pb.h"
+
+namespace buddy::test {
+
+// Accepts channels at port 1. Closed channels stay in the list, so references remain valid.
+class ScriptedEndpoint {
+ public:
+  explicit ScriptedEndpoint(Runtime& runtime) : runtime_(runtime) { start(); }
+  virtual ~ScriptedEndpoint() = default;
+
+  void start() {
+    listener_ = *runtime_.listen("0.0.0.0:1", [this](std::unique_ptr<Stream> stream) {
+      std::unique_ptr<Channel>& channel = channels_.emplace_back();
+      channel = accept_channel(
+          runtime_, std::move(stream), Credential{},
+          {.on_ready = [this, &channel] { handle_ready(*channel); },
+           .on_frame = [this, &channel](Frame& frame) { handle_frame(*channel, frame); },
+           .on_closed = [](const Error&) {}});
+    });
+  }
+
+  void stop() {
+    listener_.reset();
+    channels_.clear();
+  }
+
+  size_t get_accepted_count() const { return channels_.size(); }
+
+ protected:
+  virtual void handle_ready(Channel&) {}
+  virtual void handle_frame(Channel& channel, Frame& frame) = 0;
+
+  Runtime& runtime_;
+  std::unique_ptr<Listener> listener_;
+  std::list<std::unique_ptr<Channel>> channels_;
+};
+
+// Disk n is at "server-n:1".
+class ScriptedController final : public ScriptedEndpoint {
+ public:
+  static constexpr int kDiskCount = 3;
+  static constexpr int kPageSize = 2;
+
+  explicit ScriptedController(Runtime& runtime)
+      : ScriptedEndpoint(runtime), timer_(runtime.create_timer([this] {
+          for (const auto& channel : channels_) handle_ready(*channel);
+        })) {}
+
+  void push_update(proto::RouteUpdate update) {
+    for (int disk = 1; disk <= kDiskCount; ++disk) {
+      proto::DiskAddress& entry = *update.add_addresses();
+      entry.set_disk(disk);
+      entry.set_address(fmt::format("server-{}:1", disk));
+    }
+    for (const auto& channel : channels_) channel->send_message(FrameType::kRouteUpdate, update);
+  }
+
+  void push_route(const std::string& name) {
+    proto::RouteUpdate update;
+    *update.add_routes() = routes.at(name);
+    push_update(update);
+  }
+
+  std::map<std::string, proto::Route> routes;
+  std::vector<proto::RouteRequest> requests;
+
+ private:
+  void handle_ready(Channel& channel) override {
+    proto::Leadership leadership;
+    leadership.set_is_leader(true);
+    leadership.set_term(1);
+    channel.send_message(FrameType::kLeadership, leadership);
+    timer_->start(1s);
+  }
+
+  void handle_frame(Channel&, Frame& frame) override {
+    proto::RouteRequest& request = requests.emplace_back();
+    CHECK(frame.decode_message(request));
+    proto::RouteUpdate update;
+    for (const std::string& name : request.names()) {
+      if (routes.contains(name)) {
+        (*update.add_routes() = routes.at(name)).set_name(name);
+      } else {
+        update.add_unknown_names(name);
+      }
+    }
+    for (const auto& [name, route] : routes) {
+      if (std::ranges::count(request.volumes(), route.volume()) > 0) *update.add_routes() = route;
+    }
+    if (request.has_list_names_after()) {
+      proto::NamePage& page = *update.mutable_name_page();
+      auto next = routes.upper_bound(request.list_names_after());
+      while (next != routes.end() && page.names_size() < kPageSize) page.add_names(next++->first);
+    }
+    push_update(update);
+  }
+
+  std::unique_ptr<Timer> timer_;
+};
+
+// Echoes pings, and keeps each request until the test replies to it.
+class ScriptedServer final : public ScriptedEndpoint {
+ public:
+  struct ReceivedRequest : ClientRequest {
+    Buffer payload;
+    Channel* channel = nullptr;
+
+    void reply(ClientReply reply = {}, Buffer reply_payload = {}) const {
+      reply.request_id = request_id;
+      channel->send(reply, std::move(reply_payload));
+    }
+  };
+
+  using ScriptedEndpoint::ScriptedEndpoint;
+
+  std::deque<ReceivedRequest> requests;
+  // If set, it receives the requests instead.
+  std::function<void(const ReceivedRequest&)> on_request;
+  size_t ping_count = 0;
+
+ private:
+  void handle_frame(Channel& channel, Frame& frame) override {
+    if (frame.type == FrameType::kClientPing) {
+      ++ping_count;
+      channel.send(ClientPing{});
+    }
+    if (frame.type != FrameType::kClientRequest) return;
+    ClientRequest header;
+    CHECK(frame.decode_header(header));
+    const ReceivedRequest request{header, frame.payload, &channel};
+    if (on_request) return on_request(request);
+    requests.push_back(request);
+  }
+};
+
+}  // namespace buddy::test
