@@ -132,14 +132,14 @@ TEST_F(ClientFailoverTest, OwnPauseCausesNoHandoverOrReconnect) {
   EXPECT_EQ(primary.get_accepted_count(), 1);
 }
 
-TEST_F(ClientFailoverTest, OwnIsolationCausesNoHandover) {
+TEST_F(ClientFailoverTest, HandoverWaitsUntilBuddyIsStableAfterIsolation) {
   network.isolate_host(client_host);
   world.run_for(2s);
   network.heal_partitions();
   network.partition_hosts(client_host, primary_host);
-  ASSERT_TRUE(world.run_until([&] { return buddy.get_accepted_count() > 1; }, 2s));
-  world.run_for(800ms);
+  world.run_for(1s);
   EXPECT_TRUE(buddy.requests.empty());
+  EXPECT_EQ(take_request(buddy, 1500ms).operation, Operation::kHandover);
 }
 
 TEST_F(ClientFailoverTest, ResubscribesInNewSession) {

@@ -46,7 +46,7 @@ void ServerLink::handle_tick() {
     return close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
   }
   if (!is_ready()) return;
-  ++ready_ticks_;
+  responsive_ticks_ = server_silent_ticks_ > kPingTicks ? 0 : responsive_ticks_ + 1;
   send_ping_if_due();
 }
 
@@ -55,7 +55,7 @@ bool ServerLink::is_unreachable() const {
 }
 
 bool ServerLink::is_stable() const {
-  return is_ready() && ready_ticks_ >= kUnreachableTicks - 1 && server_silent_ticks_ <= kPingTicks;
+  return is_ready() && responsive_ticks_ >= kUnreachableTicks - 1;
 }
 
 bool ServerLink::is_obsolete() const {
@@ -84,7 +84,7 @@ void ServerLink::close_channel(const Error& error) {
   last_error_ = error.message;
   channel_.reset();
   unanswered_requests_.clear();
-  ready_ticks_ = 0;
+  responsive_ticks_ = 0;
   ticks_until_reconnect_ = std::clamp(server_silent_ticks_ / 4, 1U, kMaxReconnectTicks);
   notify_users();
 }

@@ -76,7 +76,7 @@ class ServerLink {
   // Ticks in which an answer was due and nothing arrived: on this channel, and on any channel.
   uint32_t channel_silent_ticks_ = 0;
   uint32_t server_silent_ticks_ = 0;
-  uint64_t ready_ticks_ = 0;
+  uint64_t responsive_ticks_ = 0;
   uint32_t unused_ticks_ = 0;
   uint32_t ticks_until_keepalive_ = 0;
   uint32_t ticks_until_reconnect_ = 0;

@@ -3,6 +3,11 @@
 #include "common/check.h"
 
 namespace buddy {
+namespace {
+
+constexpr uint64_t kLightAccountBytes = 1 * kMiB;
+
+}  // namespace
 
 MemoryBudget::Account::~Account() {
   if (is_waiting_) budget_.waiting_accounts_.remove(this);
@@ -11,10 +16,13 @@ MemoryBudget::Account::~Account() {
 
 bool MemoryBudget::Account::try_reserve(uint64_t size_bytes) {
   const uint64_t new_used_bytes = used_bytes_ + size_bytes;
-  if ((used_bytes_ == 0 || new_used_bytes <= budget_.account_limit_bytes_) &&
-      budget_.used_bytes_ + size_bytes + new_used_bytes <= budget_.total_limit_bytes_) {
+  const uint64_t new_total_bytes = budget_.used_bytes_ + size_bytes;
+  const bool is_light = used_bytes_ == 0 || new_used_bytes <= kLightAccountBytes;
+  if (is_light ? new_total_bytes + size_bytes <= budget_.total_limit_bytes_
+               : new_total_bytes <= budget_.total_limit_bytes_ / 2 &&
+                     new_used_bytes <= budget_.account_limit_bytes_) {
     used_bytes_ = new_used_bytes;
-    budget_.used_bytes_ += size_bytes;
+    budget_.used_bytes_ = new_total_bytes;
     return true;
   }
   if (!is_waiting_) budget_.waiting_accounts_.push_back(this);

@@ -8,9 +8,9 @@
 
 namespace buddy {
 
-// Shares the gateway's buffer memory among connections. An account never takes more than remains
-// free afterwards, so connections that are stalled, for example on unavailable volumes, always
-// leave memory for the others.
+// Shares the gateway's buffer memory among connections. Deep queues get only the first half. The
+// second is for light accounts, which hold one reservation or at most 1 MiB, and one of those takes
+// at most half of what is free. Stalled connections therefore leave memory for the others.
 class MemoryBudget {
  public:
   class Account {

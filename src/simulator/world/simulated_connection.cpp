@@ -33,6 +33,11 @@ class SimulatedConnection::OpenStream final : public Stream {
     if (!end_.send_event.is_started()) end_.send_event.start(0s);
   }
   size_t get_unsent_bytes() const override { return end_.get_unsent_bytes(); }
+  bool has_peer_closed() const override {
+    const End& sender = end_.peer;
+    return !end_.is_open || end_.pending_error ||
+           (sender.arrived_count > 0 && sender.segments[sender.arrived_count - 1].size_bytes == 0);
+  }
   void set_receive_paused(bool is_paused) override {
     if (std::exchange(end_.is_receive_paused, is_paused) && !is_paused) {
       end_.receive_event.start(0s);
