@@ -29,9 +29,9 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
     ++self.session_count_;
     self.send_request();
   };
-  self.connection_ =
-      connect_controllers(*self.loop_, config->controller_addresses, config->credential,
-                          {on_session_started, [&self](Frame& frame) { self.handle_frame(frame); }});
+  self.connection_ = connect_controllers(
+      *self.loop_, config->controller_addresses, config->credential,
+      {on_session_started, [&self](Frame& frame) { self.handle_frame(frame); }});
   return client;
 }
 

@@ -12,7 +12,7 @@ using Json = nlohmann::ordered_json;
 // `index` selects an element of a repeated field, and is ignored for others.
 Json convert_value(const Message& message, const FieldDescriptor* field, int index) {
   const auto& reflection = *message.GetReflection();
-#define BUDDY_GET_VALUE(Type)                                                \
+#define BUDDY_GET_VALUE(Type)                                                 \
   (field->is_repeated() ? reflection.GetRepeated##Type(message, field, index) \
                         : reflection.Get##Type(message, field))
   switch (field->type()) {

@@ -42,7 +42,8 @@ Result<> enter_network_namespace(const std::filesystem::path& path) {
 Result<> acquire_lock(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDWR | O_CREAT, 0600);
   struct flock lock = {.l_type = F_WRLCK};
-  if (descriptor < 0 || fcntl(descriptor, F_SETLK, &lock) != 0) return make_file_error("lock", path);
+  if (descriptor < 0 || fcntl(descriptor, F_SETLK, &lock) != 0)
+    return make_file_error("lock", path);
   return {};
 }
 
@@ -59,7 +60,8 @@ Result<> execute_daemon(const std::string& program, const LaunchRequest& request
   fcntl(kReadyDescriptor, F_SETFD, request.is_readiness_reported ? 0 : FD_CLOEXEC);
   closefrom(kReadyDescriptor + 1);
   if (request.is_readiness_reported) setenv(kReadyVariable, "1", 1);
-  RETURN_IF_ERROR(redirect_descriptor(STDERR_FILENO, request.log_path, O_WRONLY | O_CREAT | O_APPEND));
+  RETURN_IF_ERROR(
+      redirect_descriptor(STDERR_FILENO, request.log_path, O_WRONLY | O_CREAT | O_APPEND));
   dup2(STDERR_FILENO, STDOUT_FILENO);
   RETURN_IF_ERROR(redirect_descriptor(STDIN_FILENO, "/dev/null", O_RDONLY));
   RETURN_IF_ERROR(acquire_lock(request.lock_path));
@@ -82,9 +84,12 @@ bool is_exiting(pid_t pid) {
   constexpr std::string_view kPendingField = "ShdPnd:";
   const size_t index = status->find(kPendingField);
   const uint64_t pending_signals =
-      index == std::string::npos ? 0 : std::strtoull(&(*status)[index + kPendingField.size()], nullptr, 16);
+      index == std::string::npos
+          ? 0
+          : std::strtoull(&(*status)[index + kPendingField.size()], nullptr, 16);
   // The kernel omits the memory fields once the address space has been released.
-  return (pending_signals >> (SIGKILL - 1) & 1) != 0 || status->find("VmSize:") == std::string::npos;
+  return (pending_signals >> (SIGKILL - 1) & 1) != 0 ||
+         status->find("VmSize:") == std::string::npos;
 }
 
 }  // namespace
@@ -100,7 +105,8 @@ Result<> launch_processes(const std::vector<LaunchRequest>& requests) {
     const pid_t pid = fork();
     if (pid < 0) return make_file_error("fork", program);
     if (pid > 0) continue;
-    fmt::print(stderr, "error: {}\n", execute_daemon(program, request, write_end.get()).error().message);
+    fmt::print(stderr, "error: {}\n",
+               execute_daemon(program, request, write_end.get()).error().message);
     _exit(EXIT_FAILURE);
   }
   write_end = FileDescriptor();

@@ -126,8 +126,9 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
   const Role role = process.role;
   TomlWriter writer;
   if (role != Role::kEtcd) {
-    add_cluster_table(writer, topology,
-                      fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
+    add_cluster_table(
+        writer, topology,
+        fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
   }
   if (role == Role::kGateway) writer.add_string("zone", process.zone);
 
@@ -176,7 +177,8 @@ Result<> write_prometheus_targets(const Topology& topology, const fs::path& path
 Result<> write_deployment(const Topology& topology, const fs::path& output_directory) {
   const fs::path credentials = output_directory / "credentials";
   const fs::path hosts = output_directory / "hosts";
-  if (!fs::exists(credentials) && (fs::exists(hosts) || fs::exists(output_directory / "cluster.toml"))) {
+  if (!fs::exists(credentials) &&
+      (fs::exists(hosts) || fs::exists(output_directory / "cluster.toml"))) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has hosts/ or cluster.toml but no credentials/: restore the credentials, "
                       "or use an empty directory for a new cluster",

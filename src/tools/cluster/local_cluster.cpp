@@ -167,13 +167,15 @@ Result<> LocalCluster::launch(const ProcessList& processes,
     LaunchRequest& request = requests.emplace_back();
     request.arguments = {get_role_name(process->role), "--config",
                          get_config_path(get_config_directory(), *process)};
-    request.arguments.insert(request.arguments.end(), extra_arguments.begin(), extra_arguments.end());
+    request.arguments.insert(request.arguments.end(), extra_arguments.begin(),
+                             extra_arguments.end());
     request.lock_path = get_lock_path(*process);
     request.log_path = get_log_path(*process);
     // An etcd member may have to wait for the others.
     request.is_readiness_reported = process->role != Role::kEtcd;
     if (!topology_.network_namespace_directory.empty()) {
-      request.network_namespace_path = fs::path(topology_.network_namespace_directory) / process->host;
+      request.network_namespace_path =
+          fs::path(topology_.network_namespace_directory) / process->host;
     }
   }
   return launch_processes(requests);
@@ -189,8 +191,9 @@ bool LocalCluster::wait_for_exit(const ProcessList& processes, Duration timeout)
   ProcessList remaining = processes;
   return wait_until(
       [&] {
-        std::erase_if(remaining,
-                      [&](const auto* process) { return !find_lock_holder(get_lock_path(*process)); });
+        std::erase_if(remaining, [&](const auto* process) {
+          return !find_lock_holder(get_lock_path(*process));
+        });
         return remaining.empty();
       },
       timeout);

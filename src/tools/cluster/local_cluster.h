@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "common/units.h"
 #include "tools/cluster/local_topology.h"
 #include "tools/cluster/topology.h"
 

@@ -93,8 +93,10 @@ class EntryWriter {
 };
 
 std::string convert_to_literal(const std::string& value) {
-  const bool is_integer = !value.empty() && value.find_first_not_of("0123456789") == std::string::npos;
-  const bool is_literal = is_integer || value == "true" || value == "false" || value.starts_with('[');
+  const bool is_integer =
+      !value.empty() && value.find_first_not_of("0123456789") == std::string::npos;
+  const bool is_literal =
+      is_integer || value == "true" || value == "false" || value.starts_with('[');
   return is_literal ? value : quote_toml(value);
 }
 
@@ -129,13 +131,15 @@ Result<std::map<std::string, std::string>> collect_defaults(const LocalTopologyO
 Result<std::string> format_local_topology(const LocalTopologyOptions& options) {
   const auto literals = collect_defaults(options);
   if (!literals) return tl::unexpected(literals.error());
-  std::string text = "# `buddy cluster up` and `start` apply this file to the processes they start.\n";
+  std::string text =
+      "# `buddy cluster up` and `start` apply this file to the processes they start.\n";
   for (const auto& [key, literal] : *literals) text += fmt::format("{} = {}\n", key, literal);
 
   // load_topology reports an invalid value.
   const auto loops = literals->find("defaults.server.loops");
   const auto loop_count = static_cast<uint32_t>(std::clamp<long>(
-      loops != literals->end() ? std::strtol(loops->second.c_str(), nullptr, 10) : 1, 1, kMaxLoopCount));
+      loops != literals->end() ? std::strtol(loops->second.c_str(), nullptr, 10) : 1, 1,
+      kMaxLoopCount));
 
   EntryWriter writer(options.network_namespace_directory.empty() ? generate_loopback_host() : "",
                      kFirstPort);
@@ -143,7 +147,8 @@ Result<std::string> format_local_topology(const LocalTopologyOptions& options) {
     RETURN_IF_ERROR(writer.add_controller(zone_number));
   }
   RETURN_IF_ERROR(writer.add_gateway());
-  for (uint32_t index = 0; index < options.server_count.value_or(kDefaultLocalServerCount); ++index) {
+  for (uint32_t index = 0; index < options.server_count.value_or(kDefaultLocalServerCount);
+       ++index) {
     RETURN_IF_ERROR(writer.add_server(index, options.servers_per_rack, loop_count));
   }
   return text + writer.get_text();
@@ -154,12 +159,14 @@ Result<std::string> format_added_servers(const Topology& topology,
   const auto servers = topology.get_processes(Role::kServer);
   const size_t server_count = options.server_count.value_or(servers.size());
   if (server_count < servers.size()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "--servers {}: the cluster has {} servers, and `cluster up` only adds servers",
-                      server_count, servers.size());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "--servers {}: the cluster has {} servers, and `cluster up` only adds servers",
+        server_count, servers.size());
   }
   uint32_t last_port = 0;
-  for (const auto& process : topology.processes) last_port = std::max(last_port, process.get_last_port());
+  for (const auto& process : topology.processes)
+    last_port = std::max(last_port, process.get_last_port());
   EntryWriter writer(topology.network_namespace_directory.empty() ? servers.back()->host : "",
                      last_port + 1);
   for (uint32_t index = servers.size(); index < server_count; ++index) {

@@ -28,8 +28,8 @@ constexpr uint32_t kMaxServersPerEntry = 1000;
 
 // The keys that the topology interprets itself. All others go to the daemon.
 const std::set<std::string_view> kTopologyKeys = {
-    "name", "host", "zone", "rack", "port", "count", "etcd", "data_directory", "metrics_host",
-    "dashboard_host"};
+    "name",  "host", "zone",           "rack",         "port",
+    "count", "etcd", "data_directory", "metrics_host", "dashboard_host"};
 
 void read_shared_keys(ConfigTable& table, ProcessSpecification& process) {
   table.read("data_directory", process.data_directory);
@@ -66,7 +66,8 @@ void read_location(ConfigTable& entry, ProcessSpecification& process) {
   entry.require({"host"});
   entry.read("host", process.host);
   const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view(".-_:").find(character) != std::string::npos;
+    return std::isalnum(character) != 0 ||
+           std::string_view(".-_:").find(character) != std::string::npos;
   };
   if (!std::ranges::all_of(process.host, is_allowed) || process.host.find_first_of(".-") == 0 ||
       std::ranges::count(process.host, ':') == 1) {
@@ -182,7 +183,9 @@ class TopologyReader {
       boost::replace_all(*text, "{host}", process.host);
       boost::replace_all(*text, "{number}", std::to_string(number));
     }
-    if (!host.data_directories.insert((std::filesystem::path(process.data_directory) / "").lexically_normal()).second) {
+    if (!host.data_directories
+             .insert((std::filesystem::path(process.data_directory) / "").lexically_normal())
+             .second) {
       entry.reject("data_directory",
                    fmt::format("two processes on {} use '{}': include {{name}} or {{number}}",
                                process.host, process.data_directory));
@@ -256,7 +259,8 @@ std::vector<uint32_t> ProcessSpecification::get_fill_ports() const {
 
 std::vector<const ProcessSpecification*> Topology::get_processes(Role role) const {
   std::vector<const ProcessSpecification*> selected;
-  for (const auto& process : std::ranges::equal_range(processes, role, {}, &ProcessSpecification::role)) {
+  for (const auto& process :
+       std::ranges::equal_range(processes, role, {}, &ProcessSpecification::role)) {
     selected.push_back(&process);
   }
   return selected;

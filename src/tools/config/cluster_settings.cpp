@@ -59,14 +59,16 @@ Result<> parse_field(const FieldDescriptor& field, const std::string& text,
   const auto* reflection = settings.GetReflection();
   switch (field.cpp_type()) {
     case FieldDescriptor::CPPTYPE_ENUM:
-      return parse_enum(field, text).map(
-          [&](int value) { reflection->SetEnumValue(&settings, &field, value); });
+      return parse_enum(field, text).map([&](int value) {
+        reflection->SetEnumValue(&settings, &field, value);
+      });
     case FieldDescriptor::CPPTYPE_UINT64:
       return parse_rate(text).map(
           [&](uint64_t value) { reflection->SetUInt64(&settings, &field, value); });
     case FieldDescriptor::CPPTYPE_UINT32:
-      return parse_count(field, text).map(
-          [&](uint32_t value) { reflection->SetUInt32(&settings, &field, value); });
+      return parse_count(field, text).map([&](uint32_t value) {
+        reflection->SetUInt32(&settings, &field, value);
+      });
     default:
       if (text != "true" && text != "false") {
         return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected true or false",

@@ -9,8 +9,8 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
-#include "tools/config/files.h"
 #include "runtime/socket_address.h"
+#include "tools/config/files.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {
@@ -204,7 +204,8 @@ void ConfigTable::read_addresses(const std::string& key, std::vector<std::string
   const toml::node* node = section_->consume_node(key);
   if (node == nullptr) return;
   if (!node->is_array() || !node->is_homogeneous(toml::node_type::string)) {
-    reject(key, "expected a non-empty list such as [\"host:port\"], found " + format_literal(*node));
+    reject(key,
+           "expected a non-empty list such as [\"host:port\"], found " + format_literal(*node));
     return;
   }
   addresses.clear();

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "tools/config/files.h"
 #include "runtime/socket_address.h"
 #include "tools/config/cluster_settings.h"
+#include "tools/config/files.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {
@@ -86,8 +86,9 @@ void read_tuning(ConfigTable& table, ServerConfig& config) {
                                          format_size(kMinLoopCapacityBytes)));
   }
   if (config.cache_bytes < kMinCacheBytes) {
-    table.reject("cache", fmt::format("{} is below the minimum of {}",
-                                      format_size(config.cache_bytes), format_size(kMinCacheBytes)));
+    table.reject("cache",
+                 fmt::format("{} is below the minimum of {}", format_size(config.cache_bytes),
+                             format_size(kMinCacheBytes)));
   }
 }
 
@@ -130,9 +131,9 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     table.read_name("rack", config.rack);
     table.read_address("address", config.address);
     if (split_address(config.address).port + config.loop_count * kPortsPerLoop - 1 > kMaxPort) {
-      table.reject("address", fmt::format("loops = {} needs {} consecutive ports, which end above {}",
-                                          config.loop_count, config.loop_count * kPortsPerLoop,
-                                          kMaxPort));
+      table.reject("address",
+                   fmt::format("loops = {} needs {} consecutive ports, which end above {}",
+                               config.loop_count, config.loop_count * kPortsPerLoop, kMaxPort));
     }
     config.listen_host = read_listen_host(table, config.address);
     table.read_address("metrics_address", config.metrics_address);

@@ -9,7 +9,8 @@
 namespace buddy {
 
 // Returns a kIoError such as "cannot open PATH: <errno's description>".
-tl::unexpected<Error> make_file_error(std::string_view operation, const std::filesystem::path& path);
+tl::unexpected<Error> make_file_error(std::string_view operation,
+                                      const std::filesystem::path& path);
 
 // Fails above 1 GiB, so that a device given by mistake cannot exhaust the memory.
 Result<std::string> read_file(const std::filesystem::path& path);
