@@ -34,6 +34,8 @@ inline constexpr uint64_t kMaxEntryBlocks = 65;
 inline constexpr uint64_t kMaxTailBytes = 4 * kMiB;
 inline constexpr size_t kMaxTailEntries = 512;
 inline constexpr size_t kMaxFillRanges = 64;
+// The highest sequence and block version that a store accepts.
+inline constexpr Sequence kMaxStoredSequence = (Sequence{1} << 56) - 1;
 
 // The client that may use a volume. A detached volume has the client 0.
 struct Attachment {
@@ -219,7 +221,8 @@ class Store {
 
 struct StoreOptions {
   std::string path;
-  // The most that the file may grow to. Memory and disk use follow the stored data instead.
+  // Bounds the file's size, unless the mutations that are always accepted exhaust the store's
+  // reserve. At least 4 MiB. Memory and disk use follow the stored data instead.
   uint64_t capacity_bytes = 0;
   // Bounds the index cache and the changes that await a checkpoint.
   uint64_t cache_bytes = 64 * kMiB;

@@ -1,0 +1,223 @@
+#include "storage/copy_table.h"
+
+namespace buddy::storage {
+namespace {
+
+using enum OperationCode;
+
+void clear_tail(Copy& copy) {
+  copy.state.tail.clear();
+  copy.state.tail_bytes = 0;
+  copy.tail_blocks.clear();
+}
+
+}  // namespace
+
+void Copy::update_stored_bytes() {
+  uint64_t block_count = frozen.is_reset() ? 0 : root.node.data_block_count;
+  block_count = active.is_reset() ? 0 : block_count + frozen.get_block_count();
+  state.stored_bytes = (block_count + active.get_block_count()) * kBlockBytes;
+}
+
+Change make_change(OperationCode code, VolumeId volume, uint64_t first, uint64_t second,
+                   uint64_t third) {
+  return {{.code = code, .volume = volume, .arguments = {first, second, third}}};
+}
+
+Change describe_entry(VolumeId volume, LogEntry entry) {
+  if (entry.kind == EntryKind::kAttach) {
+    return make_change(kAppendAttach, volume, entry.sequence, entry.attachment.generation,
+                       to_integer(entry.attachment.client));
+  }
+  const bool is_write = entry.kind == EntryKind::kWrite;
+  Change change = make_change(is_write ? kAppendWrite : kAppendZero, volume, entry.sequence,
+                              entry.first_block, entry.block_count);
+  if (is_write) change.data = std::move(entry.data);
+  return change;
+}
+
+Change describe_extent(VolumeId volume, Extent extent) {
+  const OperationCode code = extent.kind == ExtentKind::kData   ? kPutData
+                             : extent.kind == ExtentKind::kZero ? kPutZero
+                                                                : kPutDamaged;
+  Change change = make_change(code, volume, extent.version, extent.first_block, extent.block_count);
+  if (code == kPutData) change.data = std::move(extent.data);
+  return change;
+}
+
+void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
+                   const std::deque<LogEntry>& tail, std::vector<Change>& changes) {
+  changes.push_back(make_change(kResetTail, volume, watermark, attachment.generation,
+                                to_integer(attachment.client)));
+  for (const LogEntry& entry : tail) changes.push_back(describe_entry(volume, entry));
+}
+
+void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
+                   std::vector<Change>& changes) {
+  changes.push_back(make_change(kResetFill, volume, to_integer(fill_number), progress.next_block));
+  for (const SequenceRange& range : progress.ranges.get_ranges()) {
+    changes.push_back(make_change(kAddFillRange, volume, range.after, range.through));
+  }
+}
+
+void describe_owner_record(std::string_view record, std::vector<Change>& changes) {
+  changes.push_back(make_change(kClearOwnerRecord, {}));
+  while (!record.empty()) {
+    Operation operation{.code = kAppendOwnerRecord};
+    operation.text_bytes = std::min(record.size(), sizeof(operation.arguments));
+    std::memcpy(operation.arguments.data(), record.data(), operation.text_bytes);
+    record.remove_prefix(operation.text_bytes);
+    changes.push_back({operation});
+  }
+}
+
+Copy* CopyTable::find_copy(VolumeId volume) {
+  const auto found = copies_.find(volume);
+  return found == copies_.end() ? nullptr : &found->second;
+}
+
+const Copy* CopyTable::find_copy(VolumeId volume) const {
+  return const_cast<CopyTable*>(this)->find_copy(volume);
+}
+
+bool CopyTable::apply_operation(const Operation& operation, std::span<const BlockPointer> blocks,
+                                Buffer data) {
+  switch (operation.code) {
+    case kNone:
+      return true;
+    case kClearOwnerRecord:
+      owner_record_.clear();
+      return true;
+    case kAppendOwnerRecord:
+      owner_record_.append(reinterpret_cast<const char*>(operation.arguments.data()),
+                           operation.text_bytes);
+      return true;
+    default:
+      Copy& copy = copies_[operation.volume];
+      copy.state.exists = true;
+      const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
+      copy.update_stored_bytes();
+      return is_applied;
+  }
+}
+
+bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
+                              std::span<const BlockPointer> blocks, Buffer data) {
+  const auto [first, second, third] = operation.arguments;
+  CopyState& state = copy.state;
+  switch (operation.code) {
+    case kAdvanceWatermark:
+      advance_watermark(copy, first);
+      return true;
+    case kResetTail:
+      clear_tail(copy);
+      state.watermark = first;
+      state.attachment = {second, ClientId{third}};
+      return true;
+    case kPromise:
+      state.promise = Epoch{first};
+      return true;
+    case kPutData:
+    case kPutDamaged:
+      for (uint64_t index = 0; index < third; ++index) {
+        put_block(
+            copy, second + index,
+            blocks.empty() ? BlockEntry::make_damaged(first) : BlockEntry(first, blocks[index]));
+      }
+      return true;
+    case kPutZero:
+      put_zeros(copy, second, third, first);
+      return true;
+    case kResetFill:
+      state.fill_fence = std::max(state.fill_fence, Epoch{first});
+      state.fill_progress = {.next_block = second};
+      return true;
+    case kAddFillRange:
+      state.fill_progress.ranges.add(SequenceRange{first, second});
+      return true;
+    case kRelease:
+      release_copy(copy, Epoch{first});
+      return true;
+    default:
+      return append_entry(copy, operation, blocks, std::move(data));
+  }
+}
+
+bool CopyTable::append_entry(Copy& copy, const Operation& operation,
+                             std::span<const BlockPointer> blocks, Buffer data) {
+  const auto [sequence, second, third] = operation.arguments;
+  if (sequence != copy.state.get_last_sequence() + 1) return false;
+  LogEntry& entry = copy.state.tail.emplace_back();
+  entry.sequence = sequence;
+  if (operation.code == kAppendAttach) {
+    entry.kind = EntryKind::kAttach;
+    entry.attachment = {second, ClientId{third}};
+    return true;
+  }
+  entry.kind = operation.code == kAppendWrite ? EntryKind::kWrite : EntryKind::kZero;
+  entry.first_block = second;
+  entry.block_count = third;
+  entry.data = std::move(data);
+  copy.state.tail_bytes += blocks.size() * kBlockBytes;
+  for (const BlockPointer& block : blocks) copy.tail_blocks.push_back(block);
+  return true;
+}
+
+void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
+  CopyState& state = copy.state;
+  for (; state.watermark < watermark && !state.tail.empty(); ++state.watermark) {
+    const LogEntry& entry = state.tail.front();
+    if (entry.kind == EntryKind::kAttach) {
+      state.attachment = entry.attachment;
+    } else if (entry.kind == EntryKind::kZero) {
+      put_zeros(copy, entry.first_block, entry.block_count, entry.sequence);
+    } else {
+      for (uint64_t index = 0; index < entry.block_count; ++index) {
+        put_block(copy, entry.first_block + index, {entry.sequence, copy.tail_blocks.front()});
+        copy.tail_blocks.pop_front();
+      }
+      state.tail_bytes -= entry.block_count * kBlockBytes;
+    }
+    state.tail.pop_front();
+  }
+  copy.update_stored_bytes();
+}
+
+void CopyTable::put_block(Copy& copy, uint64_t block, BlockEntry entry) {
+  copy.active.put_block(block, entry);
+  ++change_count_;
+}
+
+void CopyTable::put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count,
+                          Sequence version) {
+  copy.active.put_zeros(first_block, block_count, version);
+  ++change_count_;
+  deleted_blocks_ += std::min(block_count, copy.state.stored_bytes / kBlockBytes);
+}
+
+void CopyTable::release_copy(Copy& copy, Epoch number) {
+  deleted_blocks_ += (copy.state.stored_bytes + copy.state.tail_bytes) / kBlockBytes;
+  copy.state = {.promise = number};
+  copy.tail_blocks.clear();
+  copy.active.reset_copy();
+}
+
+void CopyTable::freeze_state(Manifest& manifest) {
+  std::vector<Change> changes;
+  describe_owner_record(owner_record_, changes);
+  for (auto& [volume, copy] : copies_) {
+    copy.frozen = std::exchange(copy.active, {});
+    const CopyState& state = copy.state;
+    changes.push_back(
+        make_change(state.exists ? kPromise : kRelease, volume, to_integer(state.promise)));
+    if (!state.exists) continue;
+    describe_fill(volume, state.fill_fence, state.fill_progress, changes);
+    describe_tail(volume, state.watermark, state.attachment, state.tail, changes);
+    manifest.tail_blocks.insert(manifest.tail_blocks.end(), copy.tail_blocks.begin(),
+                                copy.tail_blocks.end());
+  }
+  for (const Change& change : changes) manifest.operations.push_back(change.operation);
+  change_count_ = deleted_blocks_ = 0;
+}
+
+}  // namespace buddy::storage

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+
+#include "storage/delta.h"
+
+namespace buddy::storage {
+
+struct Copy {
+  CopyState state;
+  // The locations of the tail's data blocks, in order.
+  std::deque<BlockPointer> tail_blocks;
+  // The index has three layers, from the earliest: the tree on disk, the changes that the running
+  // checkpoint merges into it, and the changes since that checkpoint began.
+  Subtree root;
+  Delta frozen;
+  Delta active;
+
+  void update_stored_bytes();
+};
+
+// An operation with its data blocks in memory.
+struct Change {
+  Operation operation;
+  Buffer data;
+};
+
+Change make_change(OperationCode code, VolumeId volume, uint64_t first = 0, uint64_t second = 0,
+                   uint64_t third = 0);
+Change describe_entry(VolumeId volume, LogEntry entry);
+Change describe_extent(VolumeId volume, Extent extent);
+
+// These append the changes that replace the named part of the state.
+void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
+                   const std::deque<LogEntry>& tail, std::vector<Change>& changes);
+void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
+                   std::vector<Change>& changes);
+void describe_owner_record(std::string_view record, std::vector<Change>& changes);
+
+// The state that operations build. Mutations, log replay and manifests all go through
+// apply_operation, so that they cannot diverge.
+class CopyTable {
+ public:
+  // `blocks` locate the operation's data. `data` is empty during recovery. Returns false if the
+  // operation does not fit the state.
+  [[nodiscard]] bool apply_operation(const Operation& operation,
+                                     std::span<const BlockPointer> blocks, Buffer data);
+  // Applies the tail through `watermark` or its end.
+  void advance_watermark(Copy& copy, Sequence watermark);
+
+  // Makes the active deltas the frozen ones, and describes all other state in `manifest`.
+  void freeze_state(Manifest& manifest);
+
+  Copy* find_copy(VolumeId volume);
+  const Copy* find_copy(VolumeId volume) const;
+  std::map<VolumeId, Copy>& get_copies() { return copies_; }
+  const std::map<VolumeId, Copy>& get_copies() const { return copies_; }
+  const std::string& get_owner_record() const { return owner_record_; }
+
+  // Since freeze_state: the index entries changed, and an upper bound of the data blocks deleted.
+  uint64_t get_change_count() const { return change_count_; }
+  uint64_t get_deleted_blocks() const { return deleted_blocks_; }
+
+ private:
+  bool append_entry(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
+                    Buffer data);
+  void put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count, Sequence version);
+  void put_block(Copy& copy, uint64_t block, BlockEntry entry);
+  void release_copy(Copy& copy, Epoch number);
+  bool apply_to_copy(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
+                     Buffer data);
+
+  std::map<VolumeId, Copy> copies_;
+  std::string owner_record_;
+  uint64_t change_count_ = 0;
+  uint64_t deleted_blocks_ = 0;
+};
+
+}  // namespace buddy::storage

@@ -1,0 +1,142 @@
+#include "storage/device.h"
+
+namespace buddy::storage {
+namespace {
+
+constexpr size_t kMaxBackgroundReads = 32;
+constexpr uint64_t kCallsPerYield = 64;
+constexpr Duration kSpaceRetryInterval = 1s;
+
+bool is_aligned(const Buffer& buffer) {
+  return reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0;
+}
+
+Buffer concatenate_aligned(const std::vector<Buffer>& buffers, size_t size_bytes) {
+  Buffer result = Buffer::allocate_aligned(size_bytes);
+  std::byte* destination = result.data();
+  for (const Buffer& buffer : buffers) {
+    std::memcpy(destination, buffer.data(), buffer.size());
+    destination += buffer.size();
+  }
+  return result;
+}
+
+}  // namespace
+
+Device::Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(Error)> on_failed)
+    : runtime_(runtime), file_(std::move(file)), on_failed_(std::move(on_failed)) {
+  yield_timer_ = runtime.create_timer([this] {
+    if (!has_failed_) yield_finished_.notify_all();
+  });
+  retry_timer_ = runtime.create_timer([this] {
+    if (!has_failed_) retry_due_.notify_all();
+  });
+}
+
+File::Callback Device::track_operation(Completion& completion) {
+  completion.start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
+  return [this, &completion](const Result<>& result) {
+    start_times_.erase(completion.start_time);
+    completion.lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
+    if (!result && !(completion.lacks_space && completion.may_lack_space)) {
+      fail(result.error().code,
+           fmt::format("{} at offset_bytes={} failed: {}", completion.operation_name,
+                       completion.location * kBlockBytes, result.error().message));
+    }
+    if (!has_failed_) completion.task.resume();
+  };
+}
+
+Task<> Device::read(Location location, Buffer destination, IoPriority priority) {
+  const bool is_background = priority == IoPriority::kBackground;
+  if (is_background) {
+    while (background_read_count_ >= kMaxBackgroundReads) co_await background_read_finished_.wait();
+    ++background_read_count_;
+  }
+  counters_.read_bytes += destination.size();
+  Completion completion{.operation_name = "read", .location = location};
+  file_->read(location * kBlockBytes, std::move(destination), track_operation(completion));
+  co_await completion;
+  if (is_background) {
+    --background_read_count_;
+    background_read_finished_.notify_one();
+  }
+}
+
+Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_durable) {
+  if (has_failed_) co_await std::suspend_always();
+  size_t size_bytes = 0;
+  for (const Buffer& buffer : buffers) size_bytes += buffer.size();
+  if (!std::ranges::all_of(buffers, is_aligned)) {
+    buffers.assign(1, concatenate_aligned(buffers, size_bytes));
+  }
+  counters_.written_bytes += size_bytes;
+  counters_.flush_count += is_durable ? 1 : 0;
+  while (true) {
+    Completion completion{.operation_name = "write",
+                          .location = location,
+                          .may_lack_space = are_write_retries_enabled_};
+    file_->write(location * kBlockBytes, buffers, is_durable, track_operation(completion));
+    co_await completion;
+    if (!completion.lacks_space) break;
+    co_await wait_for_space();
+  }
+}
+
+Task<> Device::sync() {
+  ++counters_.flush_count;
+  Completion completion{.operation_name = "sync"};
+  file_->sync(track_operation(completion));
+  co_await completion;
+}
+
+Task<bool> Device::allocate(Location location, uint64_t block_count) {
+  Completion completion{.operation_name = "allocate", .location = location, .may_lack_space = true};
+  file_->allocate(location * kBlockBytes, block_count * kBlockBytes, track_operation(completion));
+  co_await completion;
+  co_return !completion.lacks_space;
+}
+
+Task<> Device::deallocate(Location location, uint64_t block_count) {
+  // Splitting an extent can need space. The range then just stays allocated.
+  Completion completion{
+      .operation_name = "deallocate", .location = location, .may_lack_space = true};
+  file_->deallocate(location * kBlockBytes, block_count * kBlockBytes, track_operation(completion));
+  co_await completion;
+}
+
+Task<> Device::yield_periodically() {
+  if (++yield_call_count_ % kCallsPerYield != 0) co_return;
+  // A zero delay would run again before the loop polls for events.
+  if (!yield_timer_->is_started()) yield_timer_->start(1us);
+  co_await yield_finished_.wait();
+}
+
+Task<> Device::wait_for_space() {
+  if (!retry_timer_->is_started()) retry_timer_->start(kSpaceRetryInterval);
+  co_await retry_due_.wait();
+}
+
+std::suspend_always Device::fail(ErrorCode code, std::string message) {
+  if (!std::exchange(has_failed_, true)) on_failed_({code, std::move(message)});
+  return {};
+}
+
+Duration Device::get_oldest_io_age() const {
+  return start_times_.empty() ? Duration::zero() : runtime_.get_time() - start_times_.front();
+}
+
+Task<> read_locations(Device& device, std::span<const Location> locations, Buffer destination,
+                      IoPriority priority) {
+  std::vector<Task<>> reads;
+  for (size_t first = 0, end = 1; first < locations.size(); first = end++) {
+    if (locations[first] == 0) continue;
+    while (end < locations.size() && locations[end] == locations[end - 1] + 1) ++end;
+    reads.push_back(device.read(locations[first],
+                                destination.slice(first * kBlockBytes, (end - first) * kBlockBytes),
+                                priority));
+  }
+  for (Task<>& read : reads) co_await read;
+}
+
+}  // namespace buddy::storage

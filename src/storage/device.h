@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+
+#include "runtime/runtime.h"
+#include "storage/format.h"
+#include "storage/task.h"
+
+namespace buddy::storage {
+
+enum class IoPriority { kForeground, kBackground };
+
+// The store's file, in blocks and with awaitable operations. After the first failure no operation
+// finishes any more, so tasks need no error paths: they stay suspended until they are destroyed.
+class Device {
+ public:
+  struct Counters {
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+    uint64_t flush_count = 0;
+  };
+
+  Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(Error)> on_failed);
+
+  // Only a few background reads run at a time.
+  Task<> read(Location location, Buffer destination, IoPriority priority = IoPriority::kForeground);
+  // Copies the buffers if any is unaligned.
+  Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
+  Task<> sync();
+  // Returns false if the file system is full.
+  Task<bool> allocate(Location location, uint64_t block_count);
+  Task<> deallocate(Location location, uint64_t block_count);
+
+  // Lets the event loop run other work once every few calls.
+  Task<> yield_periodically();
+  // Returns when an operation that found the file system full should be repeated.
+  Task<> wait_for_space();
+  // Makes writes wait for space. Before this call, a full file system is a failure.
+  void enable_write_retries() { are_write_retries_enabled_ = true; }
+
+  // Awaiting the result suspends the caller permanently.
+  std::suspend_always fail(ErrorCode code, std::string message);
+  bool has_failed() const { return has_failed_; }
+
+  Duration get_oldest_io_age() const;
+  const Counters& get_counters() const { return counters_; }
+
+ private:
+  struct Completion : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> caller) { task = caller; }
+
+    const char* operation_name = nullptr;
+    Location location = 0;
+    bool may_lack_space = false;
+    bool lacks_space = false;
+    std::list<MonotonicTime>::iterator start_time;
+    std::coroutine_handle<> task;
+  };
+
+  File::Callback track_operation(Completion& completion);
+
+  Runtime& runtime_;
+  std::unique_ptr<File> file_;
+  std::function<void(Error)> on_failed_;
+  bool has_failed_ = false;
+  bool are_write_retries_enabled_ = false;
+  std::list<MonotonicTime> start_times_;
+  Counters counters_;
+  size_t background_read_count_ = 0;
+  Condition background_read_finished_;
+  uint64_t yield_call_count_ = 0;
+  Condition yield_finished_;
+  std::unique_ptr<Timer> yield_timer_;
+  Condition retry_due_;
+  std::unique_ptr<Timer> retry_timer_;
+};
+
+// Reads locations[i] into block i of `destination`, with one operation per consecutive run. Blocks
+// whose location is 0 are left unchanged.
+Task<> read_locations(Device& device, std::span<const Location> locations, Buffer destination,
+                      IoPriority priority);
+
+}  // namespace buddy::storage

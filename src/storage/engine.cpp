@@ -1,0 +1,65 @@
+#include "storage/engine.h"
+
+#include "common/check.h"
+
+namespace buddy::storage {
+
+Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& handlers)
+    : device(runtime, std::move(file), handlers.on_failed),
+      pool(device, geometry, handlers.on_progress),
+      table(geometry),
+      cache(device, geometry),
+      log(runtime, device, geometry, pool, handlers.on_progress),
+      writer(device, geometry, pool, cache),
+      cleaner(device, geometry, table, pool),
+      index_writer(device, cache, table, writer, cleaner),
+      reader(device, cache, log) {}
+
+void Engine::commit_changes(std::span<Change> changes, Commit commit) {
+  const VolumeId volume = changes.front().operation.volume;
+  if (unlogged_watermarks.erase(volume) > 0) log_watermark(volume);
+  changes.back().operation.commit = commit;
+  for (Change& change : changes) {
+    CHECK(change.operation.is_valid());
+    const BlockPointers blocks = log.append_operation(change.operation, change.data);
+    const bool is_applied = copies.apply_operation(change.operation, {blocks.data(), blocks.size()},
+                                                   std::move(change.data));
+    CHECK(is_applied);
+  }
+}
+
+void Engine::advance_watermark(VolumeId volume, Sequence watermark) {
+  Copy* copy = copies.find_copy(volume);
+  CHECK(copy != nullptr);
+  if (watermark <= copy->state.watermark) return;
+  CHECK_LE(watermark, copy->state.get_last_sequence());
+  copies.advance_watermark(*copy, watermark);
+  unlogged_watermarks.insert(volume);
+}
+
+void Engine::log_watermark(VolumeId volume) {
+  const Sequence watermark = copies.find_copy(volume)->state.watermark;
+  log.append_operation(make_change(OperationCode::kAdvanceWatermark, volume, watermark).operation,
+                       {});
+}
+
+void Engine::log_watermarks() {
+  for (const VolumeId volume : std::exchange(unlogged_watermarks, {})) log_watermark(volume);
+  log.append_operation({.commit = Commit::kBackground}, {});
+}
+
+Task<> Engine::write_superblocks() {
+  ++superblock.generation;
+  const std::vector<Buffer> buffers(1, encode_superblock(superblock));
+  for (const Location location : kSuperblockLocations) {
+    co_await device.write(location, buffers, /*is_durable=*/true);
+  }
+}
+
+void Engine::update_pool_limits() {
+  const uint64_t live_blocks = table.get_live_blocks();
+  pool.set_limits(geometry.get_pool_blocks(live_blocks),
+                  geometry.get_footprint_limit_blocks(live_blocks));
+}
+
+}  // namespace buddy::storage

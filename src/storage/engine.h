@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "storage/block_reader.h"
+#include "storage/index_writer.h"
+
+namespace buddy::storage {
+
+// The parts of one store, shared by its recovery, its checkpoints and its public interface.
+struct Engine {
+  struct Handlers {
+    // Batches have become durable, or the free space has changed.
+    std::function<void()> on_progress;
+    std::function<void(Error)> on_failed;
+  };
+
+  Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& handlers);
+
+  // Logs and applies one atomic group, after any unlogged watermark of its volume.
+  void commit_changes(std::span<Change> changes, Commit commit);
+  // Applies the watermark now, and leaves it to be logged later.
+  void advance_watermark(VolumeId volume, Sequence watermark);
+  // Logs the remaining watermarks. Writes a batch even if there are none.
+  void log_watermarks();
+
+  // Increases the generation, and writes the copies one after the other.
+  Task<> write_superblocks();
+  void update_pool_limits();
+
+  Superblock superblock;
+  Geometry geometry;
+  Device device;
+  SegmentPool pool;
+  SegmentTable table;
+  PageCache cache;
+  LogWriter log;
+  SegmentWriter writer;
+  Cleaner cleaner;
+  IndexWriter index_writer;
+  BlockReader reader;
+  CopyTable copies;
+  std::vector<BlockPointer> table_pages;
+  std::set<VolumeId> unlogged_watermarks;
+
+ private:
+  void log_watermark(VolumeId volume);
+};
+
+}  // namespace buddy::storage

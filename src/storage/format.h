@@ -1,0 +1,223 @@
+#pragma once
+
+// The store's on-disk structures, as specified in docs/storage-format.md.
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/buffer.h"
+#include "storage/store.h"
+
+namespace buddy::storage {
+
+// Covers every structure in this file, including the index pages, which have no header.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// A block's index in the file. Segment 0 holds only the superblocks.
+using Location = uint64_t;
+using SegmentIndex = uint32_t;
+
+inline constexpr Location kMaxLocation = (Location{1} << 40) - 1;
+inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
+inline constexpr uint32_t kMinSegmentBlocks = 16;
+inline constexpr uint32_t kMaxSegmentBlocks = 256;
+// Batch headers and pages are stored this many times, in consecutive blocks.
+inline constexpr uint64_t kMetadataCopies = 2;
+
+uint32_t compute_checksum(ByteSpan block);
+
+inline Buffer get_block(const Buffer& blocks, uint64_t index) {
+  return blocks.slice(index * kBlockBytes, kBlockBytes);
+}
+
+// Addresses a data block or a page. Location 0 is the null pointer.
+struct BlockPointer {
+  Location location = 0;
+  uint32_t checksum = 0;
+  uint32_t reserved = 0;  // For the generation that snapshots need.
+
+  bool is_null() const { return location == 0; }
+};
+
+// The state of one volume block. The default value is a block that was never written.
+class BlockEntry {
+ public:
+  BlockEntry() = default;
+  BlockEntry(Sequence version, BlockPointer data)
+      : version_and_location_(version << 8 | data.location >> 32),
+        location_low_(static_cast<uint32_t>(data.location)),
+        checksum_(data.checksum) {}
+
+  static BlockEntry make_zero(Sequence version) { return {version, {}}; }
+  static BlockEntry make_damaged(Sequence version) { return {version, {kDamagedLocation}}; }
+
+  Sequence get_version() const { return version_and_location_ >> 8; }
+  Location get_location() const { return (version_and_location_ & 0xff) << 32 | location_low_; }
+  uint32_t get_checksum() const { return checksum_; }
+  bool is_zero() const { return get_location() == 0; }
+  bool has_data() const { return get_location() > kDamagedLocation; }
+
+  // Whether this entry replaces `earlier`. Within one version, data replaces anything, which
+  // repairs a block, and a damage marker never replaces data.
+  bool supersedes(const BlockEntry& earlier) const {
+    if (get_version() != earlier.get_version()) return get_version() > earlier.get_version();
+    return has_data() || get_location() > earlier.get_location();
+  }
+
+ private:
+  static constexpr Location kDamagedLocation = 1;
+
+  uint64_t version_and_location_ = 0;
+  uint32_t location_low_ = 0;
+  uint32_t checksum_ = 0;
+};
+
+// A subtree of a copy's index. Without a page, all of its blocks are zero at max_version.
+struct NodePointer {
+  BlockPointer page;
+  Sequence max_version = 0;
+  uint64_t data_block_count = 0;
+};
+
+// Level 0 is a leaf, an array of BlockEntry. Pages of higher levels are arrays of NodePointer.
+struct Subtree {
+  NodePointer node;
+  uint64_t level = 0;
+};
+
+inline constexpr uint64_t kLeafSlots = kBlockBytes / sizeof(BlockEntry);
+inline constexpr uint64_t kInteriorSlots = kBlockBytes / sizeof(NodePointer);
+inline constexpr uint64_t kMaxLevel = 4;
+
+// The number of volume blocks under a node of `level`.
+constexpr uint64_t get_span_blocks(uint64_t level) {
+  return kLeafSlots << (7 * level);
+}
+static_assert(get_span_blocks(1) == kLeafSlots * kInteriorSlots);
+static_assert(get_span_blocks(kMaxLevel) >= kMaxVolumeBlocks);
+
+template <PackedStruct Slot>
+Slot get_slot(const Buffer& page, size_t index) {
+  Slot slot;
+  std::memcpy(&slot, page.data() + index * sizeof(Slot), sizeof(Slot));
+  return slot;
+}
+
+template <PackedStruct Slot>
+void set_slot(const Buffer& page, size_t index, const Slot& slot) {
+  std::memcpy(page.data() + index * sizeof(Slot), &slot, sizeof(Slot));
+}
+
+// The comments name the arguments.
+enum class OperationCode : uint16_t {
+  kNone = 0,
+  kAppendWrite,       // sequence, first_block, block_count; carries block_count data blocks
+  kAppendZero,        // sequence, first_block, block_count
+  kAppendAttach,      // sequence, generation, client
+  kAdvanceWatermark,  // watermark
+  kResetTail,         // watermark, generation, client
+  kPromise,           // epoch
+  kPutData,           // version, first_block, block_count; carries block_count data blocks
+  kPutZero,           // version, first_block, block_count
+  kPutDamaged,        // version, first_block, block_count
+  kResetFill,         // fill_number, next_block
+  kAddFillRange,      // after, through
+  kRelease,           // number
+  kClearOwnerRecord,
+  kAppendOwnerRecord,  // text_bytes bytes of text
+};
+
+// Operations take effect in atomic groups, and the last one of a group says what the group is.
+enum class Commit : uint16_t {
+  kNone = 0,
+  kBackground,
+  kMutation,  // Advances the store's position.
+};
+
+struct Operation {
+  OperationCode code = OperationCode::kNone;
+  Commit commit = Commit::kNone;
+  uint32_t text_bytes = 0;
+  VolumeId volume{};
+  std::array<uint64_t, 3> arguments{};
+
+  uint64_t get_data_block_count() const {
+    return code == OperationCode::kAppendWrite || code == OperationCode::kPutData ? arguments[2]
+                                                                                  : 0;
+  }
+  // Whether the codes are known and the arguments are within the limits of store.h.
+  bool is_valid() const;
+};
+
+// The start of a batch in the log.
+struct LogCursor {
+  Location location = 0;
+  uint64_t batch_number = 0;
+  // Counts the mutations that are complete in earlier batches.
+  StorePosition position = 0;
+};
+
+struct Superblock {
+  DiskId disk_id{};
+  // Seeds the checksums of batch headers, so that volume data can never pass for one.
+  uint64_t log_secret = 0;
+  uint64_t segment_blocks = 0;
+  // Increases with each write of the superblocks.
+  uint64_t generation = 0;
+  // The generation at which the store was last opened, and the first batch number since then.
+  uint64_t session = 0;
+  uint64_t session_first_batch = 0;
+  LogCursor log_start;
+  BlockPointer manifest;
+};
+
+Buffer encode_superblock(const Superblock& superblock);
+// Fails with kNotFound for a block of zeros, kFailedPrecondition for another format version, and
+// kDamaged otherwise.
+Result<Superblock> decode_superblock(ByteSpan block);
+
+// One durable log write: this header's copies, then one data block per checksum. The operations
+// and the data blocks are two streams, so a group may continue in later batches.
+struct BatchHeader {
+  struct Fields {
+    uint64_t session = 0;
+    uint64_t batch_number = 0;
+    // All batches below this number were durable when this one was submitted.
+    uint64_t durable_batch_end = 0;
+    Location next_location = 0;
+  };
+
+  size_t get_free_bytes() const;
+
+  Fields fields;
+  std::vector<Operation> operations;
+  std::vector<uint32_t> checksums;
+};
+
+Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret);
+std::optional<BatchHeader> decode_batch_header(ByteSpan block, uint64_t log_secret);
+
+struct CopyRoot {
+  VolumeId volume{};
+  Subtree root;
+};
+
+// Everything that a checkpoint holds besides the index pages.
+struct Manifest {
+  // Pages of 16-bit live block counts, one count per segment.
+  std::vector<BlockPointer> table_pages;
+  std::vector<CopyRoot> roots;
+  // No copy refers to these any more, but their blocks still count as live.
+  std::vector<Subtree> dropped_subtrees;
+  // Rebuild the owner record and every CopyState. tail_blocks is their data stream.
+  std::vector<Operation> operations;
+  std::vector<BlockPointer> tail_blocks;
+};
+
+std::vector<std::byte> encode_manifest(const Manifest& manifest);
+// Ignores padding after the manifest.
+Result<Manifest> decode_manifest(ByteSpan bytes);
+
+}  // namespace buddy::storage

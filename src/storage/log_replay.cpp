@@ -1,0 +1,187 @@
+#include "storage/log_replay.h"
+
+namespace buddy::storage {
+namespace {
+
+class LogReplay {
+ public:
+  explicit LogReplay(Engine& engine)
+      : engine_(engine),
+        superblock_(engine.superblock),
+        confirmed_batch_end_(superblock_.session_first_batch) {
+    log_.end = superblock_.log_start;
+    log_.segments.push_back(engine.geometry.get_segment(log_.end.location));
+  }
+
+  Task<ReplayedLog> replay_batches();
+
+ private:
+  struct Batch {
+    BatchHeader header;
+    Buffer data;
+    // The valid header block, if the other copy differs from it.
+    Buffer repair_block;
+  };
+
+  std::optional<BatchHeader> decode_header(const Buffer& blocks, uint64_t index) const;
+  std::optional<Batch> decode_batch(const Buffer& blocks, uint64_t batch_number) const;
+  bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
+  static bool has_valid_data(const Batch& batch);
+  Task<> apply_oldest_batch();
+  bool apply_complete_groups();
+
+  Engine& engine_;
+  const Superblock& superblock_;
+  ReplayedLog log_;  // Ends after the applied batches.
+  uint64_t confirmed_batch_end_;
+  std::deque<Batch> unapplied_batches_;
+  // The unapplied parts of the two streams, and the session that wrote them.
+  uint64_t session_ = 0;
+  std::vector<Operation> operations_;
+  std::vector<BlockPointer> blocks_;
+};
+
+// Rejects what an earlier session left beyond the end that its recovery found.
+std::optional<BatchHeader> LogReplay::decode_header(const Buffer& blocks, uint64_t index) const {
+  std::optional<BatchHeader> header = decode_batch_header(
+      blocks.span().subspan(index * kBlockBytes, kBlockBytes), superblock_.log_secret);
+  if (header && header->fields.batch_number >= superblock_.session_first_batch &&
+      header->fields.session != superblock_.session) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+// `blocks` reach from the batch's location to the end of its segment.
+std::optional<LogReplay::Batch> LogReplay::decode_batch(const Buffer& blocks,
+                                                        uint64_t batch_number) const {
+  const uint64_t block_count = blocks.size() / kBlockBytes;
+  if (block_count < kMetadataCopies) return std::nullopt;
+  for (uint64_t index = 0; index < kMetadataCopies; ++index) {
+    std::optional<BatchHeader> header = decode_header(blocks, index);
+    if (!header || header->fields.batch_number != batch_number ||
+        header->checksums.size() > block_count - kMetadataCopies) {
+      continue;
+    }
+    Batch batch{std::move(*header)};
+    batch.data =
+        blocks.slice(kMetadataCopies * kBlockBytes, batch.header.checksums.size() * kBlockBytes);
+    if (std::memcmp(blocks.data(), blocks.data() + kBlockBytes, kBlockBytes) != 0) {
+      batch.repair_block = get_block(blocks, index);
+    }
+    return batch;
+  }
+  return std::nullopt;
+}
+
+// Without the batch's header, only the rest of its segment can be searched for a confirmation.
+bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const {
+  if (batch_number < confirmed_batch_end_) return true;
+  for (uint64_t index = 0; index < following_blocks.size() / kBlockBytes; ++index) {
+    const std::optional<BatchHeader> header = decode_header(following_blocks, index);
+    if (header && header->fields.durable_batch_end > batch_number) return true;
+  }
+  return false;
+}
+
+bool LogReplay::has_valid_data(const Batch& batch) {
+  for (size_t index = 0; index < batch.header.checksums.size(); ++index) {
+    if (compute_checksum(get_block(batch.data, index).span()) != batch.header.checksums[index]) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Task<ReplayedLog> LogReplay::replay_batches() {
+  Location location = log_.end.location;
+  Buffer blocks;  // From `location` to the end of its segment.
+  for (uint64_t batch_number = log_.end.batch_number;; ++batch_number) {
+    if (blocks.empty()) {
+      blocks =
+          Buffer::allocate_aligned(engine_.geometry.get_remaining_blocks(location) * kBlockBytes);
+      co_await engine_.device.read(location, blocks);
+    }
+    std::optional<Batch> batch = decode_batch(blocks, batch_number);
+    if (!batch) {
+      if (!is_confirmed(blocks, batch_number)) break;
+      co_await engine_.device.fail(
+          ErrorCode::kDamaged,
+          fmt::format("both header copies of durable log batch {} at offset_bytes={} are damaged",
+                      batch_number, location * kBlockBytes));
+    }
+    const BatchHeader::Fields fields = batch->header.fields;
+    const uint64_t size_bytes = kMetadataCopies * kBlockBytes + batch->data.size();
+    const bool is_adjacent = fields.next_location == location + size_bytes / kBlockBytes;
+    blocks = is_adjacent ? blocks.slice(size_bytes, blocks.size() - size_bytes) : Buffer();
+    location = fields.next_location;
+    unapplied_batches_.push_back(std::move(*batch));
+    confirmed_batch_end_ = std::max(confirmed_batch_end_, fields.durable_batch_end);
+    while (!unapplied_batches_.empty() && log_.end.batch_number < confirmed_batch_end_) {
+      co_await apply_oldest_batch();
+    }
+  }
+  while (!unapplied_batches_.empty() && has_valid_data(unapplied_batches_.front())) {
+    co_await apply_oldest_batch();
+  }
+  co_return std::move(log_);
+}
+
+Task<> LogReplay::apply_oldest_batch() {
+  const Batch batch = std::move(unapplied_batches_.front());
+  unapplied_batches_.pop_front();
+  const BatchHeader& header = batch.header;
+  // A group that a crash cut short is never completed.
+  if (std::exchange(session_, header.fields.session) != header.fields.session) {
+    operations_.clear();
+    blocks_.clear();
+  }
+  operations_.insert(operations_.end(), header.operations.begin(), header.operations.end());
+  for (size_t index = 0; index < header.checksums.size(); ++index) {
+    blocks_.push_back({log_.end.location + kMetadataCopies + index, header.checksums[index]});
+  }
+  if (!apply_complete_groups()) {
+    co_await engine_.device.fail(
+        ErrorCode::kDamaged,
+        fmt::format("log batch {} holds an entry out of sequence", log_.end.batch_number));
+  }
+  if (!batch.repair_block.empty()) {
+    std::vector<Buffer> buffers(kMetadataCopies, batch.repair_block);
+    co_await engine_.device.write(log_.end.location, std::move(buffers), /*is_durable=*/true);
+  }
+  log_.end.location = header.fields.next_location;
+  ++log_.end.batch_number;
+  const SegmentIndex segment = engine_.geometry.get_segment(log_.end.location);
+  if (segment != log_.segments.back()) log_.segments.push_back(segment);
+}
+
+bool LogReplay::apply_complete_groups() {
+  size_t applied_count = 0;
+  size_t applied_block_count = 0;
+  size_t block_count = 0;
+  for (size_t index = 0; index < operations_.size(); ++index) {
+    block_count += operations_[index].get_data_block_count();
+    if (block_count > blocks_.size()) break;
+    if (operations_[index].commit == Commit::kNone) continue;
+    for (; applied_count <= index; ++applied_count) {
+      const Operation& operation = operations_[applied_count];
+      const auto blocks =
+          std::span(blocks_).subspan(applied_block_count, operation.get_data_block_count());
+      if (!engine_.copies.apply_operation(operation, blocks, {})) return false;
+      applied_block_count += blocks.size();
+    }
+    if (operations_[index].commit == Commit::kMutation) ++log_.end.position;
+  }
+  operations_.erase(operations_.begin(), operations_.begin() + applied_count);
+  blocks_.erase(blocks_.begin(), blocks_.begin() + applied_block_count);
+  return true;
+}
+
+}  // namespace
+
+Task<ReplayedLog> replay_log(Engine& engine) {
+  LogReplay replay(engine);
+  co_return co_await replay.replay_batches();
+}
+
+}  // namespace buddy::storage

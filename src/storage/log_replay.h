@@ -1,0 +1,21 @@
+#pragma once
+
+#include "storage/engine.h"
+
+namespace buddy::storage {
+
+struct ReplayedLog {
+  LogCursor end;
+  // From the superblock's log_start through `end`.
+  std::deque<SegmentIndex> segments;
+};
+
+// Applies every complete group from the superblock's log_start on. Tail entries get no data.
+//
+// A batch is confirmed if a later batch or the superblock says that it was durable. An unconfirmed
+// batch that fails a checksum is a torn write, and ends the log. A confirmed one is damaged: its
+// data blocks are applied all the same, and reads report them; losing both copies of its header
+// fails the store.
+Task<ReplayedLog> replay_log(Engine& engine);
+
+}  // namespace buddy::storage

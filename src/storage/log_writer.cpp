@@ -1,0 +1,156 @@
+#include "storage/log_writer.h"
+
+#include "common/check.h"
+
+namespace buddy::storage {
+namespace {
+
+// A batch that still has room keeps collecting operations while this many are being written.
+constexpr size_t kMaxWritesBeforeOpenBatch = 2;
+constexpr size_t kMaxWrites = 4;
+// A segment with this many batches shows that batches are small.
+constexpr uint64_t kSmallBatchesPerSegment = 16;
+
+}  // namespace
+
+LogWriter::LogWriter(Runtime& runtime, Device& device, const Geometry& geometry, SegmentPool& pool,
+                     std::function<void()> on_durable)
+    : device_(device),
+      geometry_(geometry),
+      pool_(pool),
+      on_durable_(std::move(on_durable)),
+      submit_timer_(runtime.create_timer([this] { submit_batches(); })) {}
+
+void LogWriter::start(const Superblock& superblock, LogCursor end,
+                      std::deque<SegmentIndex> segments) {
+  log_secret_ = superblock.log_secret;
+  session_ = superblock.session;
+  cursor_ = end;
+  segments_ = std::move(segments);
+  durable_batch_end_ = end.batch_number;
+  durable_position_ = confirmed_position_ = end.position;
+}
+
+uint64_t LogWriter::get_free_blocks(const Batch& batch) const {
+  return std::min(geometry_.get_remaining_blocks(batch.location) - kMetadataCopies -
+                      batch.header.checksums.size(),
+                  batch.header.get_free_bytes() / sizeof(uint32_t));
+}
+
+LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_count) {
+  if (has_open_batch_ && (batches_.back().header.get_free_bytes() < header_bytes ||
+                          get_free_blocks(batches_.back()) < block_count)) {
+    close_batch();
+  }
+  if (!has_open_batch_) {
+    Batch& batch = batches_.emplace_back();
+    batch.location = cursor_.location;
+    batch.header.fields = {.session = session_, .batch_number = cursor_.batch_number};
+    batch.position = cursor_.position;
+    has_open_batch_ = true;
+    if (!submit_timer_->is_started()) submit_timer_->start(0s);
+  }
+  return batches_.back();
+}
+
+BlockPointers LogWriter::append_operation(const Operation& operation, const Buffer& data) {
+  const uint64_t block_count = operation.get_data_block_count();
+  CHECK_EQ(data.size(), block_count * kBlockBytes);
+  get_open_batch(sizeof(Operation), 0).header.operations.push_back(operation);
+
+  BlockPointers pointers;
+  while (pointers.size() < block_count) {
+    Batch& batch = get_open_batch(0, 1);
+    const uint64_t count = std::min(block_count - pointers.size(), get_free_blocks(batch));
+    const ByteSpan bytes =
+        batch.data.emplace_back(data.slice(pointers.size() * kBlockBytes, count * kBlockBytes))
+            .span();
+    std::vector<uint32_t>& checksums = batch.header.checksums;
+    for (uint64_t index = 0; index < count; ++index) {
+      const uint32_t checksum = compute_checksum(bytes.subspan(index * kBlockBytes, kBlockBytes));
+      pointers.push_back({batch.location + kMetadataCopies + checksums.size(), checksum});
+      checksums.push_back(checksum);
+    }
+  }
+  pending_blocks_ += block_count;
+  if (operation.commit == Commit::kMutation) batches_.back().position = ++cursor_.position;
+  return pointers;
+}
+
+LogCursor LogWriter::close_batch() {
+  if (!std::exchange(has_open_batch_, false)) return cursor_;
+  BatchHeader& header = batches_.back().header;
+  const uint64_t block_count = kMetadataCopies + header.checksums.size();
+  ++segment_batch_count_;
+  if (geometry_.get_remaining_blocks(cursor_.location) - block_count > kMetadataCopies) {
+    cursor_.location += block_count;
+  } else {
+    pool_.set_zeroing_enabled(std::exchange(segment_batch_count_, 0) >= kSmallBatchesPerSegment);
+    segments_.push_back(pool_.take_segment());
+    cursor_.location = geometry_.get_first_location(segments_.back());
+  }
+  header.fields.next_location = cursor_.location;
+  ++cursor_.batch_number;
+  return cursor_;
+}
+
+void LogWriter::submit_batches() {
+  while (submitted_count_ < std::min(batches_.size(), kMaxWrites)) {
+    if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
+      // The rest of a mutation that spans batches must not wait for a second round of writes.
+      const bool continues_group =
+          !batches_.back().header.checksums.empty() && batches_.back().header.operations.empty();
+      if (submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group) return;
+      close_batch();
+    }
+    tasks_.adopt(write_batch(batches_[submitted_count_++]));
+  }
+}
+
+Task<> LogWriter::write_batch(Batch& batch) {
+  batch.header.fields.durable_batch_end = durable_batch_end_;
+  confirmed_position_ = durable_position_;
+  std::vector<Buffer> buffers(kMetadataCopies, encode_batch_header(batch.header, log_secret_));
+  buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
+  co_await device_.write(batch.location, std::move(buffers), /*is_durable=*/true);
+
+  batch.is_durable = true;
+  if (!batches_.front().is_durable) co_return;
+  while (!batches_.empty() && batches_.front().is_durable) {
+    durable_position_ = batches_.front().position;
+    pending_blocks_ -= batches_.front().header.checksums.size();
+    batches_.pop_front();
+    ++durable_batch_end_;
+    --submitted_count_;
+  }
+  on_durable_();
+  if (submitted_count_ < batches_.size() && !submit_timer_->is_started()) submit_timer_->start(0s);
+  batch_finished_.notify_all();
+}
+
+Task<> LogWriter::wait_until_durable(LogCursor end) {
+  while (durable_batch_end_ < end.batch_number) co_await batch_finished_.wait();
+}
+
+std::vector<SegmentIndex> LogWriter::truncate_before(LogCursor start) {
+  const auto first_kept = std::ranges::find(segments_, geometry_.get_segment(start.location));
+  std::vector<SegmentIndex> removed(segments_.begin(), first_kept);
+  segments_.erase(segments_.begin(), first_kept);
+  return removed;
+}
+
+const std::byte* LogWriter::find_pending_block(Location location) const {
+  for (const Batch& batch : batches_) {
+    // A lower location wraps around to a large index.
+    const uint64_t index = location - (batch.location + kMetadataCopies);
+    if (index >= batch.header.checksums.size()) continue;
+    uint64_t offset_bytes = index * kBlockBytes;
+    for (const Buffer& buffer : batch.data) {
+      if (offset_bytes < buffer.size()) return buffer.data() + offset_bytes;
+      offset_bytes -= buffer.size();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace buddy::storage

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include <boost/container/small_vector.hpp>
+
+#include "storage/segment_pool.h"
+
+namespace buddy::storage {
+
+using BlockPointers = boost::container::small_vector<BlockPointer, 4>;
+
+// Appends operations and their data to the log with group commit. Each batch is one durable write
+// inside one segment, and counts as durable only when all earlier batches are.
+class LogWriter {
+ public:
+  // `on_durable` reports that batches have become durable.
+  LogWriter(Runtime& runtime, Device& device, const Geometry& geometry, SegmentPool& pool,
+            std::function<void()> on_durable);
+
+  // Continues at `end`. `segments` are those from the superblock's log_start through `end`.
+  void start(const Superblock& superblock, LogCursor end, std::deque<SegmentIndex> segments);
+
+  // Returns where the blocks of `data` will be stored.
+  BlockPointers append_operation(const Operation& operation, const Buffer& data);
+  // Ends the current batch, and returns the start of the next one. No group may be incomplete.
+  LogCursor close_batch();
+  Task<> wait_until_durable(LogCursor end);
+  // Forgets and returns the segments that lie entirely before `start`.
+  std::vector<SegmentIndex> truncate_before(LogCursor start);
+
+  // Returns the data block at `location` if it may not be on the device yet, else null.
+  const std::byte* find_pending_block(Location location) const;
+
+  StorePosition get_position() const { return cursor_.position; }
+  StorePosition get_durable_position() const { return durable_position_; }
+  // Mutations through this position are followed by a batch that declares them durable, which lets
+  // recovery tell their damage from a torn write.
+  StorePosition get_confirmed_position() const { return confirmed_position_; }
+  // Data blocks that are not yet durable.
+  uint64_t get_pending_blocks() const { return pending_blocks_; }
+  // The size of what recovery would replay, rounded down to whole segments.
+  uint64_t get_length_blocks() const {
+    return (segments_.size() - 1) * geometry_.get_segment_blocks();
+  }
+
+ private:
+  struct Batch {
+    Location location = 0;
+    BatchHeader header;
+    std::vector<Buffer> data;
+    StorePosition position = 0;
+    bool is_durable = false;
+  };
+
+  uint64_t get_free_blocks(const Batch& batch) const;
+  Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
+  void submit_batches();
+  Task<> write_batch(Batch& batch);
+
+  Device& device_;
+  const Geometry& geometry_;
+  SegmentPool& pool_;
+  std::function<void()> on_durable_;
+  uint64_t log_secret_ = 0;
+  uint64_t session_ = 0;
+  // The location and number of the open batch, or else of the next one, and the latest position.
+  LogCursor cursor_;
+  std::deque<SegmentIndex> segments_;
+  uint64_t segment_batch_count_ = 0;
+  // The batches from durable_batch_end_ on: first the submitted ones, last the open one.
+  std::deque<Batch> batches_;
+  size_t submitted_count_ = 0;
+  bool has_open_batch_ = false;
+  uint64_t durable_batch_end_ = 0;
+  StorePosition durable_position_ = 0;
+  StorePosition confirmed_position_ = 0;
+  uint64_t pending_blocks_ = 0;
+  Condition batch_finished_;
+  std::unique_ptr<Timer> submit_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace buddy::storage

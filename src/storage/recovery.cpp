@@ -1,0 +1,118 @@
+#include "storage/recovery.h"
+
+#include "storage/checkpoint.h"
+#include "storage/log_replay.h"
+
+namespace buddy::storage {
+namespace {
+
+// Returns the newest valid superblock, or nothing if the file is empty.
+Task<std::optional<Superblock>> read_superblock(Device& device) {
+  std::optional<Superblock> newest;
+  std::optional<Error> error;
+  for (const Location location : kSuperblockLocations) {
+    const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+    co_await device.read(location, block);
+    const Result<Superblock> decoded = decode_superblock(block.span());
+    if (decoded) {
+      if (!newest || decoded->generation > newest->generation) newest = *decoded;
+    } else if (decoded.error().code == ErrorCode::kFailedPrecondition) {
+      co_await device.fail(decoded.error().code, "superblock: " + decoded.error().message);
+    } else if (decoded.error().code == ErrorCode::kDamaged) {
+      error = decoded.error();
+    }
+  }
+  if (!newest && error) co_await device.fail(error->code, "no valid superblock: " + error->message);
+  co_return newest;
+}
+
+Superblock create_superblock(Runtime& runtime, const StoreOptions& options) {
+  Superblock superblock;
+  while (superblock.disk_id == DiskId{}) superblock.disk_id = DiskId{runtime.generate_random()};
+  runtime.generate_secret(std::as_writable_bytes(std::span(&superblock.log_secret, 1)));
+  superblock.segment_blocks = Geometry::choose_segment_blocks(options.capacity_bytes);
+  superblock.log_start.location = superblock.segment_blocks;
+  return superblock;
+}
+
+Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
+  if (copy.tail_blocks.empty()) co_return;
+  std::vector<Location> locations;
+  for (const BlockPointer& block : copy.tail_blocks) locations.push_back(block.location);
+  const Buffer data = Buffer::allocate_aligned(locations.size() * kBlockBytes);
+  co_await read_locations(device, locations, data, IoPriority::kBackground);
+  size_t index = 0;
+  for (LogEntry& entry : copy.state.tail) {
+    if (entry.kind != EntryKind::kWrite) continue;
+    entry.data = data.slice(index * kBlockBytes, entry.block_count * kBlockBytes);
+    for (const size_t end_index = index + entry.block_count; index < end_index; ++index) {
+      if (compute_checksum(get_block(data, index).span()) == copy.tail_blocks[index].checksum) {
+        continue;
+      }
+      co_await device.fail(ErrorCode::kDamaged,
+                           fmt::format("tail entry {} of volume {} at offset_bytes={} is damaged",
+                                       entry.sequence, volume, locations[index] * kBlockBytes));
+    }
+  }
+}
+
+// Tells the table and the pool which segments are in use.
+void restore_segments(Engine& engine, const std::deque<SegmentIndex>& log_segments) {
+  const std::set<SegmentIndex> unsealed(log_segments.begin(), log_segments.end());
+  const size_t table_count = engine.table.get_segment_count();
+  auto next_unsealed = unsealed.begin();
+  for (SegmentIndex segment = 1; segment < table_count; ++segment) {
+    if (next_unsealed != unsealed.end() && *next_unsealed == segment) {
+      ++next_unsealed;
+    } else if (engine.table.get_live_blocks(segment) > 0) {
+      engine.table.seal_segment(segment);
+    } else {
+      continue;
+    }
+    engine.pool.add_used_segment(segment);
+  }
+  for (; next_unsealed != unsealed.end(); ++next_unsealed) {
+    engine.pool.add_used_segment(*next_unsealed);
+  }
+}
+
+}  // namespace
+
+Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
+  // A killed process may have left writes that are visible but not durable.
+  co_await engine.device.sync();
+  Superblock& superblock = engine.superblock;
+  const std::optional<Superblock> stored = co_await read_superblock(engine.device);
+  superblock = stored ? *stored : create_superblock(runtime, options);
+  engine.geometry = Geometry(options, superblock.segment_blocks);
+
+  ReplayedLog log;
+  if (stored) {
+    co_await load_checkpoint(engine);
+    log = co_await replay_log(engine);
+  } else {
+    log.end = superblock.log_start;
+    log.segments.push_back(engine.geometry.get_segment(log.end.location));
+  }
+  std::vector<Task<>> loads;
+  for (auto& [volume, copy] : engine.copies.get_copies()) {
+    loads.push_back(load_tail_data(engine.device, volume, copy));
+  }
+  for (Task<>& load : loads) co_await load;
+
+  // A new session invalidates whatever lies beyond the log's end, and confirms all before it.
+  superblock.session = superblock.generation + 1;
+  superblock.session_first_batch = log.end.batch_number;
+  co_await engine.write_superblocks();
+
+  restore_segments(engine, log.segments);
+  engine.log.start(superblock, log.end, std::move(log.segments));
+  // If this finds no space, then so does the pool, which reports it.
+  co_await engine.device.allocate(log.end.location,
+                                  engine.geometry.get_remaining_blocks(log.end.location));
+  engine.update_pool_limits();
+  co_await engine.pool.start();
+  engine.device.enable_write_retries();
+}
+
+}  // namespace buddy::storage

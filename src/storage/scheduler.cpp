@@ -1,0 +1,128 @@
+#include "storage/scheduler.h"
+
+#include "storage/checkpoint.h"
+
+namespace buddy::storage {
+namespace {
+
+constexpr Duration kTickInterval = 1s;
+constexpr int kTicksUntilIdle = 3;
+
+// The log is written in order, so the data that is admitted ahead of a small write bounds its
+// delay. Bulk writes stop earlier, which leaves room for small ones.
+constexpr uint64_t kMaxSmallWriteBlocks = 64 * kKiB / kBlockBytes;
+constexpr uint64_t kMaxPendingBlocksForBulkWrite = 2 * kMiB / kBlockBytes;
+constexpr uint64_t kMaxPendingBlocks = 4 * kMiB / kBlockBytes;
+
+}  // namespace
+
+Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_checkpoint)
+    : engine_(engine),
+      on_checkpoint_(std::move(on_checkpoint)),
+      tick_timer_(runtime.create_timer([this] { handle_tick(); })),
+      checkpoint_position_(engine.superblock.log_start.position),
+      live_blocks_(engine.table.get_live_blocks()) {
+  record_activity();
+}
+
+void Scheduler::record_activity() {
+  idle_tick_count_ = 0;
+  if (!tick_timer_->is_started()) tick_timer_->start(kTickInterval);
+}
+
+void Scheduler::handle_tick() {
+  if (engine_.device.has_failed()) return;
+  const LogWriter& log = engine_.log;
+  if (!engine_.unlogged_watermarks.empty() ||
+      log.get_confirmed_position() < log.get_durable_position()) {
+    engine_.log_watermarks();
+  }
+  if (log.get_durable_position() == log.get_position()) ++idle_tick_count_;
+  if (idle_tick_count_ < kTicksUntilIdle) {
+    tick_timer_->start(kTickInterval);
+  } else {
+    engine_.pool.clear_demand();
+  }
+  start_checkpoint_if_needed();
+}
+
+bool Scheduler::needs_checkpoint() const {
+  const Geometry& geometry = engine_.geometry;
+  const uint64_t log_blocks = engine_.log.get_length_blocks();
+  const uint64_t deleted_blocks = engine_.copies.get_deleted_blocks();
+  const bool is_short_of_space = engine_.pool.get_free_blocks() < geometry.get_low_free_blocks() ||
+                                 engine_.pool.is_file_system_full() ||
+                                 live_blocks_ >= geometry.get_max_live_blocks();
+  const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
+  // A checkpoint's own log writes must not cause the next one.
+  const bool has_mutations = engine_.log.get_position() != checkpoint_position_;
+  return std::max({log_blocks, deleted_blocks, engine_.copies.get_change_count()}) >=
+             geometry.get_checkpoint_blocks(live_blocks_) ||
+         (deleted_blocks > 0 && (is_idle || is_short_of_space)) ||
+         (log_blocks > 0 && has_mutations && is_short_of_space) ||
+         !engine_.index_writer.get_dropped_subtrees().empty() ||
+         engine_.cleaner.is_pass_running() ||
+         engine_.cleaner.needs_pass(engine_.log.get_position());
+}
+
+void Scheduler::start_checkpoint_if_needed() {
+  if (!is_checkpoint_running_ && needs_checkpoint()) tasks_.adopt(run_checkpoints());
+}
+
+Task<> Scheduler::run_checkpoints() {
+  is_checkpoint_running_ = true;
+  do {
+    checkpoint_position_ = engine_.log.get_position();
+    co_await write_checkpoint(engine_);
+    live_blocks_ = engine_.table.get_live_blocks();
+    ++checkpoint_count_;
+    on_checkpoint_();
+  } while (needs_checkpoint());
+  is_checkpoint_running_ = false;
+}
+
+uint64_t Scheduler::get_needed_ready_blocks(uint64_t block_count) const {
+  const Geometry& geometry = engine_.geometry;
+  // Batch headers take up to an eighth of a small segment.
+  return block_count + block_count / 8 +
+         (engine_.pool.is_file_system_full() ? geometry.get_pool_blocks(live_blocks_) * 3 / 4
+                                             : geometry.get_segment_blocks() / 2);
+}
+
+bool Scheduler::has_free_blocks(uint64_t block_count) const {
+  return live_blocks_ < engine_.geometry.get_max_live_blocks() &&
+         engine_.pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
+                                               engine_.cleaner.get_remaining_blocks();
+}
+
+bool Scheduler::admit_write(uint64_t data_bytes) {
+  const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
+  if (block_count == 0) return true;
+  const uint64_t max_pending_blocks =
+      block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
+  if (engine_.log.get_pending_blocks() >= max_pending_blocks || !has_free_blocks(block_count) ||
+      engine_.log.get_length_blocks() >= 2 * engine_.geometry.get_max_checkpoint_blocks()) {
+    return false;
+  }
+  const uint64_t needed_blocks = get_needed_ready_blocks(block_count);
+  if (engine_.pool.get_ready_blocks() >= needed_blocks) return true;
+  engine_.pool.raise_demand(needed_blocks);
+  record_activity();
+  return false;
+}
+
+SpaceUsage Scheduler::get_space_usage() const {
+  uint64_t used_bytes = 0;
+  for (const auto& [volume, copy] : engine_.copies.get_copies()) {
+    used_bytes += copy.state.stored_bytes + copy.state.tail_bytes;
+  }
+  const bool lacks_file_space =
+      engine_.pool.is_file_system_full() &&
+      engine_.pool.get_ready_blocks() < get_needed_ready_blocks(kMaxEntryBlocks);
+  const bool lacks_store_space = live_blocks_ >= engine_.geometry.get_max_live_blocks() ||
+                                 (!is_checkpoint_running_ && !has_free_blocks(kMaxEntryBlocks));
+  return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,
+          lacks_file_space || lacks_store_space};
+}
+
+}  // namespace buddy::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "storage/engine.h"
+
+namespace buddy::storage {
+
+// Decides when checkpoints run and whether writes are admitted. The two belong together: whenever
+// a write is refused, either background work is under way to admit it, or the store is full.
+class Scheduler {
+ public:
+  // `on_checkpoint` reports that a checkpoint has finished.
+  Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_checkpoint);
+
+  // Call it after a mutation or a watermark change.
+  void record_activity();
+  void start_checkpoint_if_needed();
+
+  // A refusal may start provisioning.
+  bool admit_write(uint64_t data_bytes);
+  SpaceUsage get_space_usage() const;
+
+  uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+
+ private:
+  bool needs_checkpoint() const;
+  Task<> run_checkpoints();
+  void handle_tick();
+  uint64_t get_needed_ready_blocks(uint64_t block_count) const;
+  bool has_free_blocks(uint64_t block_count) const;
+
+  Engine& engine_;
+  std::function<void()> on_checkpoint_;
+  // Runs once a second while the store is active, and a few times afterwards.
+  std::unique_ptr<Timer> tick_timer_;
+  int idle_tick_count_ = 0;
+  bool is_checkpoint_running_ = false;
+  StorePosition checkpoint_position_ = 0;
+  // As of the latest checkpoint, because the table's count is in flux during one.
+  uint64_t live_blocks_ = 0;
+  uint64_t checkpoint_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace buddy::storage

@@ -1,0 +1,198 @@
+#include "storage/segment_pool.h"
+
+namespace buddy::storage {
+namespace {
+
+// Allocation and deallocation lock the file, so their size bounds the delay of log writes.
+constexpr uint64_t kMaxRunSegments = 64;
+constexpr uint64_t kMaxDemandSegments = 64;
+constexpr uint64_t kZeroedSegmentCount = 2;
+
+}  // namespace
+
+void SegmentPool::SegmentSet::add_run(Run run) {
+  intervals_.add(Interval(run.first, run.first + run.count));
+  size_ += run.count;
+}
+
+SegmentPool::Run SegmentPool::SegmentSet::remove_run(Run run) {
+  intervals_.subtract(Interval(run.first, run.first + run.count));
+  size_ -= run.count;
+  return run;
+}
+
+SegmentPool::Run SegmentPool::SegmentSet::take_lowest(uint64_t max_count) {
+  const Interval lowest = *intervals_.begin();
+  const SegmentIndex count = std::min<uint64_t>(boost::icl::length(lowest), max_count);
+  return remove_run({lowest.lower(), count});
+}
+
+SegmentPool::Run SegmentPool::SegmentSet::take_highest(uint64_t max_count) {
+  const Interval highest = *intervals_.rbegin();
+  const SegmentIndex count = std::min<uint64_t>(boost::icl::length(highest), max_count);
+  return remove_run({highest.upper() - count, count});
+}
+
+SegmentPool::SegmentPool(Device& device, const Geometry& geometry, std::function<void()> on_change)
+    : device_(device), geometry_(geometry), on_change_(std::move(on_change)) {}
+
+void SegmentPool::add_used_segment(SegmentIndex segment) {
+  if (segment > end_segment_) unknown_.add_run({end_segment_, segment - end_segment_});
+  end_segment_ = segment + 1;
+  ++used_count_;
+}
+
+Task<> SegmentPool::start() {
+  while (!is_retry_pending_ && get_missing_count() > 0 &&
+         get_ready_blocks() < geometry_.get_pool_blocks(0)) {
+    co_await allocate_run();
+  }
+  is_maintenance_running_ = false;
+  start_maintenance();
+}
+
+SegmentIndex SegmentPool::take_segment() {
+  SegmentSet& ready = written_.empty() ? allocated_ : written_;
+  const Run run = ready.empty() ? take_unallocated(1) : ready.take_lowest(1);
+  ++used_count_;
+  start_maintenance();
+  return run.first;
+}
+
+void SegmentPool::release_segment(SegmentIndex segment) {
+  written_.add_run({segment, 1});
+  --used_count_;
+}
+
+void SegmentPool::set_limits(uint64_t ready_blocks, uint64_t footprint_blocks) {
+  ready_limit_blocks_ = ready_blocks;
+  footprint_limit_blocks_ = footprint_blocks;
+  start_maintenance();
+}
+
+void SegmentPool::raise_demand(uint64_t block_count) {
+  // Callers repeat the request until it is met, so only an idle pool doubles its target.
+  if (!is_maintenance_running_ && !is_file_system_full_) {
+    demand_blocks_ =
+        std::min(2 * get_target_count(), kMaxDemandSegments) * geometry_.get_segment_blocks();
+  }
+  demand_blocks_ = std::max(demand_blocks_, block_count);
+  start_maintenance();
+}
+
+void SegmentPool::clear_demand() {
+  demand_blocks_ = 0;
+  start_maintenance();
+}
+
+uint64_t SegmentPool::get_free_blocks() const {
+  const uint64_t capacity_blocks = geometry_.get_capacity_blocks();
+  return capacity_blocks - std::min(capacity_blocks, get_used_blocks());
+}
+
+uint64_t SegmentPool::get_ready_blocks() const {
+  return (written_.size() + allocated_.size()) * geometry_.get_segment_blocks();
+}
+
+uint64_t SegmentPool::get_footprint_blocks() const {
+  return get_used_blocks() + get_ready_blocks() + unknown_.size() * geometry_.get_segment_blocks();
+}
+
+uint64_t SegmentPool::get_target_count() const {
+  return divide_rounding_up(std::max(ready_limit_blocks_, demand_blocks_),
+                            geometry_.get_segment_blocks());
+}
+
+uint64_t SegmentPool::get_missing_count() const {
+  const uint64_t ready_count = written_.size() + allocated_.size();
+  const uint64_t target_count =
+      std::min(get_target_count(), get_free_blocks() / geometry_.get_segment_blocks());
+  return target_count - std::min(target_count, ready_count);
+}
+
+uint64_t SegmentPool::get_excess_count() const {
+  const uint64_t footprint_count = get_footprint_blocks() / geometry_.get_segment_blocks();
+  const uint64_t limit_count = std::max(footprint_limit_blocks_ / geometry_.get_segment_blocks(),
+                                        used_count_ + get_target_count());
+  return footprint_count - std::min(footprint_count, limit_count);
+}
+
+bool SegmentPool::needs_zeroing() const {
+  // A segment is not ready while it is being zeroed, so one other must remain.
+  return is_zeroing_enabled_ && written_.size() < kZeroedSegmentCount && !allocated_.empty() &&
+         written_.size() + allocated_.size() > 1;
+}
+
+SegmentPool::Run SegmentPool::take_unallocated(uint64_t max_count) {
+  if (!unknown_.empty()) return unknown_.take_lowest(max_count);
+  if (!holes_.empty()) return holes_.take_lowest(max_count);
+  const Run run{end_segment_, static_cast<SegmentIndex>(max_count)};
+  end_segment_ += run.count;
+  return run;
+}
+
+void SegmentPool::start_maintenance() {
+  if (!is_maintenance_running_) tasks_.adopt(run_maintenance());
+}
+
+Task<> SegmentPool::run_maintenance() {
+  is_maintenance_running_ = true;
+  while (true) {
+    if (get_missing_count() == 0) is_file_system_full_ = false;
+    // Refilling in steps of a quarter of the target saves system calls.
+    const uint64_t tolerated_count =
+        demand_blocks_ > get_ready_blocks() ? 0 : get_target_count() / 4;
+    if (!is_retry_pending_ && get_missing_count() > (is_file_system_full_ ? 0 : tolerated_count)) {
+      co_await allocate_run();
+    } else if (needs_zeroing()) {
+      co_await zero_segment();
+    } else if (get_excess_count() > 0) {
+      co_await deallocate_run();
+    } else {
+      break;
+    }
+    on_change_();
+  }
+  is_maintenance_running_ = false;
+}
+
+Task<> SegmentPool::allocate_run() {
+  const Run run =
+      take_unallocated(is_file_system_full_ ? 1 : std::min(get_missing_count(), kMaxRunSegments));
+  const bool is_allocated = co_await device_.allocate(geometry_.get_first_location(run.first),
+                                                      run.count * geometry_.get_segment_blocks());
+  (is_allocated ? allocated_ : unknown_).add_run(run);
+  if (is_allocated) co_return;
+  is_file_system_full_ = true;
+  if (run.count == 1) tasks_.adopt(retry_allocation());
+}
+
+Task<> SegmentPool::retry_allocation() {
+  is_retry_pending_ = true;
+  co_await device_.wait_for_space();
+  is_retry_pending_ = false;
+  start_maintenance();
+  on_change_();
+}
+
+Task<> SegmentPool::zero_segment() {
+  const Run run = allocated_.take_lowest(1);
+  const Buffer zeros = Buffer::allocate_aligned(kMinSegmentBlocks * kBlockBytes);
+  std::memset(zeros.data(), 0, zeros.size());
+  std::vector<Buffer> buffers(geometry_.get_segment_blocks() / kMinSegmentBlocks, zeros);
+  co_await device_.write(geometry_.get_first_location(run.first), std::move(buffers),
+                         /*is_durable=*/true);
+  written_.add_run(run);
+}
+
+Task<> SegmentPool::deallocate_run() {
+  SegmentSet& source = !unknown_.empty() ? unknown_ : !allocated_.empty() ? allocated_ : written_;
+  const Run run = source.take_highest(std::min(get_excess_count(), kMaxRunSegments));
+  co_await device_.deallocate(geometry_.get_first_location(run.first),
+                              run.count * geometry_.get_segment_blocks());
+  // A crash must not reorder the deallocation after a later write to these segments.
+  co_await device_.sync();
+  holes_.add_run(run);
+}
+
+}  // namespace buddy::storage

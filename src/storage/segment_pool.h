@@ -1,0 +1,97 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+
+#include "storage/device.h"
+#include "storage/geometry.h"
+
+namespace buddy::storage {
+
+// The free segments. Keeps some of them allocated ahead of use, so that a full file system shows
+// before a write is accepted, and returns the excess to the file system. Low segments go first.
+class SegmentPool {
+ public:
+  // `on_change` reports that segments became ready or that the file system is full.
+  SegmentPool(Device& device, const Geometry& geometry, std::function<void()> on_change);
+
+  // Recovery: declares, in ascending order, each segment that is in use.
+  void add_used_segment(SegmentIndex segment);
+  // Allocates the first segments, or finds the file system full, and then continues by itself.
+  Task<> start();
+
+  // Never fails: without a ready segment it returns an unallocated one, and as the last resort one
+  // beyond the capacity. Admission control prevents both.
+  SegmentIndex take_segment();
+  void release_segment(SegmentIndex segment);
+
+  // Sets how much to keep ready, and the file size above which free segments are deallocated.
+  void set_limits(uint64_t ready_blocks, uint64_t footprint_blocks);
+  // Keeps more ready, at least `block_count`, until clear_demand.
+  void raise_demand(uint64_t block_count);
+  void clear_demand();
+  // The first write to an allocated range costs a file-system journal commit. That matters for
+  // small log batches, so for them segments are first written with zeros.
+  void set_zeroing_enabled(bool is_enabled) { is_zeroing_enabled_ = is_enabled; }
+
+  uint64_t get_used_blocks() const { return used_count_ * geometry_.get_segment_blocks(); }
+  uint64_t get_free_blocks() const;
+  uint64_t get_ready_blocks() const;
+  uint64_t get_footprint_blocks() const;
+  bool is_file_system_full() const { return is_file_system_full_; }
+
+ private:
+  struct Run {
+    SegmentIndex first = 0;
+    SegmentIndex count = 0;
+  };
+
+  class SegmentSet {
+   public:
+    void add_run(Run run);
+    // Both return at most max_count consecutive segments. The set is not empty.
+    Run take_lowest(uint64_t max_count);
+    Run take_highest(uint64_t max_count);
+    uint64_t size() const { return size_; }
+    bool empty() const { return size_ == 0; }
+
+   private:
+    using Interval = boost::icl::right_open_interval<SegmentIndex>;
+
+    Run remove_run(Run run);
+
+    boost::icl::interval_set<SegmentIndex, std::less, Interval> intervals_;
+    uint64_t size_ = 0;
+  };
+
+  uint64_t get_target_count() const;
+  uint64_t get_missing_count() const;
+  uint64_t get_excess_count() const;
+  bool needs_zeroing() const;
+  Run take_unallocated(uint64_t max_count);
+  void start_maintenance();
+  Task<> run_maintenance();
+  Task<> allocate_run();
+  Task<> retry_allocation();
+  Task<> zero_segment();
+  Task<> deallocate_run();
+
+  Device& device_;
+  const Geometry& geometry_;
+  std::function<void()> on_change_;
+  SegmentSet written_;
+  SegmentSet allocated_;
+  SegmentSet unknown_;  // Free at recovery, and possibly allocated.
+  SegmentSet holes_;
+  SegmentIndex end_segment_ = 1;  // This and all higher segments are holes too.
+  uint64_t used_count_ = 1;
+  uint64_t ready_limit_blocks_ = 0;
+  uint64_t footprint_limit_blocks_ = 0;
+  uint64_t demand_blocks_ = 0;
+  bool is_zeroing_enabled_ = false;
+  bool is_file_system_full_ = false;
+  bool is_retry_pending_ = false;
+  bool is_maintenance_running_ = true;  // Blocks maintenance until `start`.
+  TaskScope tasks_;
+};
+
+}  // namespace buddy::storage

@@ -1,0 +1,57 @@
+#include "storage/segment_writer.h"
+
+namespace buddy::storage {
+namespace {
+
+constexpr size_t kWriteBlocks = 64;
+constexpr size_t kMaxWrites = 2;
+
+}  // namespace
+
+Task<> SegmentWriter::wait_for_capacity() {
+  while (write_count_ >= kMaxWrites) co_await write_finished_.wait();
+}
+
+Location SegmentWriter::append_block(Buffer block) {
+  reserve_blocks(1);
+  blocks_.push_back(std::move(block));
+  return next_location_++;
+}
+
+BlockPointer SegmentWriter::append_page(const Buffer& page) {
+  reserve_blocks(kMetadataCopies);
+  const BlockPointer pointer{next_location_, compute_checksum(page.span())};
+  blocks_.insert(blocks_.end(), kMetadataCopies, page);
+  next_location_ += kMetadataCopies;
+  cache_.insert_page(pointer.location, page);
+  return pointer;
+}
+
+void SegmentWriter::reserve_blocks(uint64_t block_count) {
+  const bool is_segment_full = next_location_ + block_count > end_location_;
+  if (is_segment_full || blocks_.size() >= kWriteBlocks) submit_blocks();
+  if (!is_segment_full) return;
+  if (end_location_ != 0) filled_segments_.push_back(geometry_.get_segment(end_location_ - 1));
+  next_location_ = geometry_.get_first_location(pool_.take_segment());
+  end_location_ = next_location_ + geometry_.get_segment_blocks();
+}
+
+void SegmentWriter::submit_blocks() {
+  if (blocks_.empty()) return;
+  const Location location = next_location_ - blocks_.size();
+  tasks_.adopt(write_blocks(location, std::exchange(blocks_, {})));
+}
+
+Task<> SegmentWriter::write_blocks(Location location, std::vector<Buffer> blocks) {
+  ++write_count_;
+  co_await device_.write(location, std::move(blocks), /*is_durable=*/false);
+  --write_count_;
+  write_finished_.notify_all();
+}
+
+Task<> SegmentWriter::flush() {
+  submit_blocks();
+  while (write_count_ > 0) co_await write_finished_.wait();
+}
+
+}  // namespace buddy::storage

@@ -1,0 +1,261 @@
+#include "storage/store.h"
+
+#include "common/check.h"
+#include "storage/recovery.h"
+#include "storage/scheduler.h"
+
+namespace buddy {
+namespace storage {
+namespace {
+
+constexpr size_t kMaxOwnerRecordBytes = 256;
+
+// Translates mutations into operations, and delivers every callback from one timer, so that a
+// callback never runs inside the engine and may destroy the store.
+class LogStructuredStore final : public Store {
+ public:
+  LogStructuredStore(Runtime& runtime, StoreOptions options,
+                     std::function<void(Result<>)> on_opened)
+      : runtime_(runtime),
+        path_(options.path),
+        on_opened_(std::move(on_opened)),
+        delivery_timer_(runtime.create_timer([this] { deliver_callbacks(); })) {
+    if (options.capacity_bytes < Geometry::kMinCapacityBytes) {
+      record_failure({ErrorCode::kInvalidArgument,
+                      fmt::format("capacity_bytes={} is below the minimum of {}",
+                                  options.capacity_bytes, Geometry::kMinCapacityBytes)});
+      return;
+    }
+    Result<std::unique_ptr<File>> file = runtime.open_file(path_);
+    if (!file) {
+      record_failure(file.error());
+      return;
+    }
+    engine_ = std::make_unique<Engine>(
+        runtime, std::move(*file),
+        Engine::Handlers{[this] { record_progress(); },
+                         [this](const Error& error) { record_failure(error); }});
+    tasks_.adopt(open_engine(std::move(options)));
+  }
+
+  void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
+  DiskId get_disk_id() const override { return engine_->superblock.disk_id; }
+  StorePosition get_position() const override { return engine_->log.get_position(); }
+  StorePosition get_durable_position() const override {
+    return engine_->log.get_durable_position();
+  }
+  SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
+  Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
+  void collect_metrics(MetricList& metrics) const override;
+
+  const CopyState* find_copy(VolumeId volume) const override {
+    const Copy* copy = engine_->copies.find_copy(volume);
+    return copy == nullptr ? nullptr : &copy->state;
+  }
+
+  std::vector<VolumeId> list_copies() const override {
+    std::vector<VolumeId> volumes;
+    for (const auto& [volume, copy] : engine_->copies.get_copies()) {
+      if (copy.state.exists) volumes.push_back(volume);
+    }
+    return volumes;
+  }
+
+  bool can_write(uint64_t data_bytes) const override {
+    return !failure_ && scheduler_->admit_write(data_bytes);
+  }
+
+  void append_entry(VolumeId volume, LogEntry entry) override {
+    CHECK_EQ(entry.sequence, get_existing_copy(volume).state.get_last_sequence() + 1);
+    commit_change(describe_entry(volume, std::move(entry)));
+  }
+
+  void advance_watermark(VolumeId volume, Sequence watermark) override {
+    engine_->advance_watermark(volume, watermark);
+    if (!engine_->unlogged_watermarks.empty()) scheduler_->record_activity();
+  }
+
+  void record_promise(VolumeId volume, Epoch epoch) override {
+    commit_change(make_change(OperationCode::kPromise, volume, to_integer(epoch)));
+  }
+
+  void accept_prepare(VolumeId volume, PreparedLog log) override {
+    std::vector<Change> changes = {
+        make_change(OperationCode::kAdvanceWatermark, volume, log.keep_through),
+        make_change(OperationCode::kPromise, volume, to_integer(log.epoch))};
+    describe_tail(volume, log.start_sequence, log.attachment, {log.tail.begin(), log.tail.end()},
+                  changes);
+    commit_changes(changes);
+  }
+
+  void write_extents(VolumeId volume, Epoch fill_number, std::vector<Extent> extents,
+                     FillProgress progress) override {
+    std::vector<Change> changes;
+    changes.reserve(extents.size());
+    for (Extent& extent : extents) changes.push_back(describe_extent(volume, std::move(extent)));
+    describe_fill(volume, fill_number, progress, changes);
+    commit_changes(changes);
+  }
+
+  void repair_block(VolumeId volume, DamagedBlock block, Buffer data) override {
+    get_existing_copy(volume);
+    commit_change(describe_extent(
+        volume, {ExtentKind::kData, block.block, 1, block.version, std::move(data)}));
+  }
+
+  void release_copy(VolumeId volume, Epoch number) override {
+    commit_change(make_change(OperationCode::kRelease, volume, to_integer(number)));
+  }
+
+  const std::string& get_owner_record() const override {
+    return engine_->copies.get_owner_record();
+  }
+
+  void set_owner_record(std::string record) override {
+    CHECK_LE(record.size(), kMaxOwnerRecordBytes);
+    std::vector<Change> changes;
+    describe_owner_record(record, changes);
+    commit_changes(changes);
+  }
+
+  void read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
+                   std::function<void(ReadResult)> callback) override {
+    CHECK_LE(block_count, kMaxEntryBlocks);
+    tasks_.adopt(deliver_result(
+        engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count),
+        std::move(callback)));
+  }
+
+  void scan_blocks(VolumeId volume, ScanRequest request,
+                   std::function<void(ScanResult)> callback) override {
+    tasks_.adopt(
+        deliver_result(engine_->reader.scan_blocks(get_existing_copy(volume), std::move(request)),
+                       std::move(callback)));
+  }
+
+  void get_allocation(VolumeId volume, uint64_t first_block, uint64_t block_count,
+                      std::function<void(std::vector<AllocationRun>)> callback) override {
+    tasks_.adopt(deliver_result(
+        engine_->reader.get_allocation(get_existing_copy(volume), first_block, block_count),
+        std::move(callback)));
+  }
+
+ private:
+  Task<> open_engine(StoreOptions options) {
+    co_await recover_store(*engine_, runtime_, std::move(options));
+    scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
+    queue_callback([this] { std::exchange(on_opened_, nullptr)({}); });
+    record_progress();
+  }
+
+  const Copy& get_existing_copy(VolumeId volume) const {
+    const Copy* copy = engine_->copies.find_copy(volume);
+    CHECK(copy != nullptr && copy->state.exists);
+    return *copy;
+  }
+
+  void commit_change(Change change) { commit_changes({&change, 1}); }
+
+  void commit_changes(std::span<Change> changes) {
+    engine_->commit_changes(changes, Commit::kMutation);
+    scheduler_->record_activity();
+  }
+
+  template <typename Value>
+  Task<> deliver_result(Task<Value> query, std::function<void(Value)> callback) {
+    Value value = co_await query;
+    queue_callback([callback = std::move(callback), value = std::move(value)]() mutable {
+      callback(std::move(value));
+    });
+  }
+
+  void record_progress() {
+    if (scheduler_ == nullptr || std::exchange(is_progress_queued_, true)) return;
+    queue_callback([this] {
+      is_progress_queued_ = false;
+      scheduler_->start_checkpoint_if_needed();
+      // The copy outlives a handler that destroys the store.
+      if (const std::function<void()> on_progress = handlers_.on_progress) on_progress();
+    });
+  }
+
+  void record_failure(const Error& error) {
+    failure_ = Error{error.code, fmt::format("store {}: {}", path_, error.message)};
+    delivery_timer_->start(0s);
+  }
+
+  void queue_callback(std::function<void()> callback) {
+    if (failure_) return;
+    if (callbacks_.empty()) delivery_timer_->start(0s);
+    callbacks_.push_back(std::move(callback));
+  }
+
+  void deliver_callbacks() {
+    const std::weak_ptr<bool> lifetime = lifetime_;
+    for (const std::function<void()>& callback : std::exchange(callbacks_, {})) {
+      if (failure_) break;
+      callback();
+      if (lifetime.expired()) return;
+    }
+    if (!failure_) return;
+    const Error error = *failure_;
+    const Handlers handlers = std::exchange(handlers_, {});
+    if (on_opened_) {
+      std::exchange(on_opened_, nullptr)(tl::unexpected(error));
+    } else if (handlers.on_failed) {
+      handlers.on_failed(error);
+    }
+  }
+
+  Runtime& runtime_;
+  std::string path_;
+  std::function<void(Result<>)> on_opened_;
+  Handlers handlers_;
+  std::optional<Error> failure_;
+  std::vector<std::function<void()>> callbacks_;
+  bool is_progress_queued_ = false;
+  std::unique_ptr<Timer> delivery_timer_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<Scheduler> scheduler_;  // Null until the store is open.
+  TaskScope tasks_;
+};
+
+void LogStructuredStore::collect_metrics(MetricList& metrics) const {
+  const auto add_metric = [&metrics](MetricType type, const char* name, const char* help,
+                                     uint64_t value) {
+    metrics.push_back({std::string("buddy_store_") + name, help, type, static_cast<double>(value)});
+  };
+  using enum MetricType;
+  const Device::Counters& device = engine_->device.get_counters();
+  add_metric(kCounter, "read_bytes_total", "Bytes read from the device.", device.read_bytes);
+  add_metric(kCounter, "written_bytes_total", "Bytes written to the device.", device.written_bytes);
+  add_metric(kCounter, "flushes_total", "Durable writes and syncs.", device.flush_count);
+  add_metric(kCounter, "checkpoints_total", "Checkpoints completed.",
+             scheduler_->get_checkpoint_count());
+  add_metric(kCounter, "cleaner_moved_bytes_total", "Data bytes that the cleaner has moved.",
+             engine_->cleaner.get_moved_block_count() * kBlockBytes);
+  add_metric(kCounter, "checksum_failures_total", "Data block reads that failed their checksum.",
+             engine_->reader.get_damaged_block_count());
+  add_metric(kCounter, "repaired_pages_total", "Metadata pages restored from their second copy.",
+             engine_->cache.get_repair_count());
+  add_metric(kGauge, "log_bytes", "Log bytes that a restart would replay.",
+             engine_->log.get_length_blocks() * kBlockBytes);
+  add_metric(kGauge, "live_bytes", "Data and metadata bytes that the checkpoint refers to.",
+             engine_->table.get_live_blocks() * kBlockBytes);
+  add_metric(kGauge, "garbage_bytes", "Bytes that the cleaner could reclaim.",
+             engine_->table.get_garbage_blocks() * kBlockBytes);
+  add_metric(kGauge, "file_bytes", "File-system space that the store occupies.",
+             engine_->pool.get_footprint_blocks() * kBlockBytes);
+}
+
+}  // namespace
+}  // namespace storage
+
+std::unique_ptr<Store> open_store(Runtime& runtime, StoreOptions options,
+                                  std::function<void(Result<>)> on_opened) {
+  return std::make_unique<storage::LogStructuredStore>(runtime, std::move(options),
+                                                       std::move(on_opened));
+}
+
+}  // namespace buddy
