@@ -37,6 +37,6 @@ endif()
 
 include(cmake/components.cmake)
 foreach(component common runtime rpc storage replication server control client gateway simulator
-                  tools cli)
+                  tools libbuddy cli)
   add_subdirectory(src/${component})
 endforeach()

@@ -1,0 +1,130 @@
+#pragma once
+
+// The client library of the Buddy block store.
+//
+//   buddy::api::Client client("/etc/buddy/client.toml");
+//   buddy::api::Volume volume = client.attach_volume("disk");
+//   volume.write(0, std::as_bytes(std::span(text)));
+//
+// Every method is thread-safe. Blocking methods throw Error. Asynchronous methods run their
+// callback exactly once, on the client's own thread; a callback must not throw, and a blocking
+// method called from it fails with kFailedPrecondition. A moved-from object may only be destroyed.
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#pragma GCC visibility push(default)
+
+namespace buddy::api {
+
+enum class ErrorCode {
+  kInvalidArgument = 1,
+  // The volume does not exist or has been deleted.
+  kNotFound,
+  // The range extends past the end of the volume.
+  kOutOfRange,
+  // The volume has been detached, or a callback has called a blocking method.
+  kFailedPrecondition,
+  // The cluster could not serve the request within io_timeout. A retry may succeed.
+  kTimeout,
+  kNoSpace,
+  // A block fails its checksum on every copy.
+  kDamaged,
+  kAttachedElsewhere,
+  // Another client has taken the volume.
+  kFenced,
+  kOther,
+};
+
+class Error : public std::runtime_error {
+ public:
+  Error(ErrorCode code, const std::string& message) : std::runtime_error(message), code_(code) {}
+
+  ErrorCode get_code() const { return code_; }
+
+ private:
+  ErrorCode code_;
+};
+
+struct BlockStatus {
+  uint64_t length_bytes = 0;
+  bool is_zero = false;
+};
+
+enum class AttachMode {
+  // Fails with kAttachedElsewhere while another live client is attached.
+  kExclusive,
+  // Fences that client.
+  kForced,
+};
+
+class ClientThread;
+
+// An attached volume. Requests may have any alignment and length, and those that overlap take
+// effect in submission order. A successful write is durable on two servers. A failed write may be
+// applied wholly, partly or not at all, but not after a later request to its range has succeeded.
+class Volume {
+ public:
+  // `error` is empty on success.
+  using Callback = std::function<void(std::optional<Error> error)>;
+
+  Volume(Volume&&) noexcept;
+  // Waits for the outstanding requests and detaches. Inside a callback it does so in the
+  // background.
+  ~Volume();
+
+  // Grows after a resize.
+  uint64_t get_size_bytes() const;
+
+  void read(uint64_t offset_bytes, std::span<std::byte> destination);
+  void write(uint64_t offset_bytes, std::span<const std::byte> data);
+  // Makes the range read as zero, and frees its whole blocks.
+  void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes);
+  // Describes a non-empty prefix of the range.
+  std::vector<BlockStatus> get_block_status(uint64_t offset_bytes, uint64_t length_bytes);
+  // Waits for the outstanding requests, then frees the volume for another client.
+  void detach();
+
+  // The library queues every request, so the caller must limit how many are outstanding.
+  // `destination` must stay valid until the callback runs. `data` is copied.
+  void read_async(uint64_t offset_bytes, std::span<std::byte> destination, Callback callback);
+  void write_async(uint64_t offset_bytes, std::span<const std::byte> data, Callback callback);
+  void write_zeroes_async(uint64_t offset_bytes, uint64_t length_bytes, Callback callback);
+
+ private:
+  friend class Client;
+  struct State;
+
+  explicit Volume(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+// A connection to one cluster, with one background thread that lives until the client, its copies
+// and its volumes have been destroyed. It cannot be used in a child process after fork().
+class Client {
+ public:
+  // `config_path` is a TOML file with a [cluster] table. Does not wait for the cluster.
+  explicit Client(const std::string& config_path,
+                  std::chrono::milliseconds io_timeout = std::chrono::seconds(5));
+
+  Volume attach_volume(const std::string& name, AttachMode mode = AttachMode::kExclusive);
+  // Does not attach.
+  uint64_t look_up_size_bytes(const std::string& name);
+  std::vector<std::string> list_volumes();
+
+ private:
+  std::shared_ptr<ClientThread> thread_;
+};
+
+}  // namespace buddy::api
+
+#pragma GCC visibility pop

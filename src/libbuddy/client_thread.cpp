@@ -1,0 +1,79 @@
+#include "libbuddy/client_thread.h"
+
+#include <csignal>
+
+namespace buddy::api {
+namespace {
+
+ErrorCode convert_error_code(buddy::ErrorCode code) {
+  switch (code) {
+    case buddy::ErrorCode::kInvalidArgument:
+      return ErrorCode::kInvalidArgument;
+    case buddy::ErrorCode::kNotFound:
+      return ErrorCode::kNotFound;
+    case buddy::ErrorCode::kOutOfRange:
+      return ErrorCode::kOutOfRange;
+    case buddy::ErrorCode::kFailedPrecondition:
+      return ErrorCode::kFailedPrecondition;
+    case buddy::ErrorCode::kNoSpace:
+      return ErrorCode::kNoSpace;
+    case buddy::ErrorCode::kDamaged:
+      return ErrorCode::kDamaged;
+    case buddy::ErrorCode::kAttachedElsewhere:
+      return ErrorCode::kAttachedElsewhere;
+    case buddy::ErrorCode::kFenced:
+      return ErrorCode::kFenced;
+    default:
+      return is_retryable(code) ? ErrorCode::kTimeout : ErrorCode::kOther;
+  }
+}
+
+// Signals belong to the application's threads.
+void block_all_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+Error convert_error(const buddy::Error& error) {
+  return {convert_error_code(error.code), error.message};
+}
+
+ClientThread::ClientThread(ClientOptions options) {
+  std::promise<Result<>> started;
+  std::future<Result<>> future = started.get_future();
+  thread_ = std::thread(&ClientThread::run_loop, this, std::move(options), std::move(started));
+  if (const Result<> result = future.get(); !result) {
+    thread_.join();
+    throw convert_error(result.error());
+  }
+}
+
+ClientThread::~ClientThread() {
+  {
+    const std::lock_guard lock(*stop_mutex_);
+    loop_->stop();
+  }
+  if (is_current_thread()) {
+    thread_.detach();
+  } else {
+    thread_.join();
+  }
+}
+
+void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> started) {
+  block_all_signals();
+  const std::shared_ptr<std::mutex> stop_mutex = stop_mutex_;
+  const Result<std::unique_ptr<EventLoop>> loop = create_event_loop();
+  if (!loop) return started.set_value(tl::unexpected(loop.error()));
+  const std::unique_ptr<buddy::Client> client = create_client(**loop, std::move(options));
+  loop_ = loop->get();
+  client_ = client.get();
+  started.set_value({});
+  (*loop)->run();
+  const std::lock_guard lock(*stop_mutex);
+}
+
+}  // namespace buddy::api

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "buddy/client.h"
+#include "client/client.h"
+#include "runtime/io_uring_runtime.h"
+
+namespace buddy::api {
+
+Error convert_error(const buddy::Error& error);
+
+template <typename Value>
+Value get_value_or_throw(Result<Value> result) {
+  if (!result) throw convert_error(result.error());
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
+
+// A native client on an event loop of its own.
+class ClientThread {
+ public:
+  // Throws Error.
+  explicit ClientThread(ClientOptions options);
+  ClientThread(const ClientThread&) = delete;
+  ClientThread& operator=(const ClientThread&) = delete;
+  // May run on the loop's thread.
+  ~ClientThread();
+
+  bool is_current_thread() const { return thread_.get_id() == std::this_thread::get_id(); }
+  // Only for the loop's thread.
+  buddy::Client& get_client() const { return *client_; }
+
+  // Functions that one thread posts run in order.
+  void post(std::function<void()> function) const { loop_->post(std::move(function)); }
+
+  // Runs `start` on the loop with a callback, and waits for the callback's result. Throws Error.
+  template <typename Value, typename Starter>
+  Value call_and_wait(Starter start) const {
+    if (is_current_thread()) {
+      throw Error(ErrorCode::kFailedPrecondition, "a callback must not call a blocking method");
+    }
+    const auto promise = std::make_shared<std::promise<Result<Value>>>();
+    std::future<Result<Value>> future = promise->get_future();
+    post([promise, start = std::move(start)]() mutable {
+      start([promise](Result<Value> result) { promise->set_value(std::move(result)); });
+    });
+    return get_value_or_throw(future.get());
+  }
+
+ private:
+  // Does not use `this` after it has reported to `started`.
+  void run_loop(ClientOptions options, std::promise<Result<>> started);
+
+  EventLoop* loop_ = nullptr;
+  buddy::Client* client_ = nullptr;
+  // Keeps the thread from destroying the loop while the destructor is still inside stop().
+  const std::shared_ptr<std::mutex> stop_mutex_ = std::make_shared<std::mutex>();
+  std::thread thread_;
+};
+
+}  // namespace buddy::api

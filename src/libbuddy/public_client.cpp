@@ -1,0 +1,147 @@
+#include <algorithm>
+
+#include "buddy/client.h"
+#include "libbuddy/client_thread.h"
+#include "tools/config/client_config.h"
+
+namespace buddy::api {
+namespace {
+
+constexpr std::chrono::milliseconds kMaxIoTimeout = std::chrono::days(365);
+
+AttachedVolume::Callback<void> adapt_callback(Volume::Callback callback) {
+  return [callback = std::move(callback)](const Result<>& result) {
+    callback(result ? std::nullopt : std::optional(convert_error(result.error())));
+  };
+}
+
+ClientOptions load_options(const std::string& config_path, std::chrono::milliseconds io_timeout) {
+  if (io_timeout <= 0ms || io_timeout > kMaxIoTimeout) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("io_timeout={} ms must be positive and at most {} ms",
+                            io_timeout.count(), kMaxIoTimeout.count()));
+  }
+  ClientOptions options = get_value_or_throw(load_client_options(config_path));
+  options.io_timeout = io_timeout;
+  return options;
+}
+
+}  // namespace
+
+// Posted functions use `volume` through a raw pointer: the destructor posts its release after them.
+struct Volume::State {
+  std::shared_ptr<ClientThread> thread;
+  std::shared_ptr<AttachedVolume> volume;
+};
+
+Volume::Volume(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Volume::Volume(Volume&&) noexcept = default;
+
+Volume::~Volume() {
+  if (state_ == nullptr) return;
+  const bool is_in_callback = state_->thread->is_current_thread();
+  const auto finished = std::make_shared<std::promise<void>>();
+  const std::future<void> future = finished->get_future();
+  // The callback keeps the volume alive, and also the thread if nobody waits for it.
+  state_->thread->post([volume = std::move(state_->volume), finished,
+                        thread = is_in_callback ? state_->thread : nullptr] {
+    volume->detach([volume, finished, thread](const Result<>&) { finished->set_value(); });
+  });
+  if (!is_in_callback) future.wait();
+}
+
+uint64_t Volume::get_size_bytes() const {
+  const AttachedVolume* volume = state_->volume.get();
+  if (state_->thread->is_current_thread()) return volume->get_info().size_bytes;
+  return state_->thread->call_and_wait<uint64_t>(
+      [volume](auto callback) { callback(volume->get_info().size_bytes); });
+}
+
+void Volume::read(uint64_t offset_bytes, std::span<std::byte> destination) {
+  const Buffer data = state_->thread->call_and_wait<Buffer>([=, this](auto callback) {
+    state_->volume->read(offset_bytes, destination.size(), std::move(callback));
+  });
+  std::ranges::copy(data.span(), destination.begin());
+}
+
+void Volume::write(uint64_t offset_bytes, std::span<const std::byte> data) {
+  // After a timeout the buffer may still be in a send queue, so it cannot be the caller's.
+  state_->thread->call_and_wait<void>([=, this, copy = Buffer::copy_from(data)](auto callback) {
+    state_->volume->write(offset_bytes, copy, std::move(callback));
+  });
+}
+
+void Volume::write_zeroes(uint64_t offset_bytes, uint64_t length_bytes) {
+  state_->thread->call_and_wait<void>([=, this](auto callback) {
+    state_->volume->write_zeroes(offset_bytes, length_bytes, std::move(callback));
+  });
+}
+
+std::vector<BlockStatus> Volume::get_block_status(uint64_t offset_bytes, uint64_t length_bytes) {
+  const auto runs =
+      state_->thread->call_and_wait<std::vector<buddy::BlockStatus>>([=, this](auto callback) {
+        state_->volume->get_block_status(offset_bytes, length_bytes, std::move(callback));
+      });
+  std::vector<BlockStatus> statuses;
+  statuses.reserve(runs.size());
+  for (const buddy::BlockStatus& run : runs) statuses.push_back({run.length_bytes, run.is_zero});
+  return statuses;
+}
+
+void Volume::detach() {
+  state_->thread->call_and_wait<void>(
+      [this](auto callback) { state_->volume->detach(std::move(callback)); });
+}
+
+void Volume::read_async(uint64_t offset_bytes, std::span<std::byte> destination,
+                        Callback callback) {
+  auto store_data = [destination,
+                     callback = adapt_callback(std::move(callback))](const Result<Buffer>& data) {
+    if (!data) return callback(tl::unexpected(data.error()));
+    std::ranges::copy(data->span(), destination.begin());
+    callback({});
+  };
+  state_->thread->post([=, volume = state_->volume.get(), store = std::move(store_data)]() mutable {
+    volume->read(offset_bytes, destination.size(), std::move(store));
+  });
+}
+
+void Volume::write_async(uint64_t offset_bytes, std::span<const std::byte> data,
+                         Callback callback) {
+  state_->thread->post([offset_bytes, volume = state_->volume.get(), copy = Buffer::copy_from(data),
+                        callback = adapt_callback(std::move(callback))]() mutable {
+    volume->write(offset_bytes, std::move(copy), std::move(callback));
+  });
+}
+
+void Volume::write_zeroes_async(uint64_t offset_bytes, uint64_t length_bytes, Callback callback) {
+  state_->thread->post([offset_bytes, length_bytes, volume = state_->volume.get(),
+                        callback = adapt_callback(std::move(callback))]() mutable {
+    volume->write_zeroes(offset_bytes, length_bytes, std::move(callback));
+  });
+}
+
+Client::Client(const std::string& config_path, std::chrono::milliseconds io_timeout)
+    : thread_(std::make_shared<ClientThread>(load_options(config_path, io_timeout))) {}
+
+Volume Client::attach_volume(const std::string& name, AttachMode mode) {
+  auto volume = thread_->call_and_wait<std::shared_ptr<AttachedVolume>>([&](auto callback) {
+    thread_->get_client().attach_volume(name, mode == AttachMode::kForced, std::move(callback));
+  });
+  return Volume(std::make_unique<Volume::State>(Volume::State{thread_, std::move(volume)}));
+}
+
+uint64_t Client::look_up_size_bytes(const std::string& name) {
+  const auto look_up = [&](auto callback) {
+    thread_->get_client().look_up_volume(name, std::move(callback));
+  };
+  return thread_->call_and_wait<VolumeInfo>(look_up).size_bytes;
+}
+
+std::vector<std::string> Client::list_volumes() {
+  return thread_->call_and_wait<std::vector<std::string>>(
+      [&](auto callback) { thread_->get_client().list_volumes(std::move(callback)); });
+}
+
+}  // namespace buddy::api
