@@ -14,7 +14,7 @@ constexpr Duration kPollInterval = 100ms;
 
 Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem::path& config_path,
                                                           Duration leader_timeout) {
-  auto config = load_client_config(config_path, AccessLevel::kCluster);
+  auto config = load_admin_config(config_path);
   RETURN_IF_ERROR(config);
   auto loop = create_event_loop();
   RETURN_IF_ERROR(loop);

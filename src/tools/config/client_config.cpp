@@ -1,6 +1,19 @@
 #include "tools/config/client_config.h"
 
 namespace buddy {
+namespace {
+
+Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
+                                        AccessLevel required_access) {
+  auto root = ConfigTable::load_file(path);
+  RETURN_IF_ERROR(root);
+  ClientConfig config = read_client_config(*root, required_access);
+  root->ignore({"server", "controller", "gateway", "settings"});
+  RETURN_IF_ERROR(root->finish());
+  return config;
+}
+
+}  // namespace
 
 ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access) {
   ClientConfig config;
@@ -23,14 +36,12 @@ ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access) 
   return config;
 }
 
-Result<ClientConfig> load_client_config(const std::filesystem::path& path,
-                                        AccessLevel required_access) {
-  auto root = ConfigTable::load_file(path);
-  RETURN_IF_ERROR(root);
-  ClientConfig config = read_client_config(*root, required_access);
-  root->ignore({"server", "controller", "gateway", "settings"});
-  RETURN_IF_ERROR(root->finish());
-  return config;
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  return load_cluster_table(path, AccessLevel::kClient);
+}
+
+Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
+  return load_cluster_table(path, AccessLevel::kCluster);
 }
 
 Result<ClientOptions> load_client_options(const std::filesystem::path& path) {

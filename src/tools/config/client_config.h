@@ -22,8 +22,9 @@ struct ClientConfig {
 ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access);
 
 // These read cluster.toml or a daemon's configuration file.
-Result<ClientConfig> load_client_config(const std::filesystem::path& path,
-                                        AccessLevel required_access = AccessLevel::kClient);
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// Fails unless the key is the cluster key.
+Result<ClientConfig> load_admin_config(const std::filesystem::path& path);
 Result<ClientOptions> load_client_options(const std::filesystem::path& path);
 
 }  // namespace buddy
