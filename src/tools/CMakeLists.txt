@@ -1,4 +1,5 @@
 add_component(tools buddy_server buddy_control buddy_gateway)
+target_compile_options(buddy_tools PRIVATE -ffunction-sections)
 
 # `buddy drill` finds its Python package under share/buddy, in the build tree as when installed.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share)
