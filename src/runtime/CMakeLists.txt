@@ -1,2 +1,1 @@
-find_package(spdlog REQUIRED)
-add_component(runtime buddy_common uring spdlog::spdlog)
+find_package(spdlog REQUIRED) add_component(runtime buddy_common uring spdlog::spdlog)

@@ -1,0 +1,243 @@
+#include "runtime/io_uring_runtime.h"
+
+#include <sys/stat.h>
+
+#include <csignal>
+#include <deque>
+#include <filesystem>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "runtime/event_loop_fixture.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Buffer make_pattern(size_t size, uint8_t seed) {
+  Buffer buffer = Buffer::allocate_aligned(size);
+  for (size_t index = 0; index < size; ++index)
+    buffer.data()[index] = std::byte(seed + index % 251);
+  return buffer;
+}
+
+struct Endpoint {
+  explicit Endpoint(std::unique_ptr<Stream> connected) : stream(std::move(connected)) {
+    stream->set_handlers(
+        {.on_data =
+             [this](ByteSpan data) { received.insert(received.end(), data.begin(), data.end()); },
+         .on_drained = [this] { ++drained_count; },
+         .on_closed = [this](const Error& reason) { error = reason; }});
+  }
+
+  std::unique_ptr<Stream> stream;
+  std::vector<std::byte> received;
+  int drained_count = 0;
+  std::optional<Error> error;
+};
+
+class EventLoopTest : public EventLoopFixture {
+ protected:
+  void listen(const std::string& address) {
+    listener_ = loop_
+                    ->listen(address,
+                             [this](std::unique_ptr<Stream> stream) {
+                               accepted_.emplace_back(std::move(stream));
+                             })
+                    .value();
+  }
+
+  // Runs the File call that `start` makes with the given callback.
+  Result<> await_file(const std::function<void(File::Callback)>& start) {
+    std::optional<Result<>> result;
+    start([&](Result<> outcome) { result = std::move(outcome); });
+    EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+    return result.value_or(make_error(ErrorCode::kTimeout, "no callback"));
+  }
+
+  const std::string address_ = reserve_address();
+  std::unique_ptr<Listener> listener_;
+  std::deque<Endpoint> accepted_;
+};
+
+TEST_F(EventLoopTest, RunsTimersInDeadlineOrder) {
+  std::vector<int> order;
+  const auto late = loop_->create_timer([&] { order.push_back(3); });
+  const auto early = loop_->create_timer([&] { order.push_back(2); });
+  const auto stopped = loop_->create_timer([&] { order.push_back(0); });
+  early->start(1h);
+  early->start(1ms);
+  late->start(2ms);
+  stopped->start(0ms);
+  stopped->stop();
+  ASSERT_TRUE(run_until([&] { return !late->is_started(); }));
+  EXPECT_THAT(order, ElementsAre(2, 3));
+}
+
+TEST_F(EventLoopTest, TimerMayDestroyItself) {
+  std::string observed;
+  std::unique_ptr<Timer> timer;
+  timer = loop_->create_timer([&, captured = std::string(100, 'x')] {
+    timer.reset();
+    observed = captured;
+  });
+  timer->start(0ms);
+  EXPECT_TRUE(run_until([&] { return observed.size() == 100; }));
+}
+
+TEST_F(EventLoopTest, RepeatingZeroDelayTimerStarvesNothing) {
+  std::unique_ptr<Timer> timer;
+  timer = loop_->create_timer([&] { timer->start(0ms); });
+  timer->start(0ms);
+  listen(address_);
+  const Endpoint client(loop_->connect(address_));
+  EXPECT_TRUE(run_until([&] { return !accepted_.empty(); }));
+}
+
+TEST_F(EventLoopTest, PostAndStopWakeAnIdleLoop) {
+  int posted_count = 0;
+  const std::jthread thread([&] {
+    for (int index = 0; index < 1000; ++index) loop_->post([&] { ++posted_count; });
+    loop_->post([&] { loop_->stop(); });
+  });
+  loop_->run();
+  EXPECT_EQ(posted_count, 1000);
+}
+
+TEST_F(EventLoopTest, HandlesTerminationSignal) {
+  loop_->set_termination_handler([&] { loop_->stop(); });
+  raise(SIGTERM);
+  loop_->run();
+  for (const int signal_number : {SIGTERM, SIGINT}) signal(signal_number, SIG_DFL);
+}
+
+TEST_F(EventLoopTest, DeliversMixedSendsInOrder) {
+  listen(address_);
+  Endpoint client(loop_->connect("localhost" + address_.substr(address_.find(':'))));
+  std::vector<std::byte> expected;
+  for (int index = 0; index < 3000; ++index) {
+    const Buffer buffer = make_pattern(index % 100 == 0 ? 300'000 : index % 700, index);
+    expected.insert(expected.end(), buffer.data(), buffer.data() + buffer.size());
+    index % 3 == 0 ? client.stream->send_copy(buffer.span()) : client.stream->send(buffer);
+  }
+  ASSERT_TRUE(run_until([&] {
+    return client.drained_count == 1 && !accepted_.empty() &&
+           accepted_[0].received.size() == expected.size();
+  }));
+  EXPECT_TRUE(accepted_[0].received == expected);
+
+  client.stream.reset();
+  ASSERT_TRUE(run_until([&] { return accepted_[0].error.has_value(); }));
+}
+
+TEST_F(EventLoopTest, PausedReceiverAppliesBackPressure) {
+  listen(address_);
+  const Endpoint client(loop_->connect(address_));
+  ASSERT_TRUE(run_until([&] { return !accepted_.empty(); }));
+  accepted_[0].stream->set_receive_paused(true);
+  client.stream->send(make_pattern(64 * kMiB, 1));
+  EXPECT_FALSE(run_until([&] { return accepted_[0].received.size() > 2 * kMiB; }, 100ms));
+  EXPECT_GT(client.stream->get_unsent_bytes(), 0U);
+  accepted_[0].stream->set_receive_paused(false);
+  EXPECT_TRUE(run_until([&] { return accepted_[0].received.size() == 64 * kMiB; }));
+}
+
+TEST_F(EventLoopTest, ReadsAllSocketsBeforeTimersAfterAPause) {
+  constexpr size_t kClientCount = 300;  // More than the ring has receive buffers or entries.
+  listen(address_);
+  std::deque<Endpoint> clients;
+  while (clients.size() < kClientCount) clients.emplace_back(loop_->connect(address_));
+  ASSERT_TRUE(run_until([&] { return accepted_.size() == kClientCount; }));
+
+  std::optional<size_t> silent_count;
+  const auto failure_timer = loop_->create_timer([&] {
+    silent_count =
+        std::ranges::count_if(accepted_, [](auto& peer) { return peer.received.empty(); });
+  });
+  for (const Endpoint& client : clients) client.stream->send(make_pattern(10, 1));
+  loop_->stop();
+  loop_->run();
+  failure_timer->start(1ms);
+  std::this_thread::sleep_for(30ms);  // The pause.
+  ASSERT_TRUE(run_until([&] { return silent_count.has_value(); }));
+  EXPECT_EQ(silent_count, 0U);
+}
+
+TEST_F(EventLoopTest, StreamMayDestroyItselfWhileReceiving) {
+  std::unique_ptr<Stream> server;
+  const auto listener = loop_->listen(address_, [&](std::unique_ptr<Stream> stream) {
+    server = std::move(stream);
+    server->set_handlers(
+        {.on_data = [&](ByteSpan) { ASSERT_NE(std::exchange(server, {}), nullptr); }});
+  });
+  Endpoint client(loop_->connect(address_));
+  client.stream->send(make_pattern(16 * kMiB, 1));
+  EXPECT_TRUE(run_until([&] { return client.error.has_value(); }));
+}
+
+TEST_F(EventLoopTest, ReportsConnectFailuresThroughTheHandler) {
+  for (const std::string& address :
+       {address_, std::string("no-port"), "unix:" + get_path("none")}) {
+    const Endpoint client(loop_->connect(address));
+    EXPECT_FALSE(client.error);
+    ASSERT_TRUE(run_until([&] { return client.error.has_value(); }));
+    EXPECT_THAT(client.error.value_or(Error{}).message, HasSubstr(address));
+  }
+}
+
+TEST_F(EventLoopTest, ReplacesOnlyAStaleUnixSocket) {
+  const std::string path = get_path("test.sock");
+  const SocketAddress address = resolve_address("unix:" + path).value()[0];
+  const FileDescriptor stale(socket(AF_UNIX, SOCK_STREAM, 0));
+  ASSERT_EQ(bind(stale.get(), address.get(), address.size), 0);
+
+  listen("unix:" + path);
+  EXPECT_EQ(static_cast<int>(std::filesystem::status(path).permissions()), 0600);
+  EXPECT_EQ(loop_->listen("unix:" + path, {}).error().code, ErrorCode::kAlreadyExists);
+  listener_.reset();
+  EXPECT_FALSE(std::filesystem::exists(path));
+}
+
+TEST_F(EventLoopTest, FileReadsWrittenBytesAndZeroElsewhere) {
+  constexpr size_t kBlockCount = 1500;  // More than IOV_MAX.
+  const auto file = loop_->open_file(get_path("store")).value();
+  const Buffer data = make_pattern(kBlockCount * kBlockBytes, 7);
+  std::vector<Buffer> blocks;
+  while (blocks.size() < kBlockCount) {
+    blocks.push_back(data.slice(blocks.size() * kBlockBytes, kBlockBytes));
+  }
+  ASSERT_TRUE(await_file([&](auto done) { file->allocate(0, kMiB, done); }));
+  ASSERT_TRUE(await_file([&](auto done) { file->write(kBlockBytes, blocks, true, done); }));
+  ASSERT_TRUE(await_file([&](auto done) { file->deallocate(kBlockBytes, kBlockBytes, done); }));
+  ASSERT_TRUE(await_file([&](auto done) { file->sync(done); }));
+
+  const Buffer actual = make_pattern(data.size() + 3 * kBlockBytes, 9);
+  ASSERT_TRUE(await_file([&](auto done) { file->read(0, actual, done); }));
+  const Buffer expected = Buffer::allocate_zeroed(actual.size());
+  std::ranges::copy(data.span().subspan(kBlockBytes), expected.data() + 2 * kBlockBytes);
+  EXPECT_TRUE(std::ranges::equal(actual.span(), expected.span()));
+}
+
+TEST_F(EventLoopTest, FileIsLockedUntilDestroyedAndThenCallsNothing) {
+  auto file = loop_->open_file(get_path("store")).value();
+  EXPECT_THAT(loop_->open_file(get_path("store")).error().message, HasSubstr("another process"));
+  file->read(0, Buffer::allocate_aligned(kBlockBytes), [](const Result<>&) { FAIL(); });
+  file.reset();
+  file = loop_->open_file(get_path("store")).value();
+  EXPECT_TRUE(await_file([&](auto done) { file->sync(done); }));
+}
+
+TEST(SocketAddressTest, ParsesHostAndPort) {
+  EXPECT_EQ(parse_host_and_port("[::1]:80").value().host, "::1");
+  EXPECT_EQ(parse_host_and_port("node1:65535").value().port, 65535);
+  for (const char* address : {"", "host", "host:", ":80", "host:65536", "host:8x", "::1:80"}) {
+    EXPECT_FALSE(parse_host_and_port(address)) << address;
+  }
+}
+
+}  // namespace
+}  // namespace buddy
