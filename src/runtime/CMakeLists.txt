@@ -1,1 +1,2 @@
-find_package(spdlog REQUIRED) add_component(runtime buddy_common uring spdlog::spdlog)
+find_package(spdlog REQUIRED)
+add_component(runtime buddy_common uring spdlog::spdlog)
