@@ -27,11 +27,10 @@ constexpr int kUpdatesPerAllocation = 4;
 }  // namespace
 
 BudgetAllocator::BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time,
-                                 LeaseSender send_lease)
+                                 Transport transport)
     : links_(links),
-      send_lease_(std::move(send_lease)),
-      first_lease_time_(takeover_time +
-                        add_drift_margin(kLeadershipValidity + kRateLeaseDuration)) {}
+      transport_(std::move(transport)),
+      first_lease_time_(takeover_time + add_drift_margin(kRateLeaseDuration)) {}
 
 void BudgetAllocator::set_budgets(const Budgets& budgets) {
   if (std::exchange(budgets_, budgets) == budgets) return;
@@ -56,21 +55,20 @@ void BudgetAllocator::clear_demand(FlowId id) {
   has_new_demands_ = true;
 }
 
-void BudgetAllocator::acknowledge_lease(DiskId source, uint64_t lease_number) {
-  const auto entry = sources_.find(source);
-  if (entry == sources_.end()) return;
-  const uint64_t lowering_number = entry->second.lowering_number;
-  if (lowering_number != 0 && lease_number >= lowering_number) release_lowered_rates(entry->second);
-}
-
-void BudgetAllocator::update_leases(MonotonicTime now, MonotonicTime confirmation_time) {
-  if (now < first_lease_time_ || now >= confirmation_time + kLeadershipValidity) return;
-  if (now < next_update_time_) return;
+void BudgetAllocator::update_leases(MonotonicTime now) {
+  if (now < first_lease_time_ || now < next_update_time_) return;
   if (has_new_demands_ && now >= next_allocation_time_) {
     compute_fair_rates();
     next_allocation_time_ = now + allocation_interval_;
   }
   next_update_time_ = now + allocation_interval_ / kUpdatesPerAllocation;
+  for (auto& [disk, source] : sources_) {
+    if (source.lowering_number == 0) continue;
+    if (now >= source.lowering_deadline ||
+        transport_.get_acknowledged_number(disk) >= source.lowering_number) {
+      release_lowered_rates(source);
+    }
+  }
   for (auto entry = sources_.begin(); entry != sources_.end();) {
     update_lease(entry->first, entry->second, now);
     entry = entry->second.flows.empty() ? sources_.erase(entry) : std::next(entry);
@@ -145,7 +143,6 @@ void BudgetAllocator::compute_fair_rates() {
 
 // Lowers rates at once, and raises them as far as the unreserved capacity allows.
 void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime now) {
-  if (source.lowering_number != 0 && now >= source.lowering_deadline) release_lowered_rates(source);
   const bool is_renewal_due = now >= source.renewal_time;
   // Awaiting the acknowledgement keeps a stream of decreases from postponing the release for ever.
   if (source.lowering_number != 0 && !is_renewal_due) return;
@@ -167,8 +164,14 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
     const bool is_finished = flow.serial_number == 0 && flow.reserved_rate == 0;
     entry = is_finished ? source.flows.erase(entry) : std::next(entry);
   }
-  if (!is_lowered && !is_raised && !(has_rate && is_renewal_due)) return;
+  if (is_lowered) {
+    source.lowering_number = last_lease_number_ + 1;
+    source.lowering_deadline = source.expiry_time;
+  }
+  if (is_lowered || is_raised || (has_rate && is_renewal_due)) send_lease(disk, source, now);
+}
 
+void BudgetAllocator::send_lease(DiskId disk, Source& source, MonotonicTime now) {
   proto::RateLease lease;
   lease.set_duration_milliseconds(kRateLeaseDuration / 1ms);
   for (const auto& [target, flow] : source.flows) {
@@ -177,11 +180,12 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
     flow_rate->set_target(to_integer(target));
     flow_rate->set_bytes_per_second(flow.leased_rate);
   }
-  const uint64_t number = send_lease_(disk, std::move(lease));
-  if (is_lowered) {
-    source.lowering_number = number;
-    source.lowering_deadline = source.expiry_time;
+  const uint64_t number = transport_.send_lease(disk, std::move(lease));
+  if (number == 0) {
+    source.renewal_time = now + kHeartbeatInterval;
+    return;
   }
+  last_lease_number_ = number;
   source.renewal_time = now + kRateLeaseDuration / 3;
   source.expiry_time = now + add_drift_margin(kRateLeaseDuration);
 }

@@ -22,8 +22,6 @@
 namespace buddy {
 
 inline constexpr Duration kRateLeaseDuration = 2s;
-// A leader issues leases for this long after it last proved that it was the leader.
-inline constexpr Duration kLeadershipValidity = 2s;
 inline constexpr uint64_t kUnlimitedRate = uint64_t{1} << 60;
 
 // Bytes per second in each direction, indexed by LinkScope.
@@ -46,25 +44,30 @@ struct FlowDemand {
 
 class BudgetAllocator {
  public:
-  // Assigns the lease its number, sends it and returns the number.
-  using LeaseSender = std::function<uint64_t(DiskId source, proto::RateLease lease)>;
+  struct Transport {
+    // Numbers and sends the lease. Returns its number, or 0 if it was not sent.
+    std::function<uint64_t(DiskId source, proto::RateLease lease)> send_lease;
+    std::function<uint64_t(DiskId source)> get_acknowledged_number;
+  };
 
-  // `takeover_time` is no earlier than the moment at which this leader's term became durable.
-  BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time, LeaseSender send_lease);
+  // No earlier leader sends a lease after `takeover_time`.
+  BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time, Transport transport);
 
   void set_budgets(const Budgets& budgets);
   void set_demand(FlowId id, const FlowDemand& demand);
   void clear_demand(FlowId id);
-  void acknowledge_lease(DiskId source, uint64_t lease_number);
 
   // Reallocates and renews leases as far as is due; call it every few milliseconds.
-  // `confirmation_time` is when the latest log operation that proved this leadership began.
-  void update_leases(MonotonicTime now, MonotonicTime confirmation_time);
+  void update_leases(MonotonicTime now);
 
   bool is_idle() const { return sources_.empty(); }
+  const Budgets& get_budgets() const { return budgets_; }
+  uint64_t get_budget(uint32_t link) const { return budgets_[to_integer(links_.get_scope(link))]; }
   uint64_t get_leased_rate(FlowId id) const;
-  // The rate that is reserved on each link.
-  const std::vector<uint64_t>& get_link_rates() const { return link_rates_; }
+  // The rate that is reserved on the link.
+  uint64_t get_link_rate(uint32_t link) const {
+    return link < link_rates_.size() ? link_rates_[link] : 0;
+  }
 
  private:
   struct Flow {
@@ -81,7 +84,8 @@ class BudgetAllocator {
     boost::container::flat_map<DiskId, Flow> flows;
     MonotonicTime renewal_time;
     MonotonicTime expiry_time;
-    // The last unacknowledged lease that lowered a rate, or 0, and when its predecessor expires.
+    // While a decrease is unacknowledged: the lowest lease number that includes it, and when the
+    // lease before it expires. Otherwise 0.
     uint64_t lowering_number = 0;
     MonotonicTime lowering_deadline;
   };
@@ -90,18 +94,19 @@ class BudgetAllocator {
   void compute_capacities(const std::vector<uint32_t>& flow_counts);
   void compute_fair_rates();
   void update_lease(DiskId disk, Source& source, MonotonicTime now);
+  void send_lease(DiskId disk, Source& source, MonotonicTime now);
   uint64_t get_available_rate(const Flow& flow) const;
   void reserve_rate(Flow& flow, uint64_t rate);
   void release_lowered_rates(Source& source);
-  uint64_t get_budget(uint32_t link) const { return budgets_[to_integer(links_.get_scope(link))]; }
 
   const LinkTable& links_;
-  LeaseSender send_lease_;
+  Transport transport_;
   Budgets budgets_{};
   std::map<DiskId, Source> sources_;
   std::vector<uint64_t> link_capacities_;
   std::vector<uint64_t> link_rates_;
   uint64_t last_serial_number_ = 0;
+  uint64_t last_lease_number_ = 0;
   bool has_new_demands_ = false;
   Duration allocation_interval_{};
   MonotonicTime next_allocation_time_;

@@ -42,11 +42,16 @@ class BudgetAllocatorTest : public ::testing::Test {
   }
 
   void start_leader() {
-    allocator_.emplace(links_, now_, [this](DiskId disk, proto::RateLease lease) {
+    const auto send_lease = [this](DiskId disk, proto::RateLease lease) -> uint64_t {
+      if (!can_send_) return 0;
       lease.set_number(++lease_number_);
       sources_[to_integer(disk)].undelivered.emplace_back(lease, now_ + kRateLeaseDuration);
       return lease_number_;
-    });
+    };
+    const auto get_number = [this](DiskId disk) {
+      return sources_[to_integer(disk)].lease.number();
+    };
+    allocator_.emplace(links_, now_, BudgetAllocator::Transport{send_lease, get_number});
     allocator_->set_budgets(budgets_);
   }
 
@@ -59,14 +64,12 @@ class BudgetAllocatorTest : public ::testing::Test {
 
   void run_for(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 10ms) {
-      if (is_confirmed_) confirmation_time_ = now_;
-      allocator_->update_leases(now_, confirmation_time_);
+      allocator_->update_leases(now_);
       for (uint64_t disk = 0; disk < kDiskCount; ++disk) {
         Source& source = sources_[disk];
         if (!source.is_reachable || source.undelivered.empty()) continue;
         std::tie(source.lease, source.expiry_time) = source.undelivered.front();
         source.undelivered.pop_front();
-        allocator_->acknowledge_lease(DiskId{disk}, source.lease.number());
       }
     }
   }
@@ -101,8 +104,7 @@ class BudgetAllocatorTest : public ::testing::Test {
   Budgets budgets_ = {kBudget, 10 * kBudget, 100 * kBudget};
   std::optional<BudgetAllocator> allocator_;
   MonotonicTime now_{1h};
-  MonotonicTime confirmation_time_;
-  bool is_confirmed_ = true;
+  bool can_send_ = true;
   uint64_t lease_number_ = 0;
 };
 
@@ -155,17 +157,13 @@ TEST_F(BudgetAllocatorTest, ReusesRateOfUnreachableSourceOnlyAfterExpiry) {
   EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
 }
 
-TEST_F(BudgetAllocatorTest, UnconfirmedLeaderStopsBeforeItsSuccessorStarts) {
+TEST_F(BudgetAllocatorTest, NewLeaderWaitsOutTheOldLeases) {
   add_flow(0, 1);
   run_for(1s);
-  is_confirmed_ = false;
-  run_for(kLeadershipValidity + kRateLeaseDuration);
-  EXPECT_EQ(get_rate(0, 1), 0);
-
-  is_confirmed_ = true;
   start_leader();
   add_flow(2, 1);
-  run_for(kLeadershipValidity + kRateLeaseDuration);
+  run_for(kRateLeaseDuration);
+  EXPECT_EQ(get_rate(0, 1), 0);
   EXPECT_EQ(get_rate(2, 1), 0);
   run_for(1s);
   EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
@@ -199,6 +197,7 @@ TEST_F(BudgetAllocatorTest, HoldsBudgetsUnderRandomChurnDelaysAndFailovers) {
       allocator_->clear_demand({DiskId{source}, DiskId{target}});
     }
     if (random() % 10 == 0) sources_[source].is_reachable = random() % 4 != 0;
+    if (random() % 20 == 0) can_send_ = random() % 5 != 0;
     if (step % 1500 == 1499) start_leader();
     run_for(10ms);
     expect_budgets_held();

@@ -22,7 +22,6 @@ struct NetworkLocation {
 class LinkTable {
  public:
   static uint32_t get_reverse_link(uint32_t link) { return link ^ 1U; }
-  static bool is_inbound(uint32_t link) { return (link & 1U) != 0; }
   // Traffic inside a rack crosses no uplink, and traffic inside a zone no zone link.
   static LinkPath get_path(const NetworkLocation& source, const NetworkLocation& target);
 

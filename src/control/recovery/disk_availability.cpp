@@ -1,0 +1,151 @@
+#include "control/recovery/disk_availability.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Duration kUpdateInterval = 250ms;
+// Losses within this time before a return double the hold-down.
+constexpr Duration kFlappingWindow = 10min;
+constexpr size_t kMassOutagePercent = 5;
+// One server is an isolated failure, even where it is a whole rack or a large share of the fleet.
+constexpr size_t kMinMassOutageServers = 2;
+
+}  // namespace
+
+AvailabilityTracker::AvailabilityTracker(RecoveryContext& context,
+                                         std::function<void(DiskId)> on_changed)
+    : context_(context), on_changed_(std::move(on_changed)) {
+  for (const Disk* disk : context_.get_state().disks_by_index) mark_changed(disk->id);
+}
+
+void AvailabilityTracker::mark_changed(DiskId disk) {
+  const ClusterState& state = context_.get_state();
+  entries_.resize(state.disks_by_index.size());
+  unsettled_indexes_.insert(state.disks.find(disk)->index);
+  has_changes_ = true;
+}
+
+void AvailabilityTracker::update(MonotonicTime now) {
+  const bool is_due = now >= next_update_time_;
+  if (!std::exchange(has_changes_, false) && !is_due) return;
+  if (is_due) {
+    next_update_time_ = now + kUpdateInterval;
+    detect_mass_outage(now);
+  }
+  std::erase_if(unsettled_indexes_, [&](uint32_t index) {
+    const Disk& disk = *context_.get_state().disks_by_index[index];
+    classify_disk(disk, now);
+    const DiskAvailability& result = entries_[index].availability;
+    if (result.availability == Availability::kExpired) return !result.is_readable;
+    return result.availability == Availability::kStable;
+  });
+}
+
+const AvailabilityTracker::Entry& AvailabilityTracker::get_entry(DiskId disk) const {
+  static constexpr Entry kUnknown{.availability = {.availability = Availability::kExpired}};
+  const Disk* record = context_.get_state().disks.find(disk);
+  return record != nullptr && record->index < entries_.size() ? entries_[record->index] : kUnknown;
+}
+
+void AvailabilityTracker::detect_mass_outage(MonotonicTime now) {
+  const ClusterState& state = context_.get_state();
+  std::set<uint32_t> absent_servers;
+  for (const uint32_t index : unsettled_indexes_) {
+    const Disk& disk = *state.disks_by_index[index];
+    if (entries_[index].availability.availability == Availability::kAwaited &&
+        !context_.get_disk_status(disk.id).is_reachable) {
+      absent_servers.insert(disk.server->index);
+    }
+  }
+  is_mass_outage_ = false;
+  if (absent_servers.size() < kMinMassOutageServers) return;
+
+  struct RackCounts {
+    size_t server_count = 0;
+    size_t absent_count = 0;
+  };
+  std::vector<RackCounts> racks(state.rack_names.size());
+  size_t server_count = 0;
+  for (const auto& [name, server] : state.servers) {
+    if (server.disks.empty()) continue;
+    ++server_count;
+    ++racks[server.rack_index].server_count;
+    racks[server.rack_index].absent_count += absent_servers.count(server.index);
+  }
+  is_mass_outage_ =
+      absent_servers.size() * 100 >= server_count * kMassOutagePercent ||
+      std::ranges::any_of(racks, [](const RackCounts& rack) {
+        return rack.absent_count >= std::max(rack.server_count, kMinMassOutageServers);
+      });
+  if (is_mass_outage_) last_outage_time_ = now;
+}
+
+void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
+  const DiskStatus& status = context_.get_disk_status(disk.id);
+  Entry& entry = entries_[disk.index];
+  const DiskAvailability previous = entry.availability;
+  const bool is_failed = disk.is_lost || status.condition == proto::CONDITION_FAILED_DISK;
+  const bool is_healthy = status.condition == proto::CONDITION_HEALTHY;
+  if (status.is_reachable && !is_healthy) entry.bad_condition_time = now;
+  if (previous.availability == Availability::kStable) {
+    entry.absence_time = status.is_reachable ? now : status.change_time;
+  }
+
+  DiskAvailability& result = entry.availability;
+  result.is_readable = status.is_reachable && status.has_session && !is_failed;
+  result.is_writable = result.is_readable && is_healthy;
+  const MonotonicTime hold_down_end = get_hold_down_end(status, entry);
+  const MonotonicTime wait_end = get_wait_end(disk, entry.absence_time);
+  if (result.is_writable && now >= hold_down_end) {
+    result.availability = Availability::kStable;
+  } else if (is_failed || now >= wait_end) {
+    result.availability = Availability::kExpired;
+  } else {
+    result.availability = result.is_writable ? Availability::kHeldDown : Availability::kAwaited;
+  }
+  entry.deadline = result.is_writable ? hold_down_end : wait_end;
+
+  const proto::ServerMode mode = disk.server->mode;
+  result.is_draining = mode == proto::MODE_DRAINING || mode == proto::MODE_REMOVED;
+  result.accepts_copies =
+      result.availability == Availability::kStable && mode == proto::MODE_ACTIVE;
+  if (result != previous) on_changed_(disk.id);
+}
+
+MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,
+                                                     const Entry& entry) const {
+  const proto::ClusterSettings& settings = context_.get_state().settings;
+  const auto loss_count = std::ranges::count_if(status.loss_times, [&](MonotonicTime time) {
+    return time + kFlappingWindow >= status.change_time;
+  });
+  const Duration hold_down = std::min<Duration>(
+      seconds(settings.hold_down_seconds()) * (1 << std::max<int64_t>(loss_count - 1, 0)),
+      seconds(std::max(settings.hold_down_seconds(), settings.max_hold_down_seconds())));
+  const MonotonicTime end = status.change_time + (status.loss_times.empty() ? 0s : hold_down);
+  return entry.bad_condition_time ? std::max(end, *entry.bad_condition_time + hold_down) : end;
+}
+
+MonotonicTime AvailabilityTracker::get_wait_end(const Disk& disk,
+                                                MonotonicTime absence_time) const {
+  const proto::ClusterSettings& settings = context_.get_state().settings;
+  if (settings.recovery_policy() == proto::POLICY_WAIT_FOR_BUDDY) return MonotonicTime::max();
+  if (settings.recovery_policy() != proto::POLICY_REPLAY) return absence_time;
+  if (disk.server->mode == proto::MODE_MAINTENANCE) {
+    return absence_time + seconds(settings.maintenance_wait_seconds());
+  }
+  const seconds server_wait(settings.server_wait_seconds());
+  if (!last_outage_time_) return absence_time + server_wait;
+  // A server that is still absent when a mass outage ends is an isolated failure from then on.
+  const MonotonicTime outage_wait_end =
+      std::min(absence_time + seconds(settings.outage_wait_seconds()),
+               *last_outage_time_ + kUpdateInterval + server_wait);
+  return std::max(absence_time + server_wait, outage_wait_end);
+}
+
+}  // namespace buddy

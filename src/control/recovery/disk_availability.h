@@ -1,0 +1,83 @@
+#pragma once
+
+// The wait policy: how long an absent disk is awaited before its copies are rebuilt elsewhere, and
+// how long a returning disk must be stable before volumes move back to it.
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "control/recovery_planner.h"
+
+namespace buddy {
+
+enum class Availability : uint8_t {
+  kStable,
+  // Healthy again, but for less than its hold-down.
+  kHeldDown,
+  // Unreachable or in a bad condition, for less than its wait.
+  kAwaited,
+  // Lost, or not stable by the end of its wait. It can still become stable.
+  kExpired,
+};
+
+struct DiskAvailability {
+  Availability availability = Availability::kStable;
+  // It can be a fill's source or a proposer.
+  bool is_readable = false;
+  // It can also be a fill's target.
+  bool is_writable = false;
+  // Its server is being emptied.
+  bool is_draining = false;
+  // Stable, and its server takes new copies.
+  bool accepts_copies = false;
+
+  bool operator==(const DiskAvailability&) const = default;
+};
+
+class AvailabilityTracker {
+ public:
+  // `on_changed` runs for each disk whose DiskAvailability changes.
+  AvailabilityTracker(RecoveryContext& context, std::function<void(DiskId)> on_changed);
+
+  // Notes a change to the disk's status or record, for the next update.
+  void mark_changed(DiskId disk);
+  void update(MonotonicTime now);
+
+  const DiskAvailability& get_availability(DiskId disk) const {
+    return get_entry(disk).availability;
+  }
+  // When the disk was last stable. Flapping does not restart the wait.
+  MonotonicTime get_absence_time(DiskId disk) const { return get_entry(disk).absence_time; }
+  // When the disk's hold-down or wait ends.
+  MonotonicTime get_deadline(DiskId disk) const { return get_entry(disk).deadline; }
+  // A rack, or 5% of the servers, is absent and has not yet been awaited for the outage wait.
+  bool is_mass_outage() const { return is_mass_outage_; }
+
+ private:
+  struct Entry {
+    DiskAvailability availability;
+    MonotonicTime absence_time;
+    MonotonicTime deadline;
+    // The last update that found the disk reachable but in a bad condition.
+    std::optional<MonotonicTime> bad_condition_time;
+  };
+
+  const Entry& get_entry(DiskId disk) const;
+  void detect_mass_outage(MonotonicTime now);
+  void classify_disk(const Disk& disk, MonotonicTime now);
+  MonotonicTime get_hold_down_end(const DiskStatus& status, const Entry& entry) const;
+  MonotonicTime get_wait_end(const Disk& disk, MonotonicTime absence_time) const;
+
+  RecoveryContext& context_;
+  std::function<void(DiskId)> on_changed_;
+  std::vector<Entry> entries_;  // By Disk::index.
+  // Indexes of the disks that have changed, or that are held down or awaited.
+  std::set<uint32_t> unsettled_indexes_;
+  bool has_changes_ = false;
+  MonotonicTime next_update_time_;
+  bool is_mass_outage_ = false;
+  std::optional<MonotonicTime> last_outage_time_;
+};
+
+}  // namespace buddy

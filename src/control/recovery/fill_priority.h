@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace buddy {
+
+// Most urgent first.
+enum class FillPriority : uint8_t {
+  kUnavailable,
+  // Data with one surviving copy, or a volume with too many retained copies.
+  kExposed,
+  kReplay,
+  kFullCopy,
+  kDrain,
+  kRebalance,
+};
+
+inline constexpr size_t kFillPriorityCount = 6;
+
+}  // namespace buddy

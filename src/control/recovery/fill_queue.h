@@ -1,0 +1,121 @@
+#pragma once
+
+// Admission control for fills. Each source and target runs only as many at a time as keep its share
+// of the budget busy; the rest wait here, by priority and then smallest first.
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <boost/container/flat_set.hpp>
+
+#include "control/recovery/budget_allocator.h"
+#include "control/recovery/fill_priority.h"
+
+namespace buddy {
+
+struct FillRequest {
+  FlowId flow;
+  FillPriority priority{};
+  uint64_t estimated_bytes = 0;
+
+  bool operator==(const FillRequest&) const = default;
+};
+
+class FillQueue {
+ public:
+  using PathFunction = std::function<LinkPath(FlowId)>;
+
+  FillQueue(BudgetAllocator& allocator, PathFunction get_path);
+
+  // kUnlimitedRate admits everything at once.
+  void set_server_budget(uint64_t bytes_per_second);
+
+  // Adds or updates the volume's one request, and returns whether it is admitted. An admitted
+  // request stays admitted, unless its priority falls.
+  bool submit(VolumeId volume, const FillRequest& request);
+  void remove(VolumeId volume);
+  bool is_admitted(VolumeId volume) const;
+  // Admits one request for which there is room.
+  std::optional<VolumeId> admit_next();
+
+  // Whether the admitted request's fill has been ordered, so that its flow needs a rate.
+  void set_running(VolumeId volume, bool is_running, MonotonicTime now);
+  void record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now);
+  // Passes the changed flows to the allocator.
+  void publish_demands();
+  // The running fills of the flows that have had a usable rate but no progress for `timeout`.
+  std::vector<VolumeId> find_stalled_fills(MonotonicTime now, Duration timeout);
+
+  size_t get_running_count() const { return running_count_; }
+  size_t get_waiting_count() const { return entries_.size() - running_count_; }
+  uint64_t get_remaining_bytes() const { return remaining_bytes_; }
+  // The number of requests that are more urgent than `priority`.
+  size_t count_more_urgent(FillPriority priority) const;
+  // The remaining bytes of all requests on each of `link_count` links.
+  std::vector<uint64_t> get_link_backlogs(size_t link_count) const;
+
+ private:
+  enum class Stage : uint8_t { kQueued, kAdmitted, kRunning };
+
+  struct Entry {
+    FillRequest request;
+    Stage stage = Stage::kQueued;
+    uint64_t remaining_bytes = 0;
+    uint64_t weight = 0;
+  };
+
+  using QueueKey = std::tuple<FillPriority, uint64_t, VolumeId>;
+
+  struct Flow {
+    LinkPath path;
+    std::set<QueueKey> queued;
+    boost::container::flat_set<VolumeId> running;
+    size_t entry_count = 0;
+    uint64_t remaining_bytes = 0;
+    MonotonicTime progress_time;
+  };
+
+  struct Load {
+    uint64_t admitted_count = 0;
+    uint64_t admitted_weight = 0;
+    uint64_t remaining_bytes = 0;  // Of queued requests too.
+  };
+
+  // A disk as a source or as a target.
+  struct Endpoint {
+    boost::container::flat_set<FlowId> flows;
+    std::array<Load, kFillPriorityCount> loads;
+  };
+  using EndpointId = std::pair<DiskId, bool>;
+
+  static std::array<EndpointId, 2> get_endpoints(FlowId flow) {
+    return {{{flow.source, false}, {flow.target, true}}};
+  }
+
+  void insert_entry(VolumeId volume, const FillRequest& request, Stage stage);
+  void add_remaining_bytes(Entry& entry, int64_t bytes);
+  void add_admitted_load(const Entry& entry, int64_t sign);
+  bool has_room(FlowId flow, FillPriority priority) const;
+  void publish_demand(FlowId id, const Flow& flow);
+
+  BudgetAllocator& allocator_;
+  PathFunction get_path_;
+  uint64_t server_budget_ = 0;
+  absl::btree_map<VolumeId, Entry> entries_;
+  std::map<FlowId, Flow> flows_;
+  std::map<EndpointId, Endpoint> endpoints_;
+  // Endpoints that may have room for a queued request, and those whose flows' weights changed.
+  std::set<EndpointId> admission_candidates_;
+  EndpointId last_admission_endpoint_;
+  std::set<EndpointId> changed_endpoints_;
+  std::array<size_t, kFillPriorityCount> entry_counts_{};
+  size_t running_count_ = 0;
+  uint64_t remaining_bytes_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,40 @@
+#include "control/recovery/link_usage.h"
+
+#include <utility>
+
+namespace buddy {
+namespace {
+
+// Sources report once a second, so a shorter window would be noisy.
+constexpr Duration kRateWindow = 5s;
+
+}  // namespace
+
+LinkPath LinkUsage::get_path(FlowId flow) {
+  const NetworkLocation source = get_location(flow.source);
+  return LinkTable::get_path(source, get_location(flow.target));
+}
+
+NetworkLocation LinkUsage::get_location(DiskId disk) {
+  const uint32_t index = state_.disks.find(disk)->index;
+  while (locations_.size() <= index) {
+    const ServerRecord& server = *state_.disks_by_index[locations_.size()]->server;
+    locations_.push_back(links_.add_server(server.name, server.rack, server.zone));
+  }
+  return locations_[index];
+}
+
+void LinkUsage::record_bytes(FlowId flow, uint64_t bytes) {
+  const LinkPath path = get_path(flow);
+  window_bytes_.resize(links_.get_link_count());
+  for (const uint32_t link : path) window_bytes_[link] += bytes;
+}
+
+void LinkUsage::update_rates(MonotonicTime now) {
+  if (now < window_start_time_ + kRateWindow) return;
+  const double seconds = to_seconds(now - std::exchange(window_start_time_, now));
+  rates_ = std::exchange(window_bytes_, {});
+  for (uint64_t& rate : rates_) rate = static_cast<uint64_t>(static_cast<double>(rate) / seconds);
+}
+
+}  // namespace buddy

@@ -1,0 +1,207 @@
+#include "control/recovery/plan_executor.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kBusyRetryDelay = 100ms;
+constexpr Duration kMinBackoff = 200ms;
+constexpr Duration kMaxBackoff = 20s;
+// A little longer than the core repeats a directive.
+constexpr Duration kDirectiveTimeout = 6s;
+// Each directive pauses its volume until the commit. Bounding those in flight keeps the commits
+// fast, and so the pauses short. One that has been ignored for kRecentDirectiveAge is not counted.
+constexpr size_t kMaxRecentDirectives = 256;
+constexpr Duration kRecentDirectiveAge = 500ms;
+
+}  // namespace
+
+PlanExecutor::PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer)
+    : inputs_(inputs), context_(inputs.context), queue_(queue), rebalancer_(rebalancer) {}
+
+VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
+  PlanHints hints{.move = rebalancer_.find_move(volume.id)};
+  if (const auto entry = tasks_.find(volume.id); entry != tasks_.end()) {
+    const VolumeTask& task = entry->second;
+    hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
+    hints.failure_count = task.failure_count;
+  }
+  return plan_volume(inputs_, volume, hints);
+}
+
+void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
+  const Volume* volume = context_.get_state().volumes.find(id);
+  const VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
+  if (plan.step == PlanStep::kNone) rebalancer_.end_move(id);
+  if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{}) return erase_task(id, now);
+
+  VolumeTask& task = tasks_[id];
+  if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
+    task.directive_epoch = {};
+    recent_directives_.erase(id);
+  }
+  if (task.fill && !can_continue_fill(*volume, *task.fill, plan)) cancel_fill(id, task, now);
+  if (plan.released_disk != DiskId{} && !context_.release_copy(id, plan.released_disk)) {
+    schedule_retry(id, now + kBusyRetryDelay);
+  }
+  const bool is_waiting = plan.step == PlanStep::kWait;
+  set_wait_reason(task, is_waiting ? std::optional(plan.wait_reason) : std::nullopt);
+  if (is_waiting || plan.step == PlanStep::kNone) {
+    queue_.remove(id);
+  } else if (now < task.backoff_end_time) {
+    schedule_retry(id, task.backoff_end_time);
+  } else if (!task.fill &&
+             queue_.submit(id, {{plan.source, plan.target}, plan.priority, plan.estimated_bytes})) {
+    take_step(*volume, task, plan, now);
+  }
+}
+
+void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
+  for (; limit > 0 && !retries_.empty() && retries_.begin()->first <= now; --limit) {
+    advance_volume(retries_.extract(retries_.begin()).value().second, now);
+  }
+  std::erase_if(recent_directives_,
+                [&](const auto& entry) { return now >= entry.second + kRecentDirectiveAge; });
+  for (; limit > 0 && recent_directives_.size() < kMaxRecentDirectives; --limit) {
+    const std::optional<VolumeId> volume = queue_.admit_next();
+    if (!volume) return;
+    advance_volume(*volume, now);
+  }
+}
+
+void PlanExecutor::erase_task(VolumeId volume, MonotonicTime now) {
+  const auto entry = tasks_.find(volume);
+  if (entry == tasks_.end()) return;
+  if (entry->second.fill) cancel_fill(volume, entry->second, now);
+  set_wait_reason(entry->second, std::nullopt);
+  queue_.remove(volume);
+  recent_directives_.erase(volume);
+  tasks_.erase(entry);
+}
+
+void PlanExecutor::set_wait_reason(VolumeTask& task, std::optional<WaitReason> reason) {
+  if (task.wait_reason) --waiting_counts_[to_integer(*task.wait_reason)];
+  if (reason) ++waiting_counts_[to_integer(*reason)];
+  task.wait_reason = reason;
+}
+
+// A fill keeps its source and range as long as it is useful, even if the plan now prefers others.
+bool PlanExecutor::can_continue_fill(const Volume& volume, const RunningFill& fill,
+                                     const VolumePlan& plan) const {
+  return plan.step == PlanStep::kFill && plan.target == fill.flow.target &&
+         plan.priority == fill.priority && plan.range.after == fill.range.after &&
+         volume.find_copy(fill.flow.source) != nullptr &&
+         inputs_.disks.get_availability(fill.flow.source).is_readable;
+}
+
+void PlanExecutor::cancel_fill(VolumeId volume, VolumeTask& task, MonotonicTime now) {
+  if (task.fill) context_.cancel_fill(volume, task.fill->number);
+  task.fill.reset();
+  queue_.set_running(volume, false, now);
+}
+
+void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
+                             MonotonicTime now) {
+  if (task.directive_epoch != Epoch{} && plan.step == PlanStep::kReconfigure) {
+    // The planner's periodic sweep returns to the volume.
+    if (now >= task.directive_time + kDirectiveTimeout) back_off(volume.id, task, now);
+    return;
+  }
+  // A source refuses a fill whose number is below that of a grant that it has since accepted.
+  if (context_.is_volume_busy(volume.id)) return schedule_retry(volume.id, now + kBusyRetryDelay);
+
+  bool is_taken = false;
+  if (plan.step == PlanStep::kFill) {
+    is_taken = start_fill(volume.id, task, plan, now);
+  } else if (plan.step == PlanStep::kReconfigure) {
+    is_taken = send_directive(volume, task, plan, now);
+  } else {
+    task.renewal_epoch = {};
+    is_taken = context_.reserve_copy(volume.id, plan.target);
+  }
+  if (!is_taken) back_off(volume.id, task, now);
+}
+
+bool PlanExecutor::start_fill(VolumeId volume, VolumeTask& task, const VolumePlan& plan,
+                              MonotonicTime now) {
+  const Epoch number = context_.start_fill({.volume = volume,
+                                            .source = plan.source,
+                                            .target = plan.target,
+                                            .ranges = {plan.range},
+                                            .is_full_copy = plan.is_full_copy,
+                                            .priority = to_integer(plan.priority)});
+  if (number == Epoch{}) return false;
+  task.fill = {.number = number,
+               .flow = {plan.source, plan.target},
+               .range = plan.range,
+               .priority = plan.priority,
+               .is_full_copy = plan.is_full_copy,
+               .estimated_bytes = plan.estimated_bytes};
+  queue_.set_running(volume, true, now);
+  ++counters_.started_fills;
+  return true;
+}
+
+bool PlanExecutor::send_directive(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
+                                  MonotonicTime now) {
+  if (!context_.send_directive(volume.id, plan.source, plan.candidate)) return false;
+  task.directive_epoch = volume.epoch;
+  task.directive_time = now;
+  if (volume.is_member(plan.candidate)) task.renewal_epoch = volume.epoch;
+  recent_directives_[volume.id] = now;
+  ++counters_.directives;
+  return true;
+}
+
+// Gives up the admission, so that a volume that cannot progress does not block others.
+void PlanExecutor::back_off(VolumeId volume, VolumeTask& task, MonotonicTime now) {
+  const Duration delay = kMinBackoff * (1 << std::min(task.failure_count++, 10U));
+  task.backoff_end_time = now + add_jitter(context_.get_runtime(), std::min(delay, kMaxBackoff));
+  task.directive_epoch = {};
+  queue_.remove(volume);
+  schedule_retry(volume, task.backoff_end_time);
+  ++counters_.failed_steps;
+}
+
+// A volume has one retry at a time; the attempt that it causes schedules the next.
+void PlanExecutor::schedule_retry(VolumeId volume, MonotonicTime time) {
+  MonotonicTime& retry_time = tasks_.at(volume).retry_time;
+  retries_.erase({retry_time, volume});
+  retries_.emplace(retry_time = time, volume);
+}
+
+RunningFill* PlanExecutor::find_fill(VolumeId volume, Epoch number) {
+  const auto entry = tasks_.find(volume);
+  if (entry == tasks_.end()) return nullptr;
+  std::optional<RunningFill>& fill = entry->second.fill;
+  return fill && fill->number == number ? &*fill : nullptr;
+}
+
+void PlanExecutor::record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now) {
+  tasks_.at(volume).failure_count = 0;
+  queue_.record_progress(volume, added_bytes, now);
+}
+
+void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime now) {
+  VolumeTask& task = tasks_.at(volume);
+  task.fill.reset();
+  queue_.set_running(volume, false, now);
+  if (outcome == FillOutcome::kFailed) return back_off(volume, task, now);
+  if (outcome == FillOutcome::kRecorded) {
+    task.failure_count = 0;
+    ++counters_.finished_fills;
+  }
+  schedule_retry(volume, now);
+}
+
+void PlanExecutor::abort_stalled_fill(VolumeId volume, MonotonicTime now) {
+  log_event(LogLevel::kWarning, "fill_stalled", "volume={}", volume);
+  VolumeTask& task = tasks_.at(volume);
+  cancel_fill(volume, task, now);
+  back_off(volume, task, now);
+}
+
+}  // namespace buddy

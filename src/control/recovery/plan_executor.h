@@ -1,0 +1,91 @@
+#pragma once
+
+// Carries out the volumes' plans: admission, the calls into the core, timeouts and retries.
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "control/recovery/fill_queue.h"
+#include "control/recovery/rebalancer.h"
+#include "control/recovery/volume_plan.h"
+
+namespace buddy {
+
+struct RunningFill {
+  Epoch number{};
+  FlowId flow;
+  SequenceRange range;
+  FillPriority priority{};
+  bool is_full_copy = false;
+  uint64_t estimated_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
+// The state of a volume whose plan has a step, a wait or a release.
+struct VolumeTask {
+  std::optional<WaitReason> wait_reason;
+  std::optional<RunningFill> fill;
+  // The epoch for which a directive is outstanding, or 0.
+  Epoch directive_epoch{};
+  MonotonicTime directive_time;
+  // The epoch in which a move asked to renew the pair, or 0.
+  Epoch renewal_epoch{};
+  uint32_t failure_count = 0;
+  MonotonicTime backoff_end_time;
+  MonotonicTime retry_time;
+};
+
+struct RecoveryCounters {
+  uint64_t started_fills = 0;
+  uint64_t finished_fills = 0;
+  uint64_t failed_steps = 0;
+  uint64_t directives = 0;
+};
+
+class PlanExecutor {
+ public:
+  PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer);
+
+  // Plans the volume anew, and takes the step if it is admitted.
+  void advance_volume(VolumeId volume, MonotonicTime now);
+  // Advances the volumes whose retry is due, and then admits queued ones, `limit` in all.
+  void advance_due_volumes(MonotonicTime now, size_t limit);
+
+  // Null unless the volume's running fill has this number.
+  RunningFill* find_fill(VolumeId volume, Epoch number);
+  void record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now);
+  void end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime now);
+  void abort_stalled_fill(VolumeId volume, MonotonicTime now);
+
+  VolumePlan get_plan(const Volume& volume) const;
+  const std::map<VolumeId, VolumeTask>& get_tasks() const { return tasks_; }
+  size_t get_waiting_count(WaitReason reason) const { return waiting_counts_[to_integer(reason)]; }
+  const RecoveryCounters& get_counters() const { return counters_; }
+
+ private:
+  void erase_task(VolumeId volume, MonotonicTime now);
+  void set_wait_reason(VolumeTask& task, std::optional<WaitReason> reason);
+  bool can_continue_fill(const Volume& volume, const RunningFill& fill,
+                         const VolumePlan& plan) const;
+  void cancel_fill(VolumeId volume, VolumeTask& task, MonotonicTime now);
+  void take_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan, MonotonicTime now);
+  bool start_fill(VolumeId volume, VolumeTask& task, const VolumePlan& plan, MonotonicTime now);
+  bool send_directive(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
+                      MonotonicTime now);
+  void back_off(VolumeId volume, VolumeTask& task, MonotonicTime now);
+  void schedule_retry(VolumeId volume, MonotonicTime time);
+
+  PlanInputs inputs_;
+  RecoveryContext& context_;
+  FillQueue& queue_;
+  Rebalancer& rebalancer_;
+  std::map<VolumeId, VolumeTask> tasks_;
+  std::set<std::pair<MonotonicTime, VolumeId>> retries_;
+  // When each unanswered directive was sent, for the last moments only.
+  std::map<VolumeId, MonotonicTime> recent_directives_;
+  std::array<size_t, kWaitReasonCount> waiting_counts_{};
+  RecoveryCounters counters_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,220 @@
+// Connects the parts of recovery to the core's events, and slices their work.
+
+#include <deque>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "control/recovery/recovery_reporter.h"
+#include "control/recovery_planner.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kBusyTickInterval = 10ms;
+constexpr Duration kIdleTickInterval = 100ms;
+// Planning a volume takes a few microseconds, so these bound a tick to a few milliseconds.
+constexpr size_t kVolumesPerTick = 400;
+constexpr size_t kSweptTasksPerTick = 100;
+// Every task is planned again about this often, which picks up new space, estimates and timeouts.
+constexpr Duration kSweepInterval = 1s;
+constexpr Duration kFillStallTimeout = 15s;
+
+Budgets get_budgets(const proto::ClusterSettings& settings) {
+  if (settings.recovery_policy() == proto::POLICY_UNBUDGETED_FULL_COPY) {
+    return {kUnlimitedRate, kUnlimitedRate, kUnlimitedRate};
+  }
+  if (settings.budget_scope() == proto::SCOPE_SERVER_ONLY) {
+    return {settings.server_bytes_per_second(), kUnlimitedRate, kUnlimitedRate};
+  }
+  return {settings.server_bytes_per_second(), settings.rack_bytes_per_second(),
+          settings.zone_bytes_per_second()};
+}
+
+// A first-in, first-out queue without duplicates.
+template <typename Value>
+class UniqueQueue {
+ public:
+  void push(Value value) {
+    if (members_.insert(value).second) values_.push_back(value);
+  }
+  Value pop() {
+    const Value value = values_.front();
+    values_.pop_front();
+    members_.erase(value);
+    return value;
+  }
+  bool empty() const { return values_.empty(); }
+
+ private:
+  std::deque<Value> values_;
+  boost::unordered_flat_set<Value> members_;
+};
+
+class Planner final : public RecoveryPlanner {
+ public:
+  explicit Planner(RecoveryContext& context)
+      : context_(context),
+        state_(context.get_state()),
+        disks_(context, [this](DiskId disk) { changed_disks_.push(disk); }),
+        usage_(state_),
+        allocator_(usage_.get_links(), get_time() + kLeadershipTimeout, make_transport(context)),
+        queue_(allocator_, [this](FlowId flow) { return usage_.get_path(flow); }),
+        rebalancer_(context, disks_, [this](VolumeId volume) { changed_volumes_.push(volume); }),
+        executor_({context, disks_, sizes_}, queue_, rebalancer_),
+        reporter_({context, disks_, sizes_}, executor_, queue_, allocator_, usage_),
+        timer_(context.get_runtime().create_timer([this] { run_tick(); })) {
+    for (const Disk* disk : state_.disks_by_index) changed_disks_.push(disk->id);
+    disks_.update(get_time());
+    Planner::on_settings_changed();
+  }
+
+  void on_volume_changed(VolumeId volume) override {
+    // Work that is under way must not wait behind the volumes of a mass outage.
+    (queue_.is_admitted(volume) ? changed_admitted_volumes_ : changed_volumes_).push(volume);
+    request_tick();
+  }
+
+  void on_disk_changed(DiskId disk) override {
+    disks_.mark_changed(disk);
+    request_tick();
+  }
+
+  void on_settings_changed() override {
+    const Budgets budgets = get_budgets(state_.settings);
+    allocator_.set_budgets(budgets);
+    queue_.set_server_budget(budgets[to_integer(LinkScope::kServer)]);
+    if (!state_.settings.is_rebalance_enabled()) rebalancer_.end_all_moves();
+    request_tick();
+  }
+
+  void on_fill_ended(VolumeId volume, Epoch number, FillOutcome outcome) override {
+    if (executor_.find_fill(volume, number) == nullptr) return;
+    executor_.end_fill(volume, outcome, get_time());
+    request_tick();
+  }
+
+  void on_fill_progress(VolumeId id, Epoch number, uint64_t sent_bytes) override {
+    RunningFill* fill = executor_.find_fill(id, number);
+    const Volume* volume = state_.volumes.find(id);
+    if (fill == nullptr || volume == nullptr || sent_bytes <= fill->sent_bytes) return;
+    const uint64_t added_bytes = sent_bytes - std::exchange(fill->sent_bytes, sent_bytes);
+    executor_.record_progress(id, added_bytes, get_time());
+    usage_.record_bytes(fill->flow, added_bytes);
+    if (fill->is_full_copy)
+      sizes_.record_full_copy_progress(*volume, fill->flow.target, added_bytes);
+  }
+
+  void on_copy_report(DiskId disk, const proto::CopyReport& report) override {
+    const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
+    if (volume != nullptr) sizes_.record_report(*volume, disk, report);
+  }
+
+  void describe_volume(const Volume& volume, proto::VolumeDescription& description) override {
+    reporter_.describe_volume(volume, description);
+  }
+  void describe_recovery(proto::ClusterStatus& status) override {
+    reporter_.describe_recovery(status);
+  }
+  void describe_budget_use(proto::BudgetStatus& budget) override {
+    reporter_.describe_budget_use(budget);
+  }
+  void collect_metrics(MetricList& metrics) const override { reporter_.collect_metrics(metrics); }
+
+ private:
+  static BudgetAllocator::Transport make_transport(RecoveryContext& context) {
+    return {.send_lease =
+                [&context](DiskId source, proto::RateLease lease) {
+                  return to_integer(context.send_rate_lease(source, std::move(lease)));
+                },
+            .get_acknowledged_number =
+                [&context](DiskId source) {
+                  return context.get_disk_status(source).rate_lease_number;
+                }};
+  }
+
+  MonotonicTime get_time() const { return context_.get_runtime().get_time(); }
+
+  void request_tick() {
+    if (!std::exchange(is_busy_, true)) timer_->start(kBusyTickInterval);
+  }
+
+  void run_tick() {
+    const MonotonicTime now = get_time();
+    disks_.update(now);
+    rebalancer_.update(
+        now, disks_.is_mass_outage() || queue_.count_more_urgent(FillPriority::kFullCopy) > 0);
+    plan_changed_volumes(now);
+    sweep_tasks(now);
+    executor_.advance_due_volumes(now, kVolumesPerTick);
+    queue_.publish_demands();
+    allocator_.update_leases(now);
+    usage_.update_rates(now);
+
+    is_busy_ = !changed_disks_.empty() || !changed_volumes_.empty() ||
+               !changed_admitted_volumes_.empty() || !allocator_.is_idle() ||
+               queue_.get_waiting_count() > 0;
+    timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
+  }
+
+  void plan_changed_volumes(MonotonicTime now) {
+    for (UniqueQueue<VolumeId>* volumes : {&changed_admitted_volumes_, &changed_volumes_}) {
+      for (size_t count = 0; count < kVolumesPerTick && !volumes->empty(); ++count) {
+        const VolumeId volume = volumes->pop();
+        if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
+        executor_.advance_volume(volume, now);
+      }
+    }
+    for (size_t count = 0; count < 2 * kVolumesPerTick && !changed_disks_.empty(); ++count) {
+      for (const VolumeId volume : state_.disks.find(changed_disks_.pop())->volumes) {
+        on_volume_changed(volume);
+        ++count;
+      }
+    }
+  }
+
+  void sweep_tasks(MonotonicTime now) {
+    if (now >= next_stall_check_time_) {
+      next_stall_check_time_ = now + kSweepInterval;
+      for (const VolumeId volume : queue_.find_stalled_fills(now, kFillStallTimeout)) {
+        executor_.abort_stalled_fill(volume, now);
+      }
+    }
+    for (size_t count = 0; count < kSweptTasksPerTick && now >= next_sweep_time_; ++count) {
+      const auto task = executor_.get_tasks().upper_bound(last_swept_volume_);
+      if (task == executor_.get_tasks().end()) {
+        last_swept_volume_ = {};
+        next_sweep_time_ = now + kSweepInterval;
+      } else {
+        last_swept_volume_ = task->first;
+        executor_.advance_volume(last_swept_volume_, now);
+      }
+    }
+  }
+
+  RecoveryContext& context_;
+  const ClusterState& state_;
+  UniqueQueue<DiskId> changed_disks_;
+  UniqueQueue<VolumeId> changed_volumes_;
+  UniqueQueue<VolumeId> changed_admitted_volumes_;
+  AvailabilityTracker disks_;
+  CopySizes sizes_;
+  LinkUsage usage_;
+  BudgetAllocator allocator_;
+  FillQueue queue_;
+  Rebalancer rebalancer_;
+  PlanExecutor executor_;
+  RecoveryReporter reporter_;
+  VolumeId last_swept_volume_{};
+  MonotonicTime next_sweep_time_;
+  MonotonicTime next_stall_check_time_;
+  bool is_busy_ = false;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<RecoveryPlanner> create_recovery_planner(RecoveryContext& context) {
+  return std::make_unique<Planner>(context);
+}
+
+}  // namespace buddy

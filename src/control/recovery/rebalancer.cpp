@@ -1,0 +1,187 @@
+#include "control/recovery/rebalancer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+constexpr Duration kDelayAfterRecovery = 30s;
+constexpr Duration kUpdateInterval = 250ms;
+constexpr size_t kVolumesPerUpdate = 500;
+// Each swap pauses its volume for one reconfiguration.
+constexpr size_t kMaxSwapsPerUpdate = 25;
+constexpr int64_t kMaxIncomingMoves = 4;
+// A volume moves only to a disk whose reserved share of its capacity is lower by more than this.
+constexpr double kUtilizationThreshold = 0.1;
+// Roles swap only if the members' numbers of primaries, beyond half their copies, differ by more.
+constexpr int64_t kPrimaryThreshold = 4;
+
+}  // namespace
+
+Rebalancer::Rebalancer(RecoveryContext& context, const AvailabilityTracker& disks,
+                       std::function<void(VolumeId)> on_move_started)
+    : context_(context),
+      disks_(disks),
+      on_move_started_(std::move(on_move_started)),
+      next_update_time_(context.get_runtime().get_time() + kDelayAfterRecovery) {}
+
+void Rebalancer::update(MonotonicTime now, bool is_recovery_active) {
+  if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
+  if (now < next_update_time_ || !context_.get_state().settings.is_rebalance_enabled()) return;
+  next_update_time_ = now + kUpdateInterval;
+  examine_volumes();
+  examine_disks();
+}
+
+std::optional<Move> Rebalancer::find_move(VolumeId volume) const {
+  const auto entry = moves_.find(volume);
+  return entry == moves_.end() ? std::nullopt : std::optional(entry->second.move);
+}
+
+void Rebalancer::end_move(VolumeId volume) {
+  if (const auto node = moves_.extract(volume)) add_pending_change(node.mapped(), -1);
+}
+
+void Rebalancer::end_all_moves() {
+  moves_.clear();
+  pending_changes_.clear();
+}
+
+void Rebalancer::start_move(const Volume& volume, Move move) {
+  add_pending_change(moves_[volume.id] = {move, volume.size_bytes}, 1);
+  on_move_started_(volume.id);
+}
+
+// The target's share counts twice once it is reserved, which only errs towards moving less.
+void Rebalancer::add_pending_change(const ActiveMove& active, int64_t sign) {
+  const int64_t bytes = sign * static_cast<int64_t>(active.size_bytes);
+  pending_changes_[active.move.from].bytes -= bytes;
+  pending_changes_[active.move.to].bytes += bytes;
+  pending_changes_[active.move.to].incoming_count += sign;
+}
+
+bool Rebalancer::is_movable(const Volume& volume) const {
+  const auto is_settled = [&](DiskId disk) {
+    return volume.is_complete(disk) && disks_.get_availability(disk).accepts_copies;
+  };
+  return volume.has_started() && volume.copies.size() == 2 && is_settled(volume.primary) &&
+         is_settled(volume.buddy) && !moves_.contains(volume.id);
+}
+
+bool Rebalancer::can_receive(DiskId disk) const {
+  const auto pending = pending_changes_.find(disk);
+  return disks_.get_availability(disk).accepts_copies &&
+         (pending == pending_changes_.end() || pending->second.incoming_count < kMaxIncomingMoves);
+}
+
+double Rebalancer::get_utilization(const Disk& disk, int64_t added_bytes) const {
+  const auto pending = pending_changes_.find(disk.id);
+  if (pending != pending_changes_.end()) added_bytes += pending->second.bytes;
+  return (static_cast<double>(disk.reserved_bytes) + static_cast<double>(added_bytes)) /
+         static_cast<double>(std::max<uint64_t>(disk.capacity_bytes, 1));
+}
+
+void Rebalancer::examine_volumes() {
+  const auto& volumes = context_.get_state().volumes;
+  std::map<DiskId, int64_t> primary_changes;
+  size_t swap_count = 0;
+  auto entry = volumes.upper_bound(last_examined_volume_);
+  for (size_t count = 0; entry != volumes.end(); ++entry, ++count) {
+    if (count == kVolumesPerUpdate || swap_count == kMaxSwapsPerUpdate) return;
+    const Volume& volume = entry->second;
+    last_examined_volume_ = volume.id;
+    if (!is_movable(volume)) continue;
+    if (should_swap_roles(volume, primary_changes) &&
+        context_.send_directive(volume.id, volume.buddy, volume.primary)) {
+      ++swap_count;
+      --primary_changes[volume.primary];
+      ++primary_changes[volume.buddy];
+    } else {
+      separate_members(volume);
+    }
+  }
+  last_examined_volume_ = {};
+}
+
+void Rebalancer::separate_members(const Volume& volume) {
+  const ClusterState& state = context_.get_state();
+  const auto get_zone = [&](DiskId disk) { return state.disks.find(disk)->server->zone_index; };
+  if (get_zone(volume.primary) != get_zone(volume.buddy) || state.zone_names.size() < 2) return;
+  const DiskId target = context_.choose_copy_target(volume, volume.primary);
+  if (target != DiskId{} && get_zone(target) != get_zone(volume.primary) && can_receive(target)) {
+    start_move(volume, {volume.buddy, target});
+  }
+}
+
+bool Rebalancer::should_swap_roles(const Volume& volume,
+                                   const std::map<DiskId, int64_t>& changes) const {
+  const Disk& primary = *context_.get_state().disks.find(volume.primary);
+  const Disk& buddy = *context_.get_state().disks.find(volume.buddy);
+  const bool is_primary_near = primary.server->zone == volume.preferred_zone;
+  const bool is_buddy_near = buddy.server->zone == volume.preferred_zone;
+  if (is_primary_near != is_buddy_near) return is_buddy_near;
+
+  const auto get_excess = [&](const Disk& disk) {
+    const auto change = changes.find(disk.id);
+    return static_cast<int64_t>(disk.primary_count - disk.volumes.size() / 2) +
+           (change == changes.end() ? 0 : change->second);
+  };
+  return get_excess(primary) - get_excess(buddy) > kPrimaryThreshold;
+}
+
+// Looks for a volume for the next disk that is much emptier than the fullest.
+void Rebalancer::examine_disks() {
+  const std::vector<const Disk*>& disks = context_.get_state().disks_by_index;
+  double max_utilization = 0;
+  for (const Disk* disk : disks) {
+    if (!disks_.get_availability(disk->id).accepts_copies) continue;
+    max_utilization = std::max(max_utilization, get_utilization(*disk));
+  }
+  for (size_t count = 0; count < disks.size(); ++count) {
+    const Disk& disk = *disks[next_disk_index_++ % disks.size()];
+    if (get_utilization(disk) + kUtilizationThreshold >= max_utilization) continue;
+    if (!can_receive(disk.id)) continue;
+    move_volume_to(disk);
+    return;
+  }
+}
+
+// The member that stays must be a partner of the target, and in another zone unless the pair
+// already shares one.
+void Rebalancer::move_volume_to(const Disk& target) {
+  const ClusterState& state = context_.get_state();
+  const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id);
+  double best_utilization = get_utilization(target) + kUtilizationThreshold;
+  const Volume* best_volume = nullptr;
+  DiskId best_leaver{};
+  for (const DiskId partner_id : context_.get_partners(target.id)) {
+    const Disk& partner = *state.disks.find(partner_id);
+    if (partner.server == target.server) continue;
+    for (const VolumeId volume_id : partner.volumes) {
+      const Volume& volume = *state.volumes.find(volume_id);
+      if (!volume.is_member(partner_id) || volume.size_bytes > reservable_bytes) continue;
+      const Disk& leaver = *state.disks.find(volume.get_other_member(partner_id));
+      const double utilization = get_utilization(leaver);
+      if (utilization <= best_utilization || !is_movable(volume)) continue;
+
+      const auto size_bytes = static_cast<int64_t>(volume.size_bytes);
+      if (get_utilization(leaver, -size_bytes) < get_utilization(target, size_bytes)) continue;
+      const auto get_separation = [&](const Disk& disk) {
+        return std::pair(disk.server->zone_index != partner.server->zone_index,
+                         disk.server->rack_index != partner.server->rack_index);
+      };
+      if (get_separation(target) < get_separation(leaver)) continue;
+      if (leaver.server->zone == volume.preferred_zone &&
+          target.server->zone != volume.preferred_zone) {
+        continue;
+      }
+      best_utilization = utilization;
+      best_volume = &volume;
+      best_leaver = leaver.id;
+    }
+  }
+  if (best_volume != nullptr) start_move(*best_volume, {best_leaver, target.id});
+}
+
+}  // namespace buddy

@@ -1,0 +1,60 @@
+#pragma once
+
+// Evens out reserved space and primaries, and separates members that share a zone. Every action
+// strictly reduces an imbalance that exceeds a threshold, so a balanced cluster stays at rest.
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "control/recovery/volume_plan.h"
+
+namespace buddy {
+
+class Rebalancer {
+ public:
+  // `on_move_started` runs for each volume for which find_move begins to return a move.
+  Rebalancer(RecoveryContext& context, const AvailabilityTracker& disks,
+             std::function<void(VolumeId)> on_move_started);
+
+  // Examines a slice of the cluster if that is due, and recovery has been inactive for a while.
+  void update(MonotonicTime now, bool is_recovery_active);
+
+  std::optional<Move> find_move(VolumeId volume) const;
+  void end_move(VolumeId volume);
+  void end_all_moves();
+
+ private:
+  struct ActiveMove {
+    Move move;
+    uint64_t size_bytes = 0;
+  };
+
+  // What the active moves will change on a disk.
+  struct PendingChange {
+    int64_t bytes = 0;
+    int64_t incoming_count = 0;
+  };
+
+  bool is_movable(const Volume& volume) const;
+  bool can_receive(DiskId disk) const;
+  double get_utilization(const Disk& disk, int64_t added_bytes = 0) const;
+  void start_move(const Volume& volume, Move move);
+  void add_pending_change(const ActiveMove& active, int64_t sign);
+  void examine_volumes();
+  void separate_members(const Volume& volume);
+  bool should_swap_roles(const Volume& volume, const std::map<DiskId, int64_t>& changes) const;
+  void examine_disks();
+  void move_volume_to(const Disk& target);
+
+  RecoveryContext& context_;
+  const AvailabilityTracker& disks_;
+  std::function<void(VolumeId)> on_move_started_;
+  std::map<VolumeId, ActiveMove> moves_;
+  std::map<DiskId, PendingChange> pending_changes_;
+  MonotonicTime next_update_time_;
+  VolumeId last_examined_volume_{};
+  size_t next_disk_index_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,330 @@
+#include "control/recovery/volume_plan.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+// Above this, a volume's fills are urgent and its partial copies are merged into the buddy.
+constexpr size_t kMaxRetainedCopies = 3;
+// A move keeps its progress through an absence of its target that is shorter than this.
+constexpr Duration kMoveTargetWait = 1min;
+
+class VolumePlanner {
+ public:
+  VolumePlanner(const PlanInputs& inputs, const Volume& volume, const PlanHints& hints)
+      : context_(inputs.context),
+        disks_(inputs.disks),
+        sizes_(inputs.sizes),
+        volume_(volume),
+        hints_(hints) {}
+
+  VolumePlan plan_next_step() const {
+    if (volume_.is_unconfirmed) return make_wait(WaitReason::kUnconfirmed);
+    if (!volume_.has_started()) return {};
+    const DiskId survivor = choose_survivor();
+    if (survivor == DiskId{}) return plan_service_restoration();
+
+    const DiskId other = volume_.get_other_member(survivor);
+    const bool is_pair_complete = volume_.is_complete(other) && get_disk(other).is_readable &&
+                                  get_disk(other).availability != Availability::kExpired;
+    VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
+    plan.released_disk = choose_release(plan, is_pair_complete);
+    return plan;
+  }
+
+ private:
+  const DiskAvailability& get_disk(DiskId disk) const { return disks_.get_availability(disk); }
+
+  static VolumePlan make_wait(WaitReason reason, DiskId target = {}) {
+    return {.step = PlanStep::kWait, .wait_reason = reason, .target = target};
+  }
+
+  bool has_too_many_copies() const { return volume_.copies.size() > 2 + kMaxRetainedCopies; }
+
+  bool is_leaving(DiskId disk) const {
+    return get_disk(disk).is_draining || (hints_.move && hints_.move->from == disk);
+  }
+
+  bool is_reserved(DiskId disk) const {
+    const Copy* copy = volume_.find_copy(disk);
+    return copy != nullptr && copy->is_reserved;
+  }
+
+  bool has_space(DiskId disk) const {
+    return is_reserved(disk) || context_.get_reservable_bytes(disk) >= volume_.size_bytes;
+  }
+
+  // The sequences that a fill may bring to `disk` in this configuration.
+  SequenceRanges get_gap(DiskId disk) const {
+    const SequenceRanges history = {{0, volume_.start_sequence}};
+    const Copy* copy = volume_.find_copy(disk);
+    return copy == nullptr ? history : history.subtract(copy->coverage);
+  }
+
+  // The sequences that at least two of the copies that satisfy `is_counted` cover.
+  template <typename Predicate>
+  SequenceRanges get_redundant_ranges(Predicate is_counted) const {
+    SequenceRanges covered_once;
+    SequenceRanges covered_twice;
+    for (const Copy& copy : volume_.copies) {
+      if (!is_counted(copy)) continue;
+      covered_twice.add(covered_once.intersect(copy.coverage));
+      covered_once.add(copy.coverage);
+    }
+    return covered_twice;
+  }
+
+  SequenceRanges get_single_copy_ranges(DiskId target) const {
+    return get_gap(target).subtract(get_redundant_ranges([](const Copy&) { return true; }));
+  }
+
+  // The complete, reachable member that is best placed to stay, or 0.
+  DiskId choose_survivor() const {
+    const auto get_rank = [&](DiskId disk) {
+      return std::tuple(volume_.is_complete(disk) && get_disk(disk).is_readable,
+                        get_disk(disk).is_writable, !get_disk(disk).is_draining, !is_leaving(disk));
+    };
+    const DiskId best =
+        get_rank(volume_.buddy) > get_rank(volume_.primary) ? volume_.buddy : volume_.primary;
+    return std::get<0>(get_rank(best)) ? best : DiskId{};
+  }
+
+  // Fills the start of `gap`. Members come first, because a retained copy also sends blocks that
+  // have been overwritten since.
+  VolumePlan plan_fill(DiskId target, const SequenceRanges& gap, FillPriority priority) const {
+    const SequenceRange first_range = gap.get_ranges().front();
+    boost::container::small_vector<std::pair<DiskId, SequenceRange>, 4> sources;
+    for (const Copy& copy : volume_.copies) {
+      if (copy.disk == target || !get_disk(copy.disk).is_readable) continue;
+      const SequenceRanges overlap = copy.coverage.intersect({first_range});
+      if (!overlap.contains(first_range.after + 1)) continue;
+      sources.emplace_back(copy.disk, overlap.get_ranges().front());
+    }
+    if (sources.empty()) return make_wait(WaitReason::kMissingData);
+    std::ranges::sort(sources, std::greater(), [&](const auto& source) {
+      return std::tuple(source.second.through, volume_.is_member(source.first),
+                        !is_leaving(source.first), source.first);
+    });
+    const auto& [source, range] = sources[hints_.failure_count % sources.size()];
+    return {.step = PlanStep::kFill,
+            .source = source,
+            .target = target,
+            .range = range,
+            .priority = priority,
+            .is_full_copy = range.after == 0 || !volume_.is_member(target),
+            .estimated_bytes = sizes_.estimate_missing_bytes(volume_, target)};
+  }
+
+  VolumePlan plan_step(PlanStep step, DiskId source, DiskId target, FillPriority priority) const {
+    return {.step = step,
+            .source = source,
+            .target = target,
+            .candidate = target,
+            .priority = priority,
+            .estimated_bytes = sizes_.estimate_missing_bytes(volume_, target)};
+  }
+
+  // The steps that turn `target` into a complete member beside `proposer`.
+  VolumePlan plan_completion(DiskId proposer, DiskId target, FillPriority priority) const {
+    if (!is_reserved(target)) return plan_step(PlanStep::kReserve, proposer, target, priority);
+    if (!volume_.is_member(target)) {
+      return plan_step(PlanStep::kReconfigure, proposer, target, priority);
+    }
+    const SequenceRanges gap = get_gap(target);
+    return gap.empty() ? make_wait(WaitReason::kNewBuddy, target)
+                       : plan_fill(target, gap, priority);
+  }
+
+  // No complete member is reachable: completes the copy that lacks least. No hold-down applies.
+  VolumePlan plan_service_restoration() const {
+    const DiskId proposer = get_disk(volume_.primary).is_readable ? volume_.primary : volume_.buddy;
+    if (!get_disk(proposer).is_readable) return make_wait(WaitReason::kNoMember);
+
+    SequenceRanges reachable_coverage;
+    std::optional<std::tuple<bool, bool, uint64_t, DiskId>> best;
+    for (const Copy& copy : volume_.copies) {
+      if (!get_disk(copy.disk).is_readable) continue;
+      reachable_coverage.add(copy.coverage);
+      if (!get_disk(copy.disk).is_writable || !has_space(copy.disk)) continue;
+      const std::tuple rank(!has_base_data(copy), !volume_.is_member(copy.disk),
+                            get_missing_sequence_count(copy.disk), copy.disk);
+      if (!best || rank < *best) best = rank;
+    }
+    if (!reachable_coverage.is_complete()) return make_wait(WaitReason::kMissingData);
+    if (!best) return make_wait(WaitReason::kNoSpace);
+    return plan_completion(proposer, std::get<DiskId>(*best), FillPriority::kUnavailable);
+  }
+
+  uint64_t get_missing_sequence_count(DiskId disk) const {
+    const SequenceRanges gap = get_gap(disk);
+    uint64_t count = 0;
+    for (const SequenceRange& range : gap.get_ranges()) count += range.through - range.after;
+    return count;
+  }
+
+  // The survivor serves, but the other member is incomplete or absent.
+  VolumePlan plan_repair(DiskId survivor) const {
+    const DiskId buddy = volume_.get_other_member(survivor);
+    const bool is_buddy_lost = volume_.find_copy(buddy) == nullptr;
+    if (is_buddy_lost || get_disk(buddy).availability == Availability::kAwaited ||
+        (get_disk(buddy).availability == Availability::kExpired && is_recently_absent(buddy) &&
+         !get_disk(buddy).is_writable)) {
+      return make_wait(WaitReason::kNewBuddy, buddy);
+    }
+    DiskId target = choose_reserved_copy(survivor);
+    if (target == DiskId{}) {
+      if (const DiskId awaited = find_awaited_copy(survivor); awaited != DiskId{}) {
+        return plan_during_wait(survivor, awaited);
+      }
+      const bool can_stay = get_disk(buddy).accepts_copies && has_space(buddy);
+      target = can_stay ? buddy : context_.choose_copy_target(volume_, survivor);
+      if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
+    }
+    return plan_completion(survivor, target, get_repair_priority(target));
+  }
+
+  bool is_recently_absent(DiskId disk) const {
+    return context_.get_runtime().get_time() < disks_.get_absence_time(disk) + kMoveTargetWait;
+  }
+
+  FillPriority get_repair_priority(DiskId target) const {
+    if (has_too_many_copies() || !get_single_copy_ranges(target).empty()) {
+      return FillPriority::kExposed;
+    }
+    const Copy* copy = volume_.find_copy(target);
+    return copy != nullptr && has_base_data(*copy) ? FillPriority::kReplay
+                                                   : FillPriority::kFullCopy;
+  }
+
+  // Among the copies that already have their space, the one with the fewest remaining bytes, or 0.
+  DiskId choose_reserved_copy(DiskId survivor) const {
+    const DiskId buddy = volume_.get_other_member(survivor);
+    const bool is_buddy_eligible = is_reserved(buddy) && get_disk(buddy).is_writable;
+    if (is_buddy_eligible && has_base_data(*volume_.find_copy(buddy))) return buddy;
+    const bool is_replay_enabled =
+        context_.get_state().settings.recovery_policy() <= proto::POLICY_WAIT_FOR_BUDDY;
+
+    // The buddy's advantage keeps inexact estimates from switching the target back and forth.
+    DiskId best = is_buddy_eligible ? buddy : DiskId{};
+    uint64_t best_bytes = is_buddy_eligible ? sizes_.estimate_missing_bytes(volume_, buddy) / 5 * 4
+                                            : std::numeric_limits<uint64_t>::max();
+    for (const Copy& copy : volume_.copies) {
+      if (volume_.is_member(copy.disk) || !copy.is_reserved) continue;
+      if (get_disk(copy.disk).availability != Availability::kStable) continue;
+      if (has_base_data(copy) && !is_replay_enabled) continue;
+      if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
+      const uint64_t bytes = sizes_.estimate_missing_bytes(volume_, copy.disk);
+      if (bytes < best_bytes) std::tie(best, best_bytes) = std::pair(copy.disk, bytes);
+    }
+    return best;
+  }
+
+  // The absent copy that would make a full copy unnecessary and is due first, or 0.
+  DiskId find_awaited_copy(DiskId survivor) const {
+    DiskId best{};
+    for (const Copy& copy : volume_.copies) {
+      if (copy.disk == survivor || !has_base_data(copy)) continue;
+      const Availability availability = get_disk(copy.disk).availability;
+      if (availability == Availability::kHeldDown) return copy.disk;
+      if (availability == Availability::kAwaited) best = copy.disk;
+    }
+    return best;
+  }
+
+  // While a copy is awaited, the buddy receives only what cannot wait: sequences with one surviving
+  // copy, and those of partial copies that must be released.
+  VolumePlan plan_during_wait(DiskId survivor, DiskId awaited) const {
+    const DiskId buddy = volume_.get_other_member(survivor);
+    if (!get_disk(buddy).is_writable) return make_wait(WaitReason::kAbsentCopy, awaited);
+    if (get_disk(buddy).is_draining) {
+      const DiskId replacement = context_.choose_copy_target(volume_, survivor);
+      if (replacement != DiskId{}) {
+        return plan_step(PlanStep::kReconfigure, survivor, replacement, FillPriority::kDrain);
+      }
+    }
+    SequenceRanges ranges = get_single_copy_ranges(buddy);
+    const bool is_urgent = !ranges.empty() || has_too_many_copies();
+    for (const Copy& copy : volume_.copies) {
+      if (has_base_data(copy) || (!has_too_many_copies() && !is_leaving(copy.disk))) continue;
+      ranges.add(copy.coverage.intersect(get_gap(buddy)));
+    }
+    if (ranges.empty()) return make_wait(WaitReason::kAbsentCopy, awaited);
+    VolumePlan plan =
+        plan_fill(buddy, ranges, is_urgent ? FillPriority::kExposed : FillPriority::kDrain);
+    plan.estimated_bytes = sizes_.estimate_changed_bytes(volume_, ranges);
+    return plan;
+  }
+
+  // Both members are complete. Replaces one that is leaving: pre-copies the history, renews the
+  // pair to raise start_sequence, pre-copies again, and swaps. A replay then closes the last gap.
+  VolumePlan plan_move(DiskId survivor) const {
+    const DiskId leaver = volume_.get_other_member(survivor);
+    if (!is_leaving(leaver)) return {};
+    const bool is_drain = get_disk(leaver).is_draining;
+    const FillPriority priority = is_drain ? FillPriority::kDrain : FillPriority::kRebalance;
+    const DiskId target = is_drain ? choose_drain_target(survivor) : hints_.move->to;
+    if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
+    if (!is_reserved(target)) {
+      const bool can_start = is_drain || (get_disk(target).accepts_copies && has_space(target));
+      return can_start ? plan_step(PlanStep::kReserve, survivor, target, priority) : VolumePlan{};
+    }
+    if (!can_continue_move(target)) return {};
+    if (!get_disk(target).is_writable) return make_wait(WaitReason::kAbsentCopy, target);
+
+    if (const SequenceRanges gap = get_gap(target); !gap.empty()) {
+      return plan_fill(target, gap, priority);
+    }
+    VolumePlan plan = plan_step(PlanStep::kReconfigure, survivor, target, priority);
+    // A buddy that replaced its primary directly would first have to wait out the lease.
+    if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = leaver;
+    return plan;
+  }
+
+  bool can_continue_move(DiskId target) const {
+    const DiskAvailability& disk = get_disk(target);
+    return !disk.is_draining && (disk.is_writable || is_recently_absent(target));
+  }
+
+  DiskId choose_drain_target(DiskId survivor) const {
+    for (const Copy& copy : volume_.copies) {
+      if (!volume_.is_member(copy.disk) && copy.is_reserved && can_continue_move(copy.disk)) {
+        return copy.disk;
+      }
+    }
+    return context_.choose_copy_target(volume_, survivor);
+  }
+
+  // During a repair, a redundant copy stays as long as it may yet save work or restore service.
+  DiskId choose_release(const VolumePlan& plan, bool is_pair_complete) const {
+    for (const Copy& copy : volume_.copies) {
+      if (volume_.is_member(copy.disk) || copy.disk == plan.target) continue;
+      if (is_pair_complete) return copy.disk;
+      if (has_too_many_copies() && volume_.is_releasable(copy.disk)) return copy.disk;
+      const auto is_other_reachable_copy = [&](const Copy& other) {
+        return other.disk != copy.disk && get_disk(other.disk).is_readable;
+      };
+      if (!copy.is_reserved &&
+          get_redundant_ranges(is_other_reachable_copy).contains(copy.coverage)) {
+        return copy.disk;
+      }
+    }
+    return {};
+  }
+
+  RecoveryContext& context_;
+  const AvailabilityTracker& disks_;
+  const CopySizes& sizes_;
+  const Volume& volume_;
+  const PlanHints& hints_;
+};
+
+}  // namespace
+
+VolumePlan plan_volume(const PlanInputs& inputs, const Volume& volume, const PlanHints& hints) {
+  return VolumePlanner(inputs, volume, hints).plan_next_step();
+}
+
+}  // namespace buddy

@@ -1,0 +1,73 @@
+#pragma once
+
+// What to do next for one volume, as a function of its durable record and of liveness. The planner
+// calls it again after every change, so no step depends on remembering an earlier one.
+
+#include <optional>
+
+#include "control/recovery/copy_sizes.h"
+#include "control/recovery/disk_availability.h"
+#include "control/recovery/fill_priority.h"
+#include "control/recovery_planner.h"
+
+namespace buddy {
+
+enum class PlanStep : uint8_t {
+  kNone,         // The members are complete and may stay where they are.
+  kWait,         // See WaitReason.
+  kReserve,      // Reserve the volume's size on the target.
+  kReconfigure,  // Have the source propose `candidate`.
+  kFill,         // Send `range` from the source to the target.
+};
+
+enum class WaitReason : uint8_t {
+  kUnconfirmed,
+  kNoMember,     // Neither member is reachable.
+  kMissingData,  // The reachable copies do not cover the volume's history.
+  kNewBuddy,     // The remaining member has yet to replace the other.
+  kAbsentCopy,   // The target is awaited or held down.
+  kNoSpace,
+};
+
+inline constexpr size_t kWaitReasonCount = 6;
+
+// A planned replacement of the member `from`.
+struct Move {
+  DiskId from{};
+  DiskId to{};
+};
+
+struct VolumePlan {
+  PlanStep step = PlanStep::kNone;
+  WaitReason wait_reason{};
+  DiskId source{};
+  DiskId target{};
+  DiskId candidate{};
+  // A fill has one range, which then stays the same when the fill is ordered again and so resumes.
+  SequenceRange range;
+  FillPriority priority{};
+  bool is_full_copy = false;
+  uint64_t estimated_bytes = 0;
+  // A copy to release now, beside the step, or 0.
+  DiskId released_disk{};
+};
+
+// What the planner remembers of a volume. Losing it costs at most a repeated or abandoned step.
+struct PlanHints {
+  // Requested by the rebalancer.
+  std::optional<Move> move;
+  // A move has already reconfigured the pair to bring start_sequence up to date.
+  bool has_renewed_pair = false;
+  // Consecutive failures. They select another source.
+  uint32_t failure_count = 0;
+};
+
+struct PlanInputs {
+  RecoveryContext& context;
+  const AvailabilityTracker& disks;
+  const CopySizes& sizes;
+};
+
+VolumePlan plan_volume(const PlanInputs& inputs, const Volume& volume, const PlanHints& hints);
+
+}  // namespace buddy
