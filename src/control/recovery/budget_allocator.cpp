@@ -26,7 +26,7 @@ constexpr int kUpdatesPerAllocation = 4;
 
 }  // namespace
 
-BudgetAllocator::BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time,
+BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time,
                                  Transport transport)
     : links_(links),
       transport_(std::move(transport)),
@@ -114,7 +114,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
   link_rates_.resize(flow_counts.size());
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
     auto budget = static_cast<double>(get_budget(link));
-    if (flow_counts[LinkTable::get_reverse_link(link)] > 0) budget *= 1 - kAcknowledgementShare;
+    if (flow_counts[BudgetLinks::get_reverse_link(link)] > 0) budget *= 1 - kAcknowledgementShare;
     const double burst_rate = flow_counts[link] * (kBlockBytes / kBudgetWindowSeconds);
     const double capacity = (budget / kHeaderFactor - burst_rate) / kBurstFactor;
     link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));

@@ -16,7 +16,7 @@
 
 #include "common/identifiers.h"
 #include "common/units.h"
-#include "control/recovery/link_table.h"
+#include "control/recovery/budget_links.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {
@@ -51,7 +51,7 @@ class BudgetAllocator {
   };
 
   // No earlier leader sends a lease after `takeover_time`.
-  BudgetAllocator(const LinkTable& links, MonotonicTime takeover_time, Transport transport);
+  BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time, Transport transport);
 
   void set_budgets(const Budgets& budgets);
   void set_demand(FlowId id, const FlowDemand& demand);
@@ -99,7 +99,7 @@ class BudgetAllocator {
   void reserve_rate(Flow& flow, uint64_t rate);
   void release_lowered_rates(Source& source);
 
-  const LinkTable& links_;
+  const BudgetLinks& links_;
   Transport transport_;
   Budgets budgets_{};
   std::map<DiskId, Source> sources_;

@@ -58,7 +58,7 @@ class BudgetAllocatorTest : public ::testing::Test {
   void set_budgets(const Budgets& budgets) { allocator_->set_budgets(budgets_ = budgets); }
 
   void add_flow(uint64_t source, uint64_t target, uint32_t priority = 0, double weight = 1) {
-    const LinkPath path = LinkTable::get_path(locations_[source], locations_[target]);
+    const LinkPath path = BudgetLinks::get_path(locations_[source], locations_[target]);
     allocator_->set_demand({DiskId{source}, DiskId{target}}, {path, priority, weight});
   }
 
@@ -87,7 +87,7 @@ class BudgetAllocatorTest : public ::testing::Test {
     std::vector<double> rates(links_.get_link_count());
     for (uint64_t source = 0; source < kDiskCount; ++source) {
       for (const proto::FlowRate& flow : sources_[source].lease.flows()) {
-        for (uint32_t link : LinkTable::get_path(locations_[source], locations_[flow.target()])) {
+        for (uint32_t link : BudgetLinks::get_path(locations_[source], locations_[flow.target()])) {
           rates[link] += get_rate(source, flow.target());
         }
       }
@@ -98,7 +98,7 @@ class BudgetAllocatorTest : public ::testing::Test {
     }
   }
 
-  LinkTable links_;
+  BudgetLinks links_;
   std::vector<NetworkLocation> locations_;
   std::array<Source, kDiskCount> sources_;
   Budgets budgets_ = {kBudget, 10 * kBudget, 100 * kBudget};

@@ -12,7 +12,7 @@ constexpr Duration kRateWindow = 5s;
 
 LinkPath LinkUsage::get_path(FlowId flow) {
   const NetworkLocation source = get_location(flow.source);
-  return LinkTable::get_path(source, get_location(flow.target));
+  return BudgetLinks::get_path(source, get_location(flow.target));
 }
 
 NetworkLocation LinkUsage::get_location(DiskId disk) {

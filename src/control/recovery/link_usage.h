@@ -12,7 +12,7 @@ class LinkUsage {
  public:
   explicit LinkUsage(const ClusterState& state) : state_(state) {}
 
-  const LinkTable& get_links() const { return links_; }
+  const BudgetLinks& get_links() const { return links_; }
   LinkPath get_path(FlowId flow);
 
   void record_bytes(FlowId flow, uint64_t bytes);
@@ -25,7 +25,7 @@ class LinkUsage {
   NetworkLocation get_location(DiskId disk);
 
   const ClusterState& state_;
-  LinkTable links_;
+  BudgetLinks links_;
   std::vector<NetworkLocation> locations_;  // By Disk::index.
   std::vector<uint64_t> window_bytes_;
   std::vector<uint64_t> rates_;

@@ -143,11 +143,11 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
 }
 
 std::vector<proto::BudgetUse> RecoveryReporter::list_busiest_links(LinkScope scope) const {
-  const LinkTable& links = usage_.get_links();
+  const BudgetLinks& links = usage_.get_links();
   std::vector<std::tuple<uint64_t, uint64_t, uint32_t>> busy_links;
   for (uint32_t link = 0; link < links.get_link_count(); link += 2) {
     if (links.get_scope(link) != scope) continue;
-    const uint32_t reverse = LinkTable::get_reverse_link(link);
+    const uint32_t reverse = BudgetLinks::get_reverse_link(link);
     const uint64_t used = std::max(usage_.get_rate(link), usage_.get_rate(reverse));
     const uint64_t leased =
         std::max(allocator_.get_link_rate(link), allocator_.get_link_rate(reverse));

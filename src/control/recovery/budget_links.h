@@ -19,7 +19,7 @@ struct NetworkLocation {
 };
 
 // Numbers the budgeted links: one for each direction of every server, rack uplink and zone link.
-class LinkTable {
+class BudgetLinks {
  public:
   static uint32_t get_reverse_link(uint32_t link) { return link ^ 1U; }
   // Traffic inside a rack crosses no uplink, and traffic inside a zone no zone link.
