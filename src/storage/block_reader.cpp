@@ -218,7 +218,7 @@ Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries) {
   for (size_t index = 0; index < entries.size(); ++index) {
     BlockEntry& entry = entries[index];
     const ByteSpan block = data.span().subspan(index * kBlockBytes, kBlockBytes);
-    if (entry.has_data() && compute_checksum(block) != entry.get_checksum()) {
+    if (entry.has_data() && compute_block_checksum(block) != entry.get_checksum()) {
       entry = BlockEntry::make_damaged(entry.get_version());
       ++damaged_block_count_;
     }

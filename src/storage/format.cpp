@@ -2,10 +2,8 @@
 
 #include <bit>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "common/check.h"
+#include "common/checksum.h"
 
 namespace buddy::storage {
 namespace {
@@ -25,8 +23,7 @@ struct Envelope {
 };
 
 uint64_t compute_envelope_checksum(ByteSpan encoded, uint64_t seed) {
-  encoded = encoded.subspan(sizeof(Envelope::checksum));
-  return XXH3_64bits_withSeed(encoded.data(), encoded.size(), seed);
+  return compute_checksum(encoded.subspan(sizeof(Envelope::checksum)), seed);
 }
 
 // Writes a payload into zeroed memory, then the envelope in front of it.
@@ -102,8 +99,8 @@ bool is_valid_subtree(const Subtree& subtree) {
 
 }  // namespace
 
-uint32_t compute_checksum(ByteSpan block) {
-  return static_cast<uint32_t>(XXH3_64bits(block.data(), block.size()));
+uint32_t compute_block_checksum(ByteSpan block) {
+  return static_cast<uint32_t>(compute_checksum(block));
 }
 
 bool Operation::is_valid() const {

@@ -26,7 +26,7 @@ inline constexpr uint32_t kMaxSegmentBlocks = 256;
 // Batch headers and pages are stored this many times, in consecutive blocks.
 inline constexpr uint64_t kMetadataCopies = 2;
 
-uint32_t compute_checksum(ByteSpan block);
+uint32_t compute_block_checksum(ByteSpan block);
 
 inline Buffer get_block(const Buffer& blocks, uint64_t index) {
   return blocks.slice(index * kBlockBytes, kBlockBytes);

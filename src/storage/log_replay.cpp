@@ -86,7 +86,8 @@ bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_numb
 
 bool LogReplay::has_valid_data(const Batch& batch) {
   for (size_t index = 0; index < batch.header.checksums.size(); ++index) {
-    if (compute_checksum(get_block(batch.data, index).span()) != batch.header.checksums[index]) {
+    if (compute_block_checksum(get_block(batch.data, index).span()) !=
+        batch.header.checksums[index]) {
       return false;
     }
   }

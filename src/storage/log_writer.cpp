@@ -67,7 +67,8 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
             .span();
     std::vector<uint32_t>& checksums = batch.header.checksums;
     for (uint64_t index = 0; index < count; ++index) {
-      const uint32_t checksum = compute_checksum(bytes.subspan(index * kBlockBytes, kBlockBytes));
+      const uint32_t checksum =
+          compute_block_checksum(bytes.subspan(index * kBlockBytes, kBlockBytes));
       pointers.push_back({batch.location + kMetadataCopies + checksums.size(), checksum});
       checksums.push_back(checksum);
     }

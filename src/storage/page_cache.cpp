@@ -12,10 +12,10 @@ Task<Buffer> PageCache::load_page(BlockPointer pointer, IoPriority priority) {
   }
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   co_await device_.read(pointer.location, block, priority);
-  if (compute_checksum(block.span()) != pointer.checksum) {
+  if (compute_block_checksum(block.span()) != pointer.checksum) {
     const uint64_t offset_bytes = pointer.location * kBlockBytes;
     co_await device_.read(pointer.location + 1, block, priority);
-    if (compute_checksum(block.span()) != pointer.checksum) {
+    if (compute_block_checksum(block.span()) != pointer.checksum) {
       co_await device_.fail(
           ErrorCode::kDamaged,
           fmt::format("both copies of the page at offset_bytes={} are damaged", offset_bytes));

@@ -46,7 +46,8 @@ Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
     if (entry.kind != EntryKind::kWrite) continue;
     entry.data = data.slice(index * kBlockBytes, entry.block_count * kBlockBytes);
     for (const size_t end_index = index + entry.block_count; index < end_index; ++index) {
-      if (compute_checksum(get_block(data, index).span()) == copy.tail_blocks[index].checksum) {
+      if (compute_block_checksum(get_block(data, index).span()) ==
+          copy.tail_blocks[index].checksum) {
         continue;
       }
       co_await device.fail(ErrorCode::kDamaged,

@@ -20,7 +20,7 @@ Location SegmentWriter::append_block(Buffer block) {
 
 BlockPointer SegmentWriter::append_page(const Buffer& page) {
   reserve_blocks(kMetadataCopies);
-  const BlockPointer pointer{next_location_, compute_checksum(page.span())};
+  const BlockPointer pointer{next_location_, compute_block_checksum(page.span())};
   blocks_.insert(blocks_.end(), kMetadataCopies, page);
   next_location_ += kMetadataCopies;
   cache_.insert_page(pointer.location, page);
