@@ -40,3 +40,4 @@ foreach(component common runtime rpc storage replication server control client g
                   tools libbuddy cli)
   add_subdirectory(src/${component})
 endforeach()
+add_subdirectory(packaging)

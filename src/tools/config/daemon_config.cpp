@@ -105,6 +105,7 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read_addresses("listen", options.listen_addresses, /*is_unix_allowed=*/true);
   table.read_duration("io_timeout", options.client.io_timeout);
   if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
+  table.read("socket_group_access", config.is_group_access_enabled);
   table.read("force_attach", options.is_attach_forced);
   table.read("multi_connection", options.is_multi_connection_enabled);
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);

@@ -1,0 +1,25 @@
+# Installation rules, and the Debian package that the target `package` builds.
+include(GNUInstallDirs)
+
+install(TARGETS buddy)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
+install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
+install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Buddy project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Network block store that keeps each volume on two servers")
+set(CPACK_PACKAGE_DESCRIPTION "Storage server, controller, NBD gateway, tools and client library.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4), passwd")
+# For `buddy drill`.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
+    "python3, python3-numpy, python3-matplotlib, nftables, iproute2, util-linux")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+include(CPack)

@@ -1,0 +1,30 @@
+#include "cli/admin_command.h"
+
+#include "cli/output.h"
+#include "tools/admin/admin_json.h"
+
+namespace buddy {
+
+Result<> AdminCommand::run(const GlobalOptions& global) {
+  auto client = global.get_config_path().and_then(
+      [](const std::filesystem::path& path) { return AdminClient::connect(path); });
+  RETURN_IF_ERROR(client);
+  client_ = std::move(*client);
+  is_json_ = global.is_json;
+  return execute();
+}
+
+bool AdminCommand::print_if_json(const google::protobuf::Message& message) const {
+  if (is_json_) print_json(convert_to_json(message));
+  return is_json_;
+}
+
+void AdminCommand::report_progress(const std::string& line) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (line == last_progress_line_ || now - last_progress_time_ < 1s) return;
+  last_progress_line_ = line;
+  last_progress_time_ = now;
+  fmt::print(stderr, "{}\n", line);
+}
+
+}  // namespace buddy

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "rpc/admin.pb.h"
+#include "tools/admin/admin_client.h"
+
+namespace buddy {
+
+// A command that talks to the leader.
+class AdminCommand : public Command {
+ protected:
+  virtual Result<> execute() = 0;
+
+  Result<proto::AdminReply> call(const proto::AdminRequest& request) {
+    return client_->call(request);
+  }
+  AdminClient& get_client() { return *client_; }
+  bool is_json() const { return is_json_; }
+
+  // With --json, prints `message` and returns true.
+  bool print_if_json(const google::protobuf::Message& message) const;
+  // Prints a line on standard error, at most once a second and only if it has changed.
+  void report_progress(const std::string& line);
+
+ private:
+  Result<> run(const GlobalOptions& global) final;
+
+  std::unique_ptr<AdminClient> client_;
+  bool is_json_ = false;
+  std::string last_progress_line_;
+  MonotonicTime last_progress_time_ = std::chrono::steady_clock::now();
+};
+
+// Returns "about 2m 5s", or "unknown".
+template <typename Message>
+std::string format_time_to_heal(const Message& message) {
+  if (!message.has_seconds_to_heal()) return "unknown";
+  return "about " + format_duration(std::chrono::ceil<std::chrono::seconds>(
+                        from_seconds(std::min(message.seconds_to_heal(), 1e9))));
+}
+
+}  // namespace buddy

@@ -1,0 +1,101 @@
+// buddy control backup and restore.
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_command.h"
+#include "cli/output.h"
+#include "tools/config/files.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kRestoreChunkBytes = 4 * kMiB;
+constexpr int kMaxAttemptCount = 5;
+
+// A transfer is valid only within one session, so it starts again when the leader changes.
+class TransferCommand : public AdminCommand {
+ protected:
+  void declare_options(OptionList& options) override {
+    options.add("FILE", path_, "The backup file").set_required();
+  }
+
+  // Transfers the chunk at `offset_bytes`, and returns the next offset, or nothing after the last.
+  virtual Result<std::optional<uint64_t>> transfer_chunk(uint64_t offset_bytes) = 0;
+
+  Result<> transfer_all() {
+    uint64_t offset_bytes = 0;
+    for (int attempt_count = 1; attempt_count <= kMaxAttemptCount;) {
+      const uint64_t session_count = get_client().get_session_count();
+      auto next_offset = transfer_chunk(offset_bytes);
+      if (offset_bytes > 0 && session_count != get_client().get_session_count()) {
+        offset_bytes = 0;
+        ++attempt_count;
+        continue;
+      }
+      RETURN_IF_ERROR(next_offset);
+      if (!next_offset->has_value()) return {};
+      offset_bytes = next_offset->value_or(0);
+      report_progress("transferred " + format_size(offset_bytes));
+    }
+    return make_error(ErrorCode::kUnavailable, "the leader changed during each of {} attempts",
+                      kMaxAttemptCount);
+  }
+
+  void print_result(std::string_view verb) const {
+    is_json() ? print_json({{"file", path_}, {"size_bytes", backup_.size()}})
+              : fmt::print("{} {} ({}).\n", verb, path_, format_size(backup_.size()));
+  }
+
+  std::string path_;
+  std::string backup_;
+};
+
+class BackupCommand : public TransferCommand {
+  Result<> execute() override {
+    RETURN_IF_ERROR(transfer_all());
+    RETURN_IF_ERROR(replace_file(path_, backup_, /*is_durable=*/true));
+    print_result("Wrote");
+    return {};
+  }
+
+  Result<std::optional<uint64_t>> transfer_chunk(uint64_t offset_bytes) override {
+    proto::AdminRequest request;
+    request.mutable_read_backup()->set_offset_bytes(offset_bytes);
+    auto reply = call(request);
+    RETURN_IF_ERROR(reply);
+    backup_.resize(offset_bytes);
+    backup_ += reply->backup_chunk().data();
+    if (backup_.size() >= reply->backup_chunk().total_bytes()) return std::nullopt;
+    return backup_.size();
+  }
+};
+
+class RestoreCommand : public TransferCommand {
+  Result<> execute() override {
+    RETURN_IF_ERROR(
+        read_file(path_).map([&](std::string content) { backup_ = std::move(content); }));
+    RETURN_IF_ERROR(transfer_all());
+    print_result("Restored");
+    return {};
+  }
+
+  Result<std::optional<uint64_t>> transfer_chunk(uint64_t offset_bytes) override {
+    proto::AdminRequest request;
+    proto::BackupChunk& chunk = *request.mutable_restore_backup();
+    chunk.set_offset_bytes(offset_bytes);
+    chunk.set_total_bytes(backup_.size());
+    chunk.set_data(backup_.substr(offset_bytes, kRestoreChunkBytes));
+    RETURN_IF_ERROR(call(request));
+    if (offset_bytes + kRestoreChunkBytes >= backup_.size()) return std::nullopt;
+    return offset_bytes + kRestoreChunkBytes;
+  }
+};
+
+const GroupRegistration kGroup("control", "Back up or restore the control plane");
+const CommandRegistration<BackupCommand> kBackup("control backup",
+                                                 "Save the control plane's state");
+const CommandRegistration<RestoreCommand> kRestore(
+    "control restore", "Load a backup into controllers started with --restore on an empty log");
+
+}  // namespace
+}  // namespace buddy

@@ -1,0 +1,107 @@
+// buddy server-admin list, drain, maintenance, activate and remove.
+
+#include "cli/admin_command.h"
+#include "cli/output.h"
+#include "tools/admin/admin_json.h"
+#include "tools/config/cluster_settings.h"
+
+namespace buddy {
+namespace {
+
+void print_servers(const proto::ServerList& list) {
+  std::vector<TableRow> rows = {{"NAME", "ZONE", "RACK", "STATE", "MODE", "COPIES", "PRIMARIES",
+                                 "USED", "RESERVED", "CAPACITY"}};
+  for (const proto::ServerSummary& server : list.servers()) {
+    std::string state = server.state();
+    if (state == "down") state += " " + format_duration(from_seconds(server.absent_seconds()));
+    rows.push_back({server.name(), server.zone(), server.rack(), state,
+                    format_enum_name(proto::ServerMode_Name(server.mode())),
+                    std::to_string(server.copy_count()), std::to_string(server.primary_count()),
+                    format_size(server.used_bytes()), format_size(server.reserved_bytes()),
+                    format_size(server.capacity_bytes())});
+  }
+  print_table(rows);
+}
+
+class ListCommand : public AdminCommand {
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_list_servers();
+    return call(request).map([&](const proto::AdminReply& reply) {
+      is_json() ? print_json(convert_to_json(reply.server_list())["servers"])
+                : print_servers(reply.server_list());
+    });
+  }
+};
+
+class ModeCommand : public AdminCommand {
+ public:
+  explicit ModeCommand(proto::ServerMode mode) : mode_(mode) {}
+
+ private:
+  void declare_options(OptionList& options) override {
+    options.add("NAME", name_, "The server").set_required();
+    if (mode_ == proto::MODE_DRAINING) {
+      options.add_flag("--no-wait", is_wait_skipped_, "Return once the drain has started");
+    }
+    if (mode_ == proto::MODE_REMOVED) {
+      options.add_flag("--force", is_forced_,
+                       "Even if it holds the last copy of acknowledged data");
+    }
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_set_server_mode()->set_name(name_);
+    request.mutable_set_server_mode()->set_mode(mode_);
+    request.mutable_set_server_mode()->set_is_forced(is_forced_);
+    auto reply = call(request);
+    if (reply && mode_ == proto::MODE_DRAINING && !is_wait_skipped_) reply = wait_until_drained();
+    RETURN_IF_ERROR(reply);
+    const proto::ServerList& list = reply->server_list();
+    if (list.servers().empty() || !print_if_json(list.servers(0))) print_servers(list);
+    return {};
+  }
+
+  Result<proto::AdminReply> wait_until_drained() {
+    proto::AdminRequest request;
+    request.mutable_list_servers()->set_name(name_);
+    for (;; get_client().pause(250ms)) {
+      auto reply = call(request);
+      if (!reply || reply->server_list().servers().empty()) return reply;
+      const proto::ServerSummary& server = reply->server_list().servers(0);
+      if (server.copy_count() == 0) return reply;
+      if (server.mode() != proto::MODE_DRAINING) {
+        return make_error(ErrorCode::kCancelled,
+                          "the drain of {} was cancelled with {} copies left", name_,
+                          server.copy_count());
+      }
+      report_progress(fmt::format(
+          "draining {} ({}): {} copies with {} remain; interrupting this "
+          "command does not stop the drain",
+          name_, server.state(), server.copy_count(), format_size(server.used_bytes())));
+    }
+  }
+
+  proto::ServerMode mode_;
+  std::string name_;
+  bool is_forced_ = false;
+  bool is_wait_skipped_ = false;
+};
+
+const GroupRegistration kGroup("server-admin", "Manage storage servers");
+const CommandRegistration<ListCommand> kList("server-admin list", "List the servers");
+const CommandRegistration<ModeCommand> kDrain("server-admin drain", "Move every copy off a server",
+                                              proto::MODE_DRAINING);
+const CommandRegistration<ModeCommand> kMaintenance(
+    "server-admin maintenance", "Announce an absence, so that the server's copies are awaited",
+    proto::MODE_MAINTENANCE);
+const CommandRegistration<ModeCommand> kActivate("server-admin activate",
+                                                 "End a drain, maintenance or removal",
+                                                 proto::MODE_ACTIVE);
+const CommandRegistration<ModeCommand> kRemove(
+    "server-admin remove", "Declare a server permanently lost, which skips the wait for it",
+    proto::MODE_REMOVED);
+
+}  // namespace
+}  // namespace buddy

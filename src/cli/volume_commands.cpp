@@ -1,0 +1,267 @@
+// buddy volume create, list, show, resize, limit and delete.
+
+#include <fmt/ranges.h>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "cli/admin_command.h"
+#include "cli/output.h"
+#include "tools/admin/admin_json.h"
+#include "tools/config/cluster_settings.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kCreateBatchSize = 10'000;
+
+std::string format_state(proto::VolumeState state) {
+  return format_enum_name(proto::VolumeState_Name(state));
+}
+
+std::string format_retained(const proto::VolumeDescription& volume) {
+  return fmt::to_string(fmt::join(volume.retained(), ","));
+}
+
+std::string format_limits(const proto::VolumeLimits& limits) {
+  std::vector<std::string> parts;
+  if (const uint64_t limit = limits.max_operations_per_second()) {
+    parts.push_back(fmt::format("{} IOPS", limit));
+  }
+  if (const uint64_t limit = limits.max_bytes_per_second()) parts.push_back(format_rate(limit));
+  return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+void print_copies(const proto::VolumeDescription& volume) {
+  std::vector<TableRow> rows = {{"SERVER", "ZONE", "ROLE", "CONDITION", "COMPLETE", "COVERAGE"}};
+  for (const proto::CopyDescription& copy : volume.copies()) {
+    const char* reachability = copy.is_reachable() ? "reachable" : "unreachable";
+    rows.push_back({copy.server(), copy.zone(), copy.role(), copy.is_lost() ? "lost" : reachability,
+                    copy.is_complete() ? "yes" : "no", copy.coverage()});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_volume(const proto::VolumeDescription& volume) {
+  std::vector<TableRow> rows = {
+      {"Name:", volume.name()},
+      {"Size:",
+       fmt::format("{} ({} bytes)", format_size(volume.size_bytes()), volume.size_bytes())},
+      {"State:", format_state(volume.state())},
+      {"Primary:", volume.primary()},
+      {"Buddy:", volume.buddy()},
+      {"Retained:", format_retained(volume)},
+      {"Epoch:", std::to_string(volume.epoch())},
+      {"Limits:", format_limits(volume.limits())}};
+  if (volume.state() != proto::VOLUME_HEALTHY) {
+    rows.push_back({"Reason:", volume.reason()});
+    rows.push_back({"Waiting for:", volume.waiting_for()});
+    rows.push_back({"Time to heal:", format_time_to_heal(volume)});
+  }
+  if (volume.fill_estimated_bytes() > 0) {
+    rows.push_back(
+        {"Re-copied:", fmt::format("{} of about {}", format_size(volume.fill_sent_bytes()),
+                                   format_size(volume.fill_estimated_bytes()))});
+  }
+  print_table(rows);
+  if (!volume.copies().empty()) print_copies(volume);
+}
+
+class VolumeCommand : public AdminCommand {
+ protected:
+  void declare_options(OptionList& options) override {
+    options.add("NAME", name_, "The volume's name, which is also its NBD export").set_required();
+  }
+
+  Result<> call_and_print(const proto::AdminRequest& request) {
+    return call(request).map([&](const proto::AdminReply& reply) {
+      if (!print_if_json(reply.volume())) print_volume(reply.volume());
+    });
+  }
+
+  Result<> show_volume() {
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(name_);
+    return call_and_print(request);
+  }
+
+  void declare_limits(OptionList& options) {
+    options.add("--iops", max_operations_per_second_, "Limit on requests per second; 0 is none");
+    options.add_rate("--bandwidth", max_bytes_per_second_, "Limit on throughput; 0 is none");
+  }
+
+  template <typename Message>
+  void set_limits(Message& message) const {
+    if (max_operations_per_second_)
+      message.set_max_operations_per_second(*max_operations_per_second_);
+    if (max_bytes_per_second_) message.set_max_bytes_per_second(*max_bytes_per_second_);
+  }
+
+  std::string name_;
+  std::optional<uint64_t> max_operations_per_second_;
+  std::optional<uint64_t> max_bytes_per_second_;
+};
+
+class CreateCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add_size("--size", size_bytes_, "Size, such as 1G, 20GiB or 500GB").set_required();
+    options.add("--count", count_, "Create NAME0 to NAME<count - 1> instead of NAME");
+    options.add("--zone", zone_, "Preferred zone of the primary");
+    declare_limits(options);
+  }
+
+  Result<> execute() override {
+    const uint64_t count = count_.value_or(1);
+    if (count == 0)
+      return make_error(ErrorCode::kInvalidArgument, "--count 0: expected at least 1");
+    for (uint64_t first_index = 0; first_index < count; first_index += kCreateBatchSize) {
+      report_progress(fmt::format("created {} of {} volumes", first_index, count));
+      auto reply = call(make_request(first_index, std::min(count, first_index + kCreateBatchSize)));
+      if (!reply && first_index > 0) {
+        reply.error().message +=
+            fmt::format(" ({0}0 to {0}{1} were created)", name_, first_index - 1);
+      }
+      RETURN_IF_ERROR(reply);
+    }
+    return print_result();
+  }
+
+  proto::AdminRequest make_request(uint64_t first_index, uint64_t end_index) const {
+    proto::AdminRequest request;
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      proto::VolumeSpecification& volume = *request.mutable_create_volumes()->add_volumes();
+      volume.set_name(count_ ? name_ + std::to_string(index) : name_);
+      volume.set_size_bytes(size_bytes_);
+      volume.set_preferred_zone(zone_);
+      set_limits(*volume.mutable_limits());
+    }
+    return request;
+  }
+
+  Result<> print_result() {
+    if (!count_ && is_json()) return show_volume();
+    if (!count_) {
+      fmt::print("Created {} ({}).\n", name_, format_size(size_bytes_));
+    } else if (is_json()) {
+      print_json({{"prefix", name_}, {"count", *count_}, {"size_bytes", size_bytes_}});
+    } else {
+      fmt::print("Created {0}0 to {0}{1} ({2} each).\n", name_, *count_ - 1,
+                 format_size(size_bytes_));
+    }
+    return {};
+  }
+
+  uint64_t size_bytes_ = 0;
+  std::optional<uint64_t> count_;
+  std::string zone_;
+};
+
+Result<proto::VolumeState> parse_state(const std::string& text) {
+  proto::VolumeState state{};
+  if (proto::VolumeState_Parse("VOLUME_" + boost::to_upper_copy(text), &state)) return state;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid state '{}': expected healthy, degraded or unavailable", text);
+}
+
+class ListCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    options.add_parsed("--state", state_, "Only healthy, degraded or unavailable volumes", "STATE",
+                       parse_state, format_state);
+    options.add("--server", server_, "Only volumes with a copy on this server");
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    proto::ListVolumes& query = *request.mutable_list_volumes();
+    query.set_server(server_);
+    if (state_) query.set_state(*state_);
+    do {
+      auto reply = call(request);
+      RETURN_IF_ERROR(reply);
+      for (const auto& volume : reply->volume_page().volumes()) add_volume(volume);
+      query.set_after_name(reply->volume_page().next_after_name());
+    } while (!query.after_name().empty());
+
+    is_json() ? print_json(entries_) : print_table(rows_);
+    return {};
+  }
+
+  void add_volume(const proto::VolumeDescription& volume) {
+    if (!is_json()) {
+      rows_.push_back({volume.name(), format_size(volume.size_bytes()),
+                       format_state(volume.state()), volume.primary(), volume.buddy(),
+                       format_retained(volume), volume.reason()});
+      return;
+    }
+    auto& entry = entries_.emplace_back(convert_to_json(volume));
+    // Only `volume show` has these.
+    for (const char* key :
+         {"fill_estimated_bytes", "fill_sent_bytes", "copies", "seconds_to_heal", "waiting_for"}) {
+      entry.erase(key);
+    }
+  }
+
+  std::optional<proto::VolumeState> state_;
+  std::string server_;
+  nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
+  std::vector<TableRow> rows_ = {
+      {"NAME", "SIZE", "STATE", "PRIMARY", "BUDDY", "RETAINED", "REASON"}};
+};
+
+class ShowCommand : public VolumeCommand {
+  Result<> execute() override { return show_volume(); }
+};
+
+class ResizeCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add_size("--size", size_bytes_, "New size, at least the current one").set_required();
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_resize_volume()->set_name(name_);
+    request.mutable_resize_volume()->set_size_bytes(size_bytes_);
+    return call_and_print(request);
+  }
+
+  uint64_t size_bytes_ = 0;
+};
+
+class LimitCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    declare_limits(options);
+  }
+
+  Result<> execute() override {
+    if (!max_operations_per_second_ && !max_bytes_per_second_) {
+      return make_error(ErrorCode::kInvalidArgument, "give --iops, --bandwidth or both");
+    }
+    proto::AdminRequest request;
+    request.mutable_set_volume_limits()->set_name(name_);
+    set_limits(*request.mutable_set_volume_limits());
+    return call_and_print(request);
+  }
+};
+
+class DeleteCommand : public VolumeCommand {
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_delete_volume()->set_name(name_);
+    RETURN_IF_ERROR(call(request));
+    is_json() ? print_json({{"deleted", name_}}) : fmt::print("Deleted {}.\n", name_);
+    return {};
+  }
+};
+
+const GroupRegistration kGroup("volume", "Manage volumes");
+const CommandRegistration<CreateCommand> kCreate("volume create", "Create thin volumes");
+const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
+const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
+const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
+const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
+const CommandRegistration<DeleteCommand> kDelete("volume delete", "Delete a volume and its data");
+
+}  // namespace
+}  // namespace buddy

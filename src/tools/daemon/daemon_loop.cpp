@@ -1,0 +1,30 @@
+#include "tools/daemon/daemon_loop.h"
+
+#include <unistd.h>
+
+#include "runtime/daemon_log.h"
+#include "tools/cluster/background_process.h"
+
+namespace buddy {
+
+Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config) {
+  install_daemon_log(config.log_level);
+  return create_event_loop();
+}
+
+Result<> run_daemon_loop(EventLoop& loop, const DaemonConfig& config, MetricCollector collect,
+                         const std::function<void()>& shut_down) {
+  auto endpoint = start_metrics_endpoint(loop, config.metrics_address, std::move(collect));
+  RETURN_IF_ERROR(endpoint);
+  loop.set_termination_handler([shut_down, is_stopping = false]() mutable {
+    if (std::exchange(is_stopping, true)) return;
+    log_event(LogLevel::kInfo, "daemon_stopping", "pid={}", getpid());
+    shut_down();
+  });
+  log_event(LogLevel::kInfo, "daemon_started", "pid={}", getpid());
+  notify_ready();
+  loop.run();
+  return {};
+}
+
+}  // namespace buddy

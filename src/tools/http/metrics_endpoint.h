@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/metrics.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// Passes the current samples to its argument, at once or later.
+using MetricCollector = std::function<void(std::function<void(MetricList)>)>;
+
+// Prometheus's text format, with the samples of each name together.
+std::string format_metrics(MetricList metrics);
+
+// Serves /metrics until the result is destroyed. Returns null if `address` is empty.
+Result<std::unique_ptr<Listener>> start_metrics_endpoint(Runtime& runtime,
+                                                         const std::string& address,
+                                                         MetricCollector collect);
+
+}  // namespace buddy

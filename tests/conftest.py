@@ -1,0 +1,40 @@
+"""Fixtures of the end-to-end tests. Each test has its own clusters, so `pytest -n` is safe."""
+
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+
+@pytest.fixture
+def scratch_directory():
+    """Unlike tmp_path, it is short enough for Unix sockets and is deleted after the test."""
+    with tempfile.TemporaryDirectory(prefix="buddy-test-") as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
+def create_cluster(scratch_directory):
+    """Returns a function that starts a cluster with the given `cluster up` arguments."""
+    clusters = []
+
+    def create(*arguments, directory=None, **run_options):
+        cluster = Cluster(directory or scratch_directory / f"cluster{len(clusters)}", **run_options)
+        clusters.append(cluster)
+        cluster.up(*arguments)
+        return cluster
+
+    yield create
+    for cluster in clusters:
+        cluster.run("cluster", "down", "--dir", cluster.directory, check=False)
+        cluster.print_logs()  # pytest shows the output only if the test failed.
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """A running cluster with two servers in each zone."""
+    return create_cluster("--servers", 6)

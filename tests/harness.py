@@ -1,0 +1,146 @@
+"""Drives the `buddy` executable and local clusters from end-to-end tests."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import nbd
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+BUDDY = Path(os.environ.get("BUDDY_EXECUTABLE", REPOSITORY / "build/release/buddy"))
+KIB = 1024
+MIB = 1024 * KIB
+GIB = 1024 * MIB
+
+
+def wait_until(condition, description, timeout_seconds=60):
+    """Polls `condition` and returns its first truthy result."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"not within {timeout_seconds} s: {description}"
+        time.sleep(0.1)
+    return result
+
+
+def run_buddy(*arguments, config=None, check=True, executable=BUDDY, **options):
+    """Runs one command. `config` is passed as BUDDY_CONFIG."""
+    environment = {key: value for key, value in os.environ.items() if key != "BUDDY_CONFIG"}
+    if config is not None:
+        environment["BUDDY_CONFIG"] = str(config)
+    command = [str(executable), *map(str, arguments)]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300,
+                            **options)
+    assert not check or result.returncode == 0, f"{command}: {result.stderr}"
+    return result
+
+
+def get_error(result):
+    """Returns the message of a command that must have failed with one line on standard error."""
+    assert result.returncode in (1, 2), result
+    assert result.stdout == ""
+    assert result.stderr.startswith("error: ") and result.stderr.count("\n") == 1, result.stderr
+    return result.stderr
+
+
+class Cluster:
+    """A local cluster in `directory`. `run_options` go to run_buddy."""
+
+    def __init__(self, directory, **run_options):
+        self.directory = Path(directory)
+        self.config = self.directory / "cluster.toml"
+        self.socket = self.directory / "nbd.sock"
+        self.run_options = run_options
+
+    def run(self, *arguments, check=True):
+        return run_buddy(*arguments, config=self.config, check=check, **self.run_options)
+
+    def run_json(self, *arguments):
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def run_failing(self, *arguments):
+        return get_error(self.run(*arguments, check=False))
+
+    def up(self, *arguments):
+        return self.run("cluster", "up", "--dir", self.directory, *arguments)
+
+    def down(self):
+        self.run("cluster", "down", "--dir", self.directory)
+
+    def start(self, *names):
+        self.run("cluster", "start", "--dir", self.directory, *names)
+
+    def stop(self, *names):
+        """Stops the processes with SIGTERM, and waits for them to exit."""
+        self.run("cluster", "stop", "--dir", self.directory, *names)
+
+    def kill(self, *names):
+        """Stops the processes with SIGKILL, and waits for them to exit."""
+        self.run("cluster", "stop", "--dir", self.directory, "--timeout", "0", *names)
+
+    def destroy(self, *names):
+        """Kills the processes and deletes their data directories."""
+        self.kill(*names)
+        processes = self.get_processes()
+        subprocess.run(["rm", "-r", *(processes[name]["data_directory"] for name in names)],
+                       check=True)
+
+    def send_signal(self, signal_number, *names):
+        processes = self.get_processes()
+        for name in names:
+            os.kill(processes[name]["pid"], signal_number)
+
+    def pause(self, *names):
+        self.send_signal(signal.SIGSTOP, *names)
+
+    def resume(self, *names):
+        self.send_signal(signal.SIGCONT, *names)
+
+    def get_processes(self, role=None):
+        """Returns the entries of `cluster ps` by name."""
+        entries = self.run_json("cluster", "ps", "--dir", self.directory)
+        return {entry["name"]: entry for entry in entries if role in (None, entry["role"])}
+
+    def get_servers(self):
+        return {server["name"]: server for server in self.run_json("server-admin", "list")}
+
+    def get_status(self):
+        return self.run_json("status")
+
+    def get_volume(self, name):
+        return self.run_json("volume", "show", name)
+
+    def create_volume(self, name, size="64M", *arguments):
+        return self.run_json("volume", "create", name, "--size", size, *arguments)
+
+    def wait_until_healthy(self, timeout_seconds=120):
+        self.run("status", "--wait", timeout_seconds)
+
+    def get_uri(self, volume_name):
+        return f"nbd+unix:///{volume_name}?socket={self.socket}"
+
+    @contextlib.contextmanager
+    def connect(self, volume_name):
+        """Yields a libnbd handle that is connected through the gateway."""
+        handle = nbd.NBD()
+        handle.connect_uri(self.get_uri(volume_name))
+        yield handle
+        handle.shutdown()
+
+    def write_volume(self, name, data, offset=0):
+        with self.connect(name) as handle:
+            for start in range(0, len(data), 4 * MIB):
+                handle.pwrite(data[start:start + 4 * MIB], offset + start)
+
+    def read_volume(self, name, length, offset=0):
+        with self.connect(name) as handle:
+            return b"".join(handle.pread(min(4 * MIB, length - start), offset + start)
+                            for start in range(0, length, 4 * MIB))
+
+    def print_logs(self, line_count=25):
+        for path in sorted((self.directory / "logs").glob("*.log")):
+            lines = path.read_text(errors="replace").splitlines()
+            print(f"--- {path.name}", *lines[-line_count:], sep="\n")
