@@ -1,1 +1,1 @@
-add_component(control buddy_rpc)
+add_component(control buddy_rpc OpenSSL::SSL)

@@ -30,6 +30,16 @@ Result<> sync_parent_directory(const std::string& path) {
   return {};
 }
 
+Result<> create_private_directory(const std::string& path) {
+  std::error_code ignored;  // mkdir reports the consequence.
+  if (std::filesystem::is_directory(path, ignored)) return {};
+  std::filesystem::path directory = std::filesystem::absolute(path).lexically_normal();
+  if (!directory.has_filename()) directory = directory.parent_path();
+  std::filesystem::create_directories(directory.parent_path(), ignored);
+  if (mkdir(directory.c_str(), 0700) != 0) return make_file_error("create", path);
+  return sync_parent_directory(directory);
+}
+
 Result<> create_private_file(const std::string& path, std::string_view content) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open()) return make_file_error("create", path);

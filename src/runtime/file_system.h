@@ -12,6 +12,9 @@ namespace buddy {
 // Makes the creation, removal or renaming of `path` durable.
 Result<> sync_parent_directory(const std::string& path);
 
+// Durably creates a directory that only its owner can access, and its parents, unless it exists.
+Result<> create_private_directory(const std::string& path);
+
 // Durably creates a file that only its owner can access. Fails if `path` exists.
 Result<> create_private_file(const std::string& path, std::string_view content);
 

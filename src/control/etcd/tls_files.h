@@ -1,14 +1,16 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 
 namespace buddy {
 
-// The PEM files with which controllers and etcd members authenticate each other.
+// The PEM files of the certificate authority that the control-plane hosts share. Whoever holds the
+// key may use etcd: controllers present the authority's own certificate, and each etcd member
+// issues itself one for its addresses.
 struct TlsFiles {
-  std::string authority_path;
   std::string certificate_path;
   std::string key_path;
 };
@@ -16,8 +18,11 @@ struct TlsFiles {
 // The paths of the files that generate_tls_files writes to `directory`.
 TlsFiles get_tls_files(const std::string& directory);
 
-// Creates a certificate authority and one certificate that every controller and etcd member uses,
-// whatever its address. The files are readable by their owner only. Never overwrites a file.
+// Creates a certificate authority, readable by its owner only. Never overwrites a file.
 Result<> generate_tls_files(const std::string& directory);
+
+// Returns a new key and its certificate for `hosts`, which are names or IP addresses, as PEM.
+Result<std::string> issue_member_certificate(const TlsFiles& authority,
+                                             const std::vector<std::string>& hosts);
 
 }  // namespace buddy

@@ -92,7 +92,7 @@ Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
   if (!is_client_only) files.emplace_back(kClusterKeyFile);
   if (roles.contains(Role::kEtcd)) {
     const TlsFiles tls = get_tls_files(kTlsDirectory);
-    files.insert(files.end(), {tls.authority_path, tls.certificate_path, tls.key_path});
+    files.insert(files.end(), {tls.certificate_path, tls.key_path});
   }
   for (const fs::path& file : files) {
     RETURN_IF_ERROR(copy_credential(credentials / file, host_directory / file));

@@ -1,0 +1,54 @@
+#pragma once
+
+// Whether an etcd member may start under its old identity while no majority is healthy.
+//
+// Raft assumes that a member never forgets. The rules here keep every committed entry as long as at
+// most one member's disk has been rolled back, emptied or damaged. docs/etcd.md has the argument.
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace buddy {
+
+// The last entry of a Raft log, ordered as Raft orders candidates.
+struct RaftPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const RaftPosition&) const = default;
+};
+
+// Launchers exchange the values: append, never renumber.
+enum class MemberState {
+  kUnreachable,
+  // No usable data.
+  kEmpty,
+  // No data, and authorized to form a new cluster.
+  kEmptyAuthorized,
+  // Has data that may have been rolled back.
+  kUnproven,
+  // Has data that is known to be current. It starts without asking, so it counts as running.
+  kProven,
+  // etcd runs, but its cluster has not yet had a majority.
+  kBootstrapping,
+  kRunning,
+};
+
+struct MemberReport {
+  std::string name;
+  MemberState state = MemberState::kUnreachable;
+  RaftPosition position;  // For kUnproven.
+};
+
+enum class StartAction { kWait, kBootstrap, kRestart };
+
+struct StartDecision {
+  StartAction action;
+  std::string reason;
+};
+
+StartDecision decide_start(const MemberReport& self, const std::vector<MemberReport>& peers);
+
+}  // namespace buddy
