@@ -89,7 +89,7 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
 
   void connect(const std::vector<tcp::endpoint>& endpoints) {
     asio::async_connect(connection->stream.next_layer(), endpoints,
-                        bind_step([this](const tcp::endpoint&) { start_handshake(); }));
+                        bind_step([this](const auto&) { start_handshake(); }));
   }
 
   void start_handshake() {
