@@ -1,0 +1,86 @@
+"""The parts of the drill that need no cluster: scenarios, steps, exemptions and socket counters."""
+
+import socket
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(ROOT / "src/tools/drill"))
+
+from buddy_drill import faults, socket_counters, stall_conditions  # noqa: E402
+from buddy_drill.commands import DrillError  # noqa: E402
+from buddy_drill.scenario import Event, Scenario, load_scenario  # noqa: E402
+from buddy_drill.topology import Process, TargetSelector  # noqa: E402
+
+CLIENT = Process("client", "client", "")
+SERVERS = [Process(f"s{index}", "server", f"z{index % 3}", f"r{index % 6}") for index in range(9)]
+CONTROLLERS = [Process(f"c{index}", "controller", f"z{index}") for index in range(3)]
+PLACEMENT = {"v01": ("s0", "s1"), "v02": ("s0", "s2"), "v12": ("s1", "s2")}
+
+
+def plan_steps(*events):
+    selector = TargetSelector(SERVERS + CONTROLLERS, leader_zone="z0", seed=1)
+    return faults.plan_steps(Scenario(events=list(events)), selector)
+
+
+def find_exempt_volumes(*events, healthy_times=()):
+    clients = dict.fromkeys(PLACEMENT, CLIENT)
+    steps = plan_steps(*events)
+    return stall_conditions.find_exempt_volumes(PLACEMENT, clients, steps, healthy_times)
+
+
+def test_every_shipped_scenario_loads():
+    paths = list((ROOT / "scenarios").glob("*.toml"))
+    assert paths
+    for path in paths:
+        assert load_scenario(path, []).events
+
+
+@pytest.mark.parametrize(
+    "override, message",
+    [
+        ("load.rat=1", "unknown key load.rat"),
+        ("load.rate=fast", "load.rate is 'fast'"),
+        ("events.0.action=explode", "action 'explode'"),
+        ("events.7.at=1", "no table for events.7.at"),
+        ("limits.stall=1", "limits.stall"),
+    ],
+)
+def test_scenario_error_names_key_and_value(override, message):
+    with pytest.raises(DrillError, match=message):
+        load_scenario(ROOT / "scenarios/short.toml", [override])
+
+
+def test_one_by_one_event_becomes_one_step_per_target():
+    steps = plan_steps(Event(5, "terminate", ["r0"], duration=2, one_by_one=True, period=10))
+    assert [(step.at, step.get_server_names()) for step in steps] == [(5, {"s0"}), (15, {"s6"})]
+    assert faults.get_outage_period(steps) == (5, 17)
+
+
+def test_only_double_failures_are_exempt():
+    first = Event(5, "partition", ["leader-zone"], duration=10)
+    second = Event(20, "kill", ["s1"], duration=10)
+    assert find_exempt_volumes(first) == set()
+    assert find_exempt_volumes(first, second) == {"v01"}
+    assert find_exempt_volumes(first, second, healthy_times=[4, 18]) == set()
+    assert find_exempt_volumes(first, Event(20, "terminate", ["s1"])) == set()
+    assert find_exempt_volumes(first, Event(10, "kill", ["c1"])) == set(PLACEMENT)
+
+
+def test_socket_counters_attribute_bytes_to_links(monkeypatch):
+    monkeypatch.setattr(socket_counters, "find_server_name", lambda pid: "s0")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        host, port = listener.getsockname()
+        counters = socket_counters.SocketCounters({f"{host}:{port}": SERVERS[3], "": SERVERS[0]})
+        with socket.create_connection((host, port)) as sender, listener.accept()[0] as receiver:
+            sender.sendall(bytes(5000))
+            receiver.recv(5000, socket.MSG_WAITALL)
+            # The reply carries the acknowledgement.
+            receiver.sendall(b"x")
+            sender.recv(1)
+            counters.read_totals()
+            totals = counters.read_totals()
+    links = ("server/s0/out", "server/s3/in", "rack/z0/r0/out", "rack/z0/r3/in")
+    assert totals == pytest.approx(dict.fromkeys(links, 5000), abs=1)
