@@ -113,11 +113,11 @@ Result<> parse_setting(const std::string& key, const std::string& text,
 proto::ClusterSettings read_settings(ConfigTable& table) {
   proto::ClusterSettings settings;
   for (const FieldDescriptor* field : get_fields()) {
-    table.read_scalar(field->name(),
-                      [&](const std::string& text) { return parse_field(*field, text, settings); });
-  }
-  if (const auto merged = merge_settings(make_default_settings(), settings); !merged) {
-    table.reject("*", merged.error().message);
+    table.read_scalar(field->name(), [&](const std::string& text) -> Result<> {
+      RETURN_IF_ERROR(parse_field(*field, text, settings));
+      RETURN_IF_ERROR(merge_settings(make_default_settings(), settings));
+      return {};
+    });
   }
   return settings;
 }

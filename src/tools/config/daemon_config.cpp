@@ -11,7 +11,7 @@
 namespace buddy {
 namespace {
 
-constexpr uint64_t kMinLoopCapacityBytes = 256 * kMiB;
+constexpr uint64_t kMinLoopCapacityBytes = 16 * kMiB;
 constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 // The share of the file system that a server uses unless `capacity` is set.
 constexpr uint64_t kDefaultCapacityPercent = 90;

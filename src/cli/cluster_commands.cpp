@@ -1,0 +1,229 @@
+// buddy cluster up, ps, start, stop and down.
+
+#include <sys/un.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "tools/cluster/local_cluster.h"
+
+namespace buddy {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr uint32_t kMaxServerCount = 7000;
+
+Json describe_processes(const LocalCluster& cluster, const LocalCluster::ProcessList& processes) {
+  Json entries = Json::array();
+  for (const ProcessSpecification* process : processes) {
+    const auto pid = cluster.get_pid(*process);
+    entries.push_back({{"name", process->name},
+                       {"role", get_role_name(process->role)},
+                       {"zone", process->zone},
+                       {"pid", pid ? Json(*pid) : Json()},
+                       {"data_directory", cluster.get_data_directory(*process).string()},
+                       {"rack", process->rack},
+                       {"host", process->host},
+                       {"first_port", process->first_port},
+                       {"last_port", process->get_last_port()},
+                       {"fill_ports", process->get_fill_ports()},
+                       {"metrics_address", process->get_metrics_address()},
+                       {"dashboard_address", process->get_dashboard_address()},
+                       {"log_file", cluster.get_log_path(*process).string()}});
+  }
+  return entries;
+}
+
+void print_processes(const GlobalOptions& global, const LocalCluster& cluster,
+                     const LocalCluster::ProcessList& processes) {
+  if (global.is_json) return print_json(describe_processes(cluster, processes));
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "ZONE", "RACK", "PID", "ADDRESS"}};
+  for (const ProcessSpecification* process : processes) {
+    const auto pid = cluster.get_pid(*process);
+    rows.push_back({process->name, get_role_name(process->role), process->zone, process->rack,
+                    pid ? std::to_string(*pid) : "stopped", process->get_address()});
+  }
+  print_table(rows);
+}
+
+class ClusterCommand : public Command {
+ protected:
+  void declare_options(OptionList& options) override {
+    options.add("--dir", directory_, "The cluster's directory").set_required();
+  }
+
+  Result<> run(const GlobalOptions& global) override {
+    return LocalCluster::open(directory_).and_then([&](const LocalCluster& cluster) {
+      return run_on(cluster, global);
+    });
+  }
+
+  virtual Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) = 0;
+
+  std::string directory_;
+};
+
+class UpCommand : public ClusterCommand {
+  void declare_options(OptionList& options) override {
+    ClusterCommand::declare_options(options);
+    options.add("--servers", topology_.server_count,
+                "Number of servers; a higher one adds servers to an existing cluster [default: 9]");
+    options.add("--servers-per-rack", topology_.servers_per_rack, "Servers in each rack");
+    options.add_size("--capacity", capacity_bytes_, "Sparse capacity of a server [default: 8 TiB]");
+    options.add_size("--cache", cache_bytes_, "Cache of each event loop [default: 64 MiB]");
+    options.add("--loops", loop_count_, "Event loops of a server [default: 1]");
+    options.add("--set", topology_.assignments,
+                "ROLE.KEY=VALUE for a daemon's configuration, or settings.KEY=VALUE");
+    options.add("--network-namespaces", topology_.network_namespace_directory,
+                "Give each host an address in 10.0.0.0/8, in the namespace TEXT/<address>");
+    options.add_flag("--no-start", is_start_skipped_, "Only write the cluster's files");
+    options.add_duration("--timeout", timeout_, "How long to wait until volumes can be created");
+  }
+
+  Result<> run(const GlobalOptions& global) override {
+    const uint32_t server_count = topology_.server_count.value_or(kDefaultLocalServerCount);
+    if (server_count < 2 || server_count > kMaxServerCount) {
+      return make_error(ErrorCode::kInvalidArgument, "--servers {}: expected 2 to {}", server_count,
+                        kMaxServerCount);
+    }
+    if (topology_.servers_per_rack == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "--servers-per-rack 0: expected at least 1");
+    }
+    for (const auto& [key, value] : {std::pair("capacity", capacity_bytes_),
+                                     {"cache", cache_bytes_},
+                                     {"loops", loop_count_}}) {
+      if (value) topology_.assignments.push_back(fmt::format("server.{}={}", key, *value));
+    }
+    if (!topology_.assignments.empty() && LocalCluster::open(directory_)) {
+      fmt::print(stderr,
+                 "warning: --capacity, --cache, --loops and --set apply only to a new cluster; "
+                 "edit {}/topology.toml instead\n",
+                 directory_);
+    }
+    return LocalCluster::open_or_create(directory_, topology_)
+        .and_then([&](const LocalCluster& cluster) { return run_on(cluster, global); });
+  }
+
+  Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
+    auto started = cluster.start(is_start_skipped_ ? LocalCluster::ProcessList()
+                                                   : cluster.get_all_processes());
+    const Result<> result = started.and_then([&](const auto& processes) {
+      return is_start_skipped_ ? Result<>() : cluster.wait_until_ready(processes, timeout_);
+    });
+    if (!result) {
+      return make_error(result.error().code, "{} (`buddy cluster down --dir {}` stops the rest)",
+                        result.error().message, directory_);
+    }
+    print_summary(cluster, started->size(), global);
+    return {};
+  }
+
+  static void print_summary(const LocalCluster& cluster, size_t started_count,
+                            const GlobalOptions& global) {
+    const Topology& topology = cluster.get_topology();
+    const std::string config_path = cluster.get_client_config_path();
+    const std::string socket_path = cluster.get_socket_path();
+    const std::string dashboard_url = fmt::format(
+        "http://{}/", topology.get_processes(Role::kController).front()->get_dashboard_address());
+    if (socket_path.size() >= sizeof(sockaddr_un::sun_path)) {
+      fmt::print(stderr,
+                 "warning: {} exceeds the {} bytes of a Unix socket address; NBD clients need a "
+                 "relative path or a symbolic link to it\n",
+                 socket_path, sizeof(sockaddr_un::sun_path) - 1);
+    }
+    if (global.is_json) {
+      return print_json({{"started_count", started_count},
+                         {"config", config_path},
+                         {"socket", socket_path},
+                         {"dashboard", dashboard_url}});
+    }
+    fmt::print("Started {} of {} processes.\n", started_count, topology.processes.size());
+    print_table({{"Commands:", "export BUDDY_CONFIG=" + config_path},
+                 {"Volumes:", "nbd+unix:///NAME?socket=" + socket_path},
+                 {"Dashboard:", dashboard_url}});
+  }
+
+  LocalTopologyOptions topology_;
+  std::optional<uint64_t> capacity_bytes_;
+  std::optional<uint64_t> cache_bytes_;
+  std::optional<uint64_t> loop_count_;
+  bool is_start_skipped_ = false;
+  Duration timeout_ = 2min;
+};
+
+class PsCommand : public ClusterCommand {
+  Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
+    print_processes(global, cluster, cluster.get_all_processes());
+    return {};
+  }
+};
+
+class StartCommand : public ClusterCommand {
+  void declare_options(OptionList& options) override {
+    ClusterCommand::declare_options(options);
+    options.add("NAME", names_, "Processes, as in `cluster ps`").set_required();
+    options.add("--flag", flags_, "A flag for the daemon, without dashes, such as restore");
+  }
+
+  Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
+    auto processes = cluster.find_processes(names_);
+    RETURN_IF_ERROR(processes);
+    // A process that has just received SIGTERM is about to exit.
+    if (!cluster.wait_for_exit(*processes, 3s)) {
+      fmt::print(stderr, "warning: processes that are already running are left as they are\n");
+    }
+    for (std::string& flag : flags_) flag.insert(0, "--");
+    RETURN_IF_ERROR(cluster.start(*processes, flags_));
+    print_processes(global, cluster, *processes);
+    return {};
+  }
+
+  std::vector<std::string> names_;
+  std::vector<std::string> flags_;
+};
+
+class StopCommand : public ClusterCommand {
+  void declare_options(OptionList& options) override {
+    ClusterCommand::declare_options(options);
+    options.add("NAME", names_, "Processes, as in `cluster ps`").set_required();
+    options.add_duration("--timeout", timeout_, "Time from SIGTERM to SIGKILL; 0 kills at once");
+  }
+
+  Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
+    auto processes = cluster.find_processes(names_);
+    RETURN_IF_ERROR(processes);
+    RETURN_IF_ERROR(cluster.stop(*processes, timeout_));
+    print_processes(global, cluster, *processes);
+    return {};
+  }
+
+  std::vector<std::string> names_;
+  Duration timeout_ = 30s;
+};
+
+class DownCommand : public ClusterCommand {
+  Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {
+    RETURN_IF_ERROR(cluster.stop_all());
+    if (global.is_json) {
+      print_processes(global, cluster, cluster.get_all_processes());
+    } else {
+      fmt::print("Stopped. The data remains in {}.\n", directory_);
+    }
+    return {};
+  }
+};
+
+const GroupRegistration kGroup("cluster", "Run a cluster on this machine");
+const CommandRegistration<UpCommand> kUp(
+    "cluster up", "Create the cluster if needed, and start the processes that are not running");
+const CommandRegistration<PsCommand> kPs("cluster ps", "List the processes");
+const CommandRegistration<StartCommand> kStart("cluster start",
+                                               "Start stopped or killed processes");
+const CommandRegistration<StopCommand> kStop("cluster stop", "Stop processes gracefully");
+const CommandRegistration<DownCommand> kDown("cluster down",
+                                             "Stop every process and keep the data");
+
+}  // namespace
+}  // namespace buddy

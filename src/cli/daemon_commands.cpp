@@ -1,0 +1,55 @@
+// buddy server, controller, gateway and etcd.
+
+#include "cli/command.h"
+#include "runtime/daemon_log.h"
+#include "tools/config/files.h"
+#include "tools/daemon/daemons.h"
+
+namespace buddy {
+namespace {
+
+class ServerCommand : public Command {
+  Result<> run(const GlobalOptions& global) override {
+    return global.get_config_path().and_then(load_server_config).and_then(run_server);
+  }
+};
+
+class GatewayCommand : public Command {
+  Result<> run(const GlobalOptions& global) override {
+    return global.get_config_path().and_then(load_gateway_config).and_then(run_gateway);
+  }
+};
+
+class EtcdCommand : public Command {
+  void declare_options(OptionList& options) override {
+    options.add_flag("--authorize-bootstrap", is_authorizing_,
+                     "Permit this member to form a new cluster at its next start, and exit");
+    options.add_flag("--trust-disk", is_disk_trusted_,
+                     "Assert that the data directory was not rolled back");
+    options.add_flag("--sole-survivor", is_sole_survivor_,
+                     "Make this member's data a cluster of one, which the others then join");
+  }
+
+  Result<> run(const GlobalOptions& global) override {
+    auto config = global.get_config_path().and_then(load_etcd_config);
+    RETURN_IF_ERROR(config);
+    EtcdMemberOptions& options = config->options;
+    RETURN_IF_ERROR(create_private_directory(options.data_directory));
+    if (is_authorizing_) return authorize_etcd_bootstrap(options.data_directory);
+    options.is_disk_trusted = is_disk_trusted_;
+    options.is_sole_survivor = is_sole_survivor_;
+    install_daemon_log(config->log_level);
+    return tl::unexpected(execute_etcd_member(options));
+  }
+
+  bool is_authorizing_ = false;
+  bool is_disk_trusted_ = false;
+  bool is_sole_survivor_ = false;
+};
+
+const CommandRegistration<ServerCommand> kServer("server", "Run a storage server");
+const CommandRegistration<GatewayCommand> kGateway("gateway", "Run an NBD gateway");
+const CommandRegistration<EtcdCommand> kEtcd("etcd", "Run an etcd member of the control plane");
+
+}  // namespace
+}  // namespace buddy
