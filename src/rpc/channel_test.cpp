@@ -1,0 +1,189 @@
+#include "rpc/channel.h"
+
+#include <gmock/gmock.h>
+
+#include "rpc/frame_codec.h"
+#include "rpc/handshake.h"
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Credential kCredential{.key = {std::byte{1}}};
+
+struct NumberHeader {
+  static constexpr FrameType kType = FrameType::kAppend;
+  uint32_t number = 0;
+};
+
+struct Endpoint {
+  Channel::Handlers make_handlers() {
+    return {.on_frame =
+                [this](Frame& frame) {
+                  NumberHeader header;
+                  ASSERT_TRUE(frame.decode_header(header));
+                  numbers.push_back(header.number);
+                  if (is_destroyed_by_frame) channel.reset();
+                },
+            .on_closed = [this](const Error& error) { error_code = error.code; }};
+  }
+
+  std::unique_ptr<Channel> channel;
+  std::vector<uint32_t> numbers;
+  std::optional<ErrorCode> error_code;
+  bool is_destroyed_by_frame = false;
+};
+
+class ChannelTest : public testing::Test {
+ protected:
+  void connect(const Credential& credential) {
+    client_.channel =
+        connect_channel(client_host_, "server:1", credential, client_.make_handlers());
+  }
+
+  // Sends `bytes` on a new connection, and returns why the server closed it.
+  std::optional<ErrorCode> send_raw(ByteSpan bytes) {
+    server_ = {};
+    const auto stream = client_host_.connect("server:1");
+    stream->set_handlers({.on_data = [](ByteSpan) {}, .on_closed = [](const Error&) {}});
+    stream->send_copy(bytes);
+    world_.run_for(6s);
+    EXPECT_TRUE(server_.numbers.empty());
+    return server_.error_code;
+  }
+
+  SimulatedWorld world_;
+  SimulatedHost& server_host_ = world_.add_host("server");
+  SimulatedHost& client_host_ = world_.add_host("client");
+  Endpoint server_;
+  Endpoint client_;
+  const std::unique_ptr<Listener> listener_ =
+      server_host_
+          .listen("server:1",
+                  [this](std::unique_ptr<Stream> stream) {
+                    server_.channel = accept_channel(server_host_, std::move(stream), kCredential,
+                                                     server_.make_handlers());
+                  })
+          .value();
+};
+
+TEST_F(ChannelTest, DeliversEarlyFramesAndReportsTheAccessLevel) {
+  for (const Credential& credential : {kCredential, derive_client_credential(kCredential)}) {
+    server_ = {};
+    connect(credential);
+    client_.channel->send(NumberHeader{1}, Buffer::allocate_zeroed(kMiB));
+    client_.channel->send(NumberHeader{2});
+    world_.run_for(10s);
+    EXPECT_THAT(server_.numbers, ElementsAre(1, 2));
+    EXPECT_EQ(server_.channel->get_peer_access(), credential.level);
+    EXPECT_EQ(client_.channel->get_unsent_bytes(), 0U);
+  }
+}
+
+TEST_F(ChannelTest, ClientKeyDoesNotGiveClusterAccess) {
+  connect({AccessLevel::kCluster, derive_client_credential(kCredential).key});
+  client_.channel->send(NumberHeader{1});
+  world_.run_for(1s);
+  EXPECT_EQ(client_.error_code, ErrorCode::kUnauthenticated);
+  EXPECT_TRUE(server_.numbers.empty());
+}
+
+TEST_F(ChannelTest, RefusesAReplayedSession) {
+  std::vector<std::byte> recorded;
+  world_.get_network().set_traffic_observer([&](auto& source, auto&, auto&, ByteSpan bytes) {
+    if (&source == &client_host_) recorded.insert(recorded.end(), bytes.begin(), bytes.end());
+  });
+  connect(kCredential);
+  client_.channel->send(NumberHeader{1});
+  world_.run_for(1s);
+  ASSERT_THAT(server_.numbers, ElementsAre(1));
+  world_.get_network().set_traffic_observer({});
+  EXPECT_EQ(send_raw(recorded), ErrorCode::kUnauthenticated);
+}
+
+TEST_F(ChannelTest, RefusesEverythingButAHandshakeAtFirst) {
+  const NumberHeader header;
+  const HandshakeHello hello;
+  const Buffer payload = Buffer::allocate_zeroed(1);
+  EXPECT_EQ(send_raw(EncodedFrameHead(header.kType, encode_struct(header), {}).get_bytes()),
+            ErrorCode::kProtocolViolation);
+  EXPECT_EQ(
+      send_raw(EncodedFrameHead(hello.kType, encode_struct(hello), payload.span()).get_bytes()),
+      ErrorCode::kProtocolViolation);
+  EXPECT_EQ(send_raw(EncodedFrameHead(hello.kType, encode_struct(hello), {}).get_bytes()),
+            ErrorCode::kTimeout);
+}
+
+TEST_F(ChannelTest, UrgentFrameOvertakesBulkData) {
+  connect(kCredential);
+  world_.run_for(1s);
+  for (uint32_t number = 1; number <= 100; ++number) {
+    client_.channel->send(NumberHeader{number}, Buffer::allocate_zeroed(256 * kKiB));
+  }
+  client_.channel->send(NumberHeader{0}, {}, Priority::kUrgent);
+  ASSERT_TRUE(world_.run_until([&] { return server_.numbers.size() == 101; }, 10s));
+  EXPECT_LE(std::ranges::find(server_.numbers, 0U) - server_.numbers.begin(), 2);
+  std::erase(server_.numbers, 0U);
+  EXPECT_TRUE(std::ranges::is_sorted(server_.numbers));
+}
+
+TEST_F(ChannelTest, HandlerMayDestroyTheChannel) {
+  server_.is_destroyed_by_frame = true;
+  connect(kCredential);
+  client_.channel->send(NumberHeader{1});
+  client_.channel->send(NumberHeader{2});
+  world_.run_for(1s);
+  EXPECT_THAT(server_.numbers, ElementsAre(1));
+  EXPECT_EQ(client_.error_code, ErrorCode::kConnectionClosed);
+}
+
+std::vector<std::byte> encode_example_frame() {
+  const ByteSpan payload = std::as_bytes(std::span("data", 4));
+  const EncodedFrameHead head(FrameType::kAppend, encode_struct(NumberHeader{7}), payload);
+  std::vector<std::byte> bytes(head.get_bytes().begin(), head.get_bytes().end());
+  std::ranges::copy(payload, std::back_inserter(bytes));
+  return bytes;
+}
+
+TEST(FrameCodecTest, MatchesGoldenBytes) {
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_example_frame(), "")),
+            "adda5be403e76aeb1e5d7dd53f94b7e404000000040026000700000064617461");
+  const HandshakeProofs proofs = compute_proofs(kCredential, {}, {});
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_struct(proofs), "")),
+            "3d2f052e4526fd1684b02d18ed8b0b2e64436f31d1a78891c7cc82e38d0de1bc");
+}
+
+TEST(FrameCodecTest, DecodesAFrameSplitAtAnyByte) {
+  const std::vector<std::byte> bytes = encode_example_frame();
+  FrameDecoder decoder;
+  decoder.allow_payloads();
+  for (size_t split = 1; split < bytes.size(); ++split) {
+    ASSERT_FALSE([&] {
+      const Buffer temporary = Buffer::copy_from(std::span(bytes).first(split));
+      ByteSpan input = temporary.span();
+      return decoder.decode_frame(input).value();
+    }());
+    ByteSpan input = std::span(bytes).subspan(split);
+    const Frame frame = decoder.decode_frame(input).value().value();
+    NumberHeader header;
+    EXPECT_TRUE(frame.decode_header(header) && header.number == 7 && input.empty());
+    EXPECT_TRUE(std::ranges::equal(frame.payload.span(), std::span(bytes).last(4)));
+  }
+}
+
+TEST(FrameCodecTest, DetectsEveryFlippedBit) {
+  for (size_t bit = 0; bit < 8 * encode_example_frame().size(); ++bit) {
+    std::vector<std::byte> bytes = encode_example_frame();
+    bytes[bit / 8] ^= std::byte{1} << bit % 8;
+    bytes.resize(bytes.size() + kMaxFrameHeaderBytes);
+    FrameDecoder decoder;
+    decoder.allow_payloads();
+    ByteSpan input = bytes;
+    EXPECT_FALSE(decoder.decode_frame(input)) << bit;
+  }
+}
+
+}  // namespace
+}  // namespace buddy
