@@ -13,6 +13,7 @@ endif()
 
 option(BUDDY_BUILD_TESTS "Build the unit tests" OFF)
 option(BUDDY_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(BUDDY_FUZZ "Build the libFuzzer targets; needs Clang" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
@@ -24,6 +25,9 @@ if(BUDDY_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
 endif()
+if(BUDDY_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
 
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
@@ -32,7 +36,9 @@ find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
 if(BUDDY_BUILD_TESTS)
   find_package(GTest REQUIRED)
+  include(GoogleTest)
   enable_testing()
+  add_custom_target(unit_tests)
 endif()
 
 include(cmake/components.cmake)

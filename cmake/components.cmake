@@ -1,6 +1,6 @@
 # add_component(NAME [DEPENDENCY...]) builds the current directory as the library buddy_NAME, and
-# its *_test.cpp files as the executable NAME_test. Files named main.cpp and *_fuzzer.cpp are left
-# to the caller. Tests also link the simulator, which supplies their runtime.
+# its *_test.cpp files as the executable NAME_test. Each *_fuzzer.cpp is a libFuzzer target, and
+# main.cpp is left to the caller. Tests also link the simulator, which supplies their runtime.
 function(add_component name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
   set(test_sources ${sources})
@@ -14,8 +14,25 @@ function(add_component name)
   if(BUDDY_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE buddy_${name} buddy_simulator GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    add_dependencies(unit_tests ${name}_test)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
+
+  file(GLOB_RECURSE fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+  foreach(source ${fuzzer_sources})
+    cmake_path(GET source STEM fuzzer)
+    if(BUDDY_FUZZ)
+      add_executable(${fuzzer} ${source})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+    elseif(BUDDY_BUILD_TESTS)
+      # Only compiled, so that it keeps up with the code under test.
+      add_library(${fuzzer} OBJECT ${source})
+      add_dependencies(unit_tests ${fuzzer})
+    else()
+      continue()
+    endif()
+    target_link_libraries(${fuzzer} PRIVATE buddy_${name} buddy_simulator)
+  endforeach()
 endfunction()
 
 # Compiles the current directory's .proto files into `target`. src/rpc/control.proto is imported as

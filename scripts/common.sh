@@ -1,0 +1,39 @@
+# Shared by the scripts: the Debian 12 packages that they need, and two functions.
+# shellcheck shell=bash disable=SC2034
+
+build_packages=(
+  ccache cmake g++ mold ninja-build protobuf-compiler
+  libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libprotobuf-dev
+  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+)
+# What `buddy cluster` and `buddy drill` run.
+runtime_packages=(etcd-server iproute2 nftables python3 python3-matplotlib python3-numpy util-linux)
+lint_packages=(clang-format clang-tidy flake8 git mypy)
+test_packages=(
+  chromium dpkg-dev file fio libgmock-dev libgtest-dev libnbd-bin make patchelf prometheus
+  python3-libnbd python3-pytest python3-pytest-xdist qemu-utils
+)
+fuzz_packages=(clang libclang-rt-dev)
+
+install_missing_packages() {
+  local package missing=() sudo=()
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing+=("$package")
+    fi
+  done
+  ((${#missing[@]} > 0)) || return 0
+  ((EUID == 0)) || sudo=(sudo)
+  echo "Installing ${missing[*]}"
+  "${sudo[@]}" apt-get update -qq
+  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}
+
+# One job per core, and per 1.5 GiB of memory, unless JOBS is set.
+get_job_count() {
+  local core_count memory_job_count
+  core_count=$(nproc)
+  memory_job_count=$(awk '/MemTotal/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
+  echo "${JOBS:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
+}
