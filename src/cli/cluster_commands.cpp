@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "tools/cluster/local_cluster.h"
+#include "tools/cluster/readiness.h"
 
 namespace buddy {
 namespace {
@@ -110,7 +111,7 @@ class UpCommand : public ClusterCommand {
     auto started = cluster.start(is_start_skipped_ ? LocalCluster::ProcessList()
                                                    : cluster.get_all_processes());
     const Result<> result = started.and_then([&](const auto& processes) {
-      return is_start_skipped_ ? Result<>() : cluster.wait_until_ready(processes, timeout_);
+      return is_start_skipped_ ? Result<>() : wait_until_ready(cluster, processes, timeout_);
     });
     if (!result) {
       return make_error(result.error().code, "{} (`buddy cluster down --dir {}` stops the rest)",
@@ -175,7 +176,9 @@ class StartCommand : public ClusterCommand {
       fmt::print(stderr, "warning: processes that are already running are left as they are\n");
     }
     for (std::string& flag : flags_) flag.insert(0, "--");
-    RETURN_IF_ERROR(cluster.start(*processes, flags_));
+    auto started = cluster.start(*processes, flags_);
+    RETURN_IF_ERROR(started);
+    RETURN_IF_ERROR(wait_for_etcd_members(cluster, *started));
     print_processes(global, cluster, *processes);
     return {};
   }

@@ -1,7 +1,5 @@
 #include "tools/admin/admin_client.h"
 
-#include <fmt/ranges.h>
-
 #include "tools/config/client_config.h"
 #include "tools/config/quantities.h"
 
@@ -9,6 +7,11 @@ namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+
+Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
+  if (reply.error_code() == 0) return reply;
+  return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
+}
 
 }  // namespace
 
@@ -21,7 +24,6 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
 
   auto client = std::make_unique<AdminClient>();
   AdminClient& self = *client;
-  self.controller_addresses_ = config->controller_addresses;
   self.leader_timeout_ = leader_timeout;
   self.loop_ = std::move(*loop);
   self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });
@@ -52,7 +54,7 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
       last_session_time = now;
     } else if (now - last_session_time > leader_timeout_ ||
                connection_->get_last_error().code == ErrorCode::kUnauthenticated) {
-      error = describe_missing_leader();
+      error = connection_->get_last_error();
     }
     if (now - start_time > kReplyTimeout) {
       error = Error{ErrorCode::kTimeout,
@@ -82,17 +84,6 @@ void AdminClient::handle_frame(const Frame& frame) {
   if (!request_ || reply.request_id() != request_->request_id()) return;
   reply_ = std::move(reply);
   loop_->stop();
-}
-
-Error AdminClient::describe_missing_leader() const {
-  const Error cause = connection_->get_last_error();
-  return {cause.code, fmt::format("no leader among the controllers {}: {}",
-                                  fmt::join(controller_addresses_, ", "), cause.message)};
-}
-
-Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
-  if (reply.error_code() == 0) return reply;
-  return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
 }
 
 }  // namespace buddy

@@ -14,7 +14,7 @@ namespace buddy {
 // Sends administrative requests to the leader, one at a time, and blocks for the reply.
 class AdminClient {
  public:
-  static constexpr Duration kDefaultLeaderTimeout = 8s;
+  static constexpr Duration kDefaultLeaderTimeout = 6s;
   static constexpr Duration kReplyTimeout = 60s;
 
   // Does not wait for a connection. A call fails after `leader_timeout` without a leader.
@@ -33,9 +33,7 @@ class AdminClient {
  private:
   void send_request();
   void handle_frame(const Frame& frame);
-  Error describe_missing_leader() const;
 
-  std::vector<std::string> controller_addresses_;
   Duration leader_timeout_{};
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Timer> wake_timer_;
@@ -45,8 +43,5 @@ class AdminClient {
   bool is_request_sent_ = false;
   std::optional<proto::AdminReply> reply_;
 };
-
-// Converts a reply's error fields.
-Result<proto::AdminReply> check_reply(proto::AdminReply reply);
 
 }  // namespace buddy

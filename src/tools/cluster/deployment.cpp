@@ -17,10 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kClusterKeyFile = "cluster.key";
-constexpr const char* kClientKeyFile = "client.key";
-constexpr const char* kTlsDirectory = "tls";
-
 class TomlWriter {
  public:
   void begin_table(std::string_view header) { text_ += fmt::format("\n{}\n", header); }

@@ -11,6 +11,10 @@
 
 namespace buddy {
 
+inline constexpr const char* kClusterKeyFile = "cluster.key";
+inline constexpr const char* kClientKeyFile = "client.key";
+inline constexpr const char* kTlsDirectory = "tls";
+
 // Creates `directory` with all keys, atomically. Does nothing if it exists.
 Result<> create_credentials(const std::filesystem::path& directory);
 

@@ -10,7 +10,6 @@
 
 #include "control/etcd/member_launcher.h"
 #include "runtime/file_descriptor.h"
-#include "tools/admin/admin_client.h"
 #include "tools/cluster/background_process.h"
 #include "tools/cluster/deployment.h"
 #include "tools/config/files.h"
@@ -137,7 +136,7 @@ fs::path LocalCluster::get_data_directory(const ProcessSpecification& process) c
 }
 
 fs::path LocalCluster::get_log_path(const ProcessSpecification& process) const {
-  return directory_ / "logs" / (process.name + ".log");
+  return get_log_directory() / (process.name + ".log");
 }
 
 fs::path LocalCluster::get_lock_path(const ProcessSpecification& process) const {
@@ -158,7 +157,7 @@ Result<LocalCluster::ProcessList> LocalCluster::start(
 
 Result<> LocalCluster::launch(const ProcessList& processes,
                               const std::vector<std::string>& extra_arguments) const {
-  RETURN_IF_ERROR(create_private_directory(directory_ / "logs"));
+  RETURN_IF_ERROR(create_private_directory(get_log_directory()));
   RETURN_IF_ERROR(create_private_directory(directory_ / "run"));
   std::vector<LaunchRequest> requests;
   for (const ProcessSpecification* process : processes) {
@@ -231,42 +230,6 @@ Result<> LocalCluster::check_running(const ProcessList& processes) const {
                       process->name, log_path.string(), read_last_line(log_path));
   }
   return {};
-}
-
-Result<> LocalCluster::wait_until_ready(const ProcessList& started, Duration timeout) const {
-  auto client = AdminClient::connect(get_client_config_path(), /*leader_timeout=*/1s);
-  RETURN_IF_ERROR(client);
-  std::set<std::string> awaited_servers;
-  for (const ProcessSpecification* process : started) {
-    if (process->role == Role::kServer) awaited_servers.insert(process->name);
-  }
-  proto::AdminRequest request;
-  request.mutable_list_servers();
-  Result<> liveness;
-  std::string obstacle;
-  const auto is_finished = [&] {
-    liveness = check_running(started);
-    if (!liveness) return true;
-    const auto reply = (*client)->call(request);
-    if (!reply) {
-      obstacle = reply.error().message;
-      return false;
-    }
-    for (const proto::ServerSummary& server : reply->server_list().servers()) {
-      const auto process = std::ranges::find(started, server.name(), &ProcessSpecification::name);
-      if (process == started.end() || server.state() == "down") continue;
-      if (server.disk_count() >= (*process)->loop_count || server.mode() == proto::MODE_REMOVED) {
-        awaited_servers.erase(server.name());
-      }
-    }
-    if (awaited_servers.empty()) return true;
-    obstacle = fmt::format("{} servers have not registered, such as {}", awaited_servers.size(),
-                           *awaited_servers.begin());
-    return false;
-  };
-  if (wait_until(is_finished, timeout)) return liveness;
-  return make_error(ErrorCode::kTimeout, "the cluster is not ready after {}: {}; see {}",
-                    format_duration(timeout), obstacle, (directory_ / "logs").string());
 }
 
 }  // namespace buddy

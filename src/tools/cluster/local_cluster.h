@@ -37,7 +37,9 @@ class LocalCluster {
   std::optional<pid_t> get_pid(const ProcessSpecification& process) const;
 
   std::filesystem::path get_client_config_path() const { return directory_ / "cluster.toml"; }
+  std::filesystem::path get_config_directory() const { return directory_ / "config"; }
   std::filesystem::path get_socket_path() const { return directory_ / "nbd.sock"; }
+  std::filesystem::path get_log_directory() const { return directory_ / "logs"; }
   std::filesystem::path get_data_directory(const ProcessSpecification& process) const;
   std::filesystem::path get_log_path(const ProcessSpecification& process) const;
 
@@ -53,14 +55,11 @@ class LocalCluster {
 
   // Fails with the end of the log of a process that has exited.
   Result<> check_running(const ProcessList& processes) const;
-  // Waits for a leader and for the servers among `started`.
-  Result<> wait_until_ready(const ProcessList& started, Duration timeout) const;
 
  private:
   LocalCluster(std::filesystem::path directory, Topology topology)
       : directory_(std::move(directory)), topology_(std::move(topology)) {}
 
-  std::filesystem::path get_config_directory() const { return directory_ / "config"; }
   std::filesystem::path get_lock_path(const ProcessSpecification& process) const;
   Result<> write_shared_files() const;
   Result<> launch(const ProcessList& processes,
