@@ -1,5 +1,6 @@
 #include "control/etcd/etcd_files.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 
 #include "common/buffer.h"
 #include "common/units.h"
+#include "runtime/file_descriptor.h"
 
 namespace buddy {
 namespace {
@@ -59,6 +61,16 @@ struct Message {
   std::string data;
 };
 
+// Numbers the fields from 1, with `data` last.
+std::string encode_message(std::initializer_list<uint64_t> integers, const std::string& data = {}) {
+  google::protobuf::UnknownFieldSet fields;
+  for (const uint64_t integer : integers) fields.AddVarint(fields.field_count() + 1, integer);
+  if (!data.empty()) fields.AddLengthDelimited(fields.field_count() + 1, data);
+  std::string encoded;
+  fields.SerializeToString(&encoded);
+  return encoded;
+}
+
 class WriteAheadLogReader {
  public:
   enum class Ending { kClean, kIrregular, kDamaged };
@@ -66,6 +78,7 @@ class WriteAheadLogReader {
   // A segment is a sequence of frames: a 64-bit length, a record, and padding to 8 bytes.
   Ending read_segment(ByteSpan segment) {
     for (uint64_t offset = 0;;) {
+      end_offset_ = offset;
       ByteSpan rest = get_clamped_range(segment, offset);
       uint64_t length = 0;
       if (!consume_struct(rest, length) || length == 0) {
@@ -82,10 +95,23 @@ class WriteAheadLogReader {
   }
 
   RaftPosition get_position() const { return position_; }
+  // Where the valid records of the last segment end.
+  uint64_t get_end_offset() const { return end_offset_; }
+
+  // Returns the next frame: a Raft hard state whose commit index is the last entry.
+  std::string encode_commit_frame() const {
+    const std::string state =
+        encode_message({std::max(term_, position_.term), /*vote=*/0, position_.index});
+    std::string record = encode_message({kState, extend_checksum(state)}, state);
+    const uint64_t padding_bytes = -record.size() % 8;
+    const uint64_t length = record.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56);
+    record.insert(0, reinterpret_cast<const char*>(&length), sizeof(length));
+    return record.append(padding_bytes, '\0');
+  }
 
  private:
   static constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
-  enum RecordType { kEntry = 2, kChecksum = 4, kSnapshot = 5 };
+  enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
   // etcd's own test for a torn write.
   static bool has_zero_sector(ByteSpan segment, uint64_t begin, uint64_t end) {
@@ -98,6 +124,13 @@ class WriteAheadLogReader {
   }
 
   // Each record carries the CRC-32C of all data so far.
+  uint32_t extend_checksum(const std::string& data) const {
+    boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> crc(
+        boost::detail::reflect_unsigned(~checksum_));
+    crc.process_bytes(data.data(), data.size());
+    return crc.checksum();
+  }
+
   bool read_record(const Message& record) {
     const uint64_t type = record.integers[1];
     const auto checksum = static_cast<uint32_t>(record.integers[2]);
@@ -107,19 +140,19 @@ class WriteAheadLogReader {
       checksum_ = checksum;
       return is_continuous;
     }
-    boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> crc(
-        boost::detail::reflect_unsigned(~checksum_));
-    crc.process_bytes(record.data.data(), record.data.size());
-    if (crc.checksum() != checksum) return false;
+    if (extend_checksum(record.data) != checksum) return false;
     checksum_ = checksum;
 
     const auto fields = Message(std::as_bytes(std::span(record.data))).integers;
+    if (type == kState) term_ = fields[1];
     if (type == kEntry) position_ = {.term = fields[2], .index = fields[3]};
     if (type == kSnapshot) position_ = std::max(position_, {.term = fields[2], .index = fields[1]});
     return true;
   }
 
   uint32_t checksum_ = 0;
+  uint64_t end_offset_ = 0;
+  uint64_t term_ = 0;
   RaftPosition position_;
 };
 
@@ -128,6 +161,34 @@ bool was_last_changed_by_write(const fs::path& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
          status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
+}
+
+std::set<fs::path> list_segments(const fs::path& directory) {
+  std::set<fs::path> segments;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  }
+  return segments;
+}
+
+Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
+                                           WriteAheadLogReader& reader) {
+  using Ending = WriteAheadLogReader::Ending;
+  bool is_undisturbed = false;
+  for (const fs::path& path : segments) {
+    const Buffer segment = read_file(path);
+    const Ending ending = reader.read_segment(segment.span());
+    if (ending == Ending::kDamaged || (ending != Ending::kClean && path != *segments.rbegin())) {
+      return make_error(ErrorCode::kDamaged, "{} has an invalid record", path.string());
+    }
+    is_undisturbed = ending == Ending::kClean && segment.size() >= kPreallocatedSegmentBytes &&
+                     was_last_changed_by_write(path);
+  }
+  if (reader.get_position().index == 0) {
+    return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
+  }
+  return WriteAheadLogSummary{reader.get_position(), is_undisturbed};
 }
 
 // The structures of bbolt.
@@ -186,28 +247,24 @@ bool inspect_page(ByteSpan page, uint64_t identifier, std::vector<uint64_t>& pen
 }  // namespace
 
 Result<WriteAheadLogSummary> inspect_write_ahead_log(const fs::path& directory) {
-  using Ending = WriteAheadLogReader::Ending;
-  std::set<fs::path> segments;
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    if (entry.path().extension() == ".wal") segments.insert(entry.path());
-  }
-
   WriteAheadLogReader reader;
-  bool is_undisturbed = false;
-  for (const fs::path& path : segments) {
-    const Buffer segment = read_file(path);
-    const Ending ending = reader.read_segment(segment.span());
-    if (ending == Ending::kDamaged || (ending != Ending::kClean && path != *segments.rbegin())) {
-      return make_error(ErrorCode::kDamaged, "{} has an invalid record", path.string());
-    }
-    is_undisturbed = ending == Ending::kClean && segment.size() >= kPreallocatedSegmentBytes &&
-                     was_last_changed_by_write(path);
+  return read_segments(list_segments(directory), reader);
+}
+
+Result<> commit_write_ahead_log(const fs::path& directory) {
+  const std::set<fs::path> segments = list_segments(directory);
+  WriteAheadLogReader reader;
+  RETURN_IF_ERROR(read_segments(segments, reader));
+  const std::string frame = reader.encode_commit_frame();
+  const auto offset = static_cast<off_t>(reader.get_end_offset());
+  const FileDescriptor file(open(segments.rbegin()->c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.is_open() || ftruncate(file.get(), offset) != 0 ||
+      pwrite(file.get(), frame.data(), frame.size(), offset) != std::ssize(frame) ||
+      fsync(file.get()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot append to {}: {}", segments.rbegin()->string(),
+                      describe_errno(errno));
   }
-  if (reader.get_position().index == 0) {
-    return make_error(ErrorCode::kNotFound, "{} has no entry", directory.string());
-  }
-  return WriteAheadLogSummary{reader.get_position(), is_undisturbed};
+  return {};
 }
 
 Result<> inspect_database(const fs::path& path) {

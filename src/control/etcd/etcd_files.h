@@ -1,6 +1,6 @@
 #pragma once
 
-// Read-only checks of the files of a stopped etcd 3.4.
+// The files of a stopped etcd 3.4.
 
 #include <filesystem>
 
@@ -17,6 +17,10 @@ struct WriteAheadLogSummary {
 
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.
 Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path& directory);
+
+// Marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
+// drops the entries after it, although they may have been acknowledged.
+Result<> commit_write_ahead_log(const std::filesystem::path& directory);
 
 // Verifies the page tree of a bbolt database, which etcd would otherwise crash on. Fails with
 // kNotFound or kDamaged.

@@ -83,6 +83,10 @@ Result<> MemberDirectory::authorize_bootstrap() const {
   return replace_file(get_authorization_path(), "");
 }
 
+Result<> MemberDirectory::commit_all_entries() const {
+  return commit_write_ahead_log(get_member_path() / "wal");
+}
+
 Result<> MemberDirectory::discard_data() const {
   if (std::error_code ignored; !fs::exists(get_etcd_path(), ignored)) return {};
   const fs::path discarded_path = root_ / "etcd.discarded";

@@ -23,6 +23,8 @@ class MemberDirectory {
   MemberReport inspect() const;
 
   Result<> authorize_bootstrap() const;
+  // Keeps the whole log through --force-new-cluster.
+  Result<> commit_all_entries() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
   Result<> discard_data() const;
   // The last step before etcd starts. Stores its certificate, consumes the bootstrap authorization,

@@ -151,6 +151,7 @@ class MemberLauncher {
                         "etcd member {} is up and has data, so {} is not the sole survivor",
                         peer.name, self_.name);
     }
+    RETURN_IF_ERROR(directory_.commit_all_entries());
     return StartPlan{.members = {self_}};
   }
 
