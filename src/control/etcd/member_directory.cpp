@@ -107,13 +107,15 @@ Result<> MemberDirectory::prepare_start(const std::string& certificate) const {
   return replace_file(get_fingerprint_path(), compute_fingerprint().value_or(""));
 }
 
-// No copy or restore can reproduce a change time, and renaming a directory updates its own.
+// No copy or restore can reproduce a change time. That of the root changes when it or one of its
+// entries is renamed, and with every launch; that of the anchor when files are overwritten in
+// place.
 Result<std::string> MemberDirectory::compute_fingerprint() const {
   std::string fingerprint;
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> fingerprint)) {
     return make_error(ErrorCode::kNotFound, "the boot identifier is unavailable");
   }
-  for (const fs::path& path : {root_, get_etcd_path(), get_anchor_path()}) {
+  for (const fs::path& path : {root_, get_anchor_path()}) {
     struct statx status {};
     if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID, &status) != 0) {
       return make_error(ErrorCode::kNotFound, "{}: {}", path.string(), describe_errno(errno));
