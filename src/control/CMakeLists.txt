@@ -1,1 +1,2 @@
 add_component(control buddy_rpc OpenSSL::SSL)
+add_protobuf_sources(buddy_control)

@@ -110,12 +110,20 @@ struct Disk {
   // The process that was last accepted, and the highest durable store position recorded.
   uint64_t incarnation = 0;
   uint64_t position = 0;
+  // Drawn from the epoch counter when that process was accepted. Lower epochs predate it.
+  Epoch start_epoch{};
   bool is_lost = false;
 
   // Derived from the volumes.
   absl::btree_set<VolumeId> volumes;  // Those with a copy here.
   uint64_t reserved_bytes = 0;
   uint64_t primary_count = 0;
+};
+
+struct TermRecord {
+  // Random, to tell apart forked histories that reuse a term.
+  uint64_t nonce = 0;
+  uint64_t first_index = 0;
 };
 
 struct ClusterState {
@@ -125,10 +133,11 @@ struct ClusterState {
   uint64_t log_index = 0;
   uint64_t term = 0;
   std::string leader_name;
-  // The random nonce of each recent term, which tells forked histories apart.
-  std::map<uint64_t, uint64_t> term_nonces;
+  std::map<uint64_t, TermRecord> recent_terms;
   // Positions in terms through this one belong to the history before a restore.
   uint64_t restored_term = 0;
+  // The volume identifiers that the history before a restore may have assigned after its backup.
+  SequenceRanges unrecorded_volume_ids;
 
   proto::ClusterSettings settings;  // Every field is present.
   uint64_t replay_bytes = 0;

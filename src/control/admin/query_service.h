@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "control/admin/volume_health.h"
+#include "control/leader_context.h"
+#include "control/traffic_statistics.h"
+
+namespace buddy {
+
+void set_reply_error(proto::AdminReply& reply, const Error& error);
+Result<const Volume*> find_volume(const ClusterState& state, const std::string& name);
+Result<const ServerRecord*> find_server(const ClusterState& state, const std::string& name);
+
+// Answers the read-only administrative requests, on the leader and on standbys.
+class QueryService {
+ public:
+  struct LeaderSources {
+    const LeaderContext& context;
+    const TrafficStatistics& traffic;
+    RecoveryPlanner& planner;
+  };
+
+  QueryService(Runtime& runtime, const ReplicatedLog& log, const DiskMonitor& monitor);
+
+  // Null on a standby.
+  void set_leader_sources(const LeaderSources* sources) { leader_ = sources; }
+
+  // Fails for a request that changes the state.
+  proto::AdminReply execute(const proto::AdminRequest& request);
+
+  proto::ClusterStatus get_status();
+  proto::VolumeDescription describe_volume_in_detail(const Volume& volume);
+  proto::ServerSummary describe_server(const ServerRecord& server) const;
+
+ private:
+  Result<> fill_reply(const proto::AdminRequest& request, proto::AdminReply& reply);
+  VolumeHealth get_health(const Volume& volume) const;
+  proto::VolumeDescription describe_volume(const Volume& volume, const VolumeHealth& health) const;
+  Result<> list_volumes(const proto::ListVolumes& request, proto::VolumePage& page) const;
+  Result<> list_servers(const proto::ListServers& request, proto::ServerList& list) const;
+  void count_volumes();
+  proto::GroupSummary describe_fleet() const;
+  proto::BudgetStatus describe_budget();
+
+  Runtime& runtime_;
+  const ReplicatedLog& log_;
+  const ClusterState& state_;
+  const DiskMonitor& monitor_;
+  const LeaderSources* leader_ = nullptr;
+  // The volume counts and reasons, which take a scan of all volumes.
+  proto::ClusterStatus volume_summary_;
+  MonotonicTime summary_expiry_time_{};
+};
+
+}  // namespace buddy

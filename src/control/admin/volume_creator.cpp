@@ -1,0 +1,195 @@
+#include "control/admin/volume_creator.h"
+
+#include "common/log.h"
+#include "control/snapshot.h"
+#include "control/validation.h"
+
+namespace buddy {
+namespace {
+
+constexpr int kMaxVolumesPerRequest = 10'000;
+constexpr size_t kMaxVolumeCount = 2'000'000;
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kCheckInterval = 1s;
+constexpr size_t kScannedVolumesPerCheck = 100'000;
+constexpr size_t kMovedVolumesPerCheck = 5000;
+
+}  // namespace
+
+VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
+    : context_(context),
+      placement_(placement),
+      finish_timer_(context.runtime.create_timer([this] { finish_creations(); })),
+      check_timer_(context.runtime.create_timer([this] {
+        find_unstarted_volumes();
+        move_stranded_volumes();
+        finish_creations();
+        check_timer_->start(kCheckInterval);
+      })) {
+  check_timer_->start(2 * kCheckInterval);
+}
+
+Result<> VolumeCreator::create_volumes(uint64_t request_id, const proto::CreateVolumes& request,
+                                       Callback callback) {
+  Creation creation{.deadline = context_.runtime.get_time() + kStartTimeout,
+                    .callback = std::move(callback)};
+  Result<std::vector<PlannedVolume>> volumes = check_request(request_id, request, creation);
+  RETURN_IF_ERROR(volumes);
+  RETURN_IF_ERROR(place_volumes(*volumes));
+  last_volume_id_ = std::max(last_volume_id_, context_.state.last_volume_id);
+  for (const auto& [specification, pair] : *volumes) {
+    last_volume_id_ = VolumeId{to_integer(last_volume_id_) + 1};
+    proto::VolumeEntry entry;
+    entry.set_id(to_integer(last_volume_id_));
+    *entry.mutable_specification() = *specification;
+    entry.DiscardUnknownFields();
+    entry.set_creation_request_id(request_id);
+    record_volume(std::move(entry), pair);
+    queued_volumes_[specification->name()] = {last_volume_id_, request_id};
+    creation.unstarted_volumes.push_back(last_volume_id_);
+  }
+  creations_.push_back(std::move(creation));
+  context_.queue.call_when_applied([this, creation = &creations_.back()] {
+    creation->is_recorded = true;
+    finish_timer_->start(0s);
+  });
+  return {};
+}
+
+Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
+    uint64_t request_id, const proto::CreateVolumes& request, Creation& creation) const {
+  const ClusterState& state = context_.state;
+  if (request.volumes().empty() || request.volumes_size() > kMaxVolumesPerRequest) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} volumes, expected 1 to {}",
+                      request.volumes_size(), kMaxVolumesPerRequest);
+  }
+  std::vector<PlannedVolume> volumes;
+  std::set<std::string_view> names;
+  for (const proto::VolumeSpecification& specification : request.volumes()) {
+    RETURN_IF_ERROR(validate_volume(specification));
+    const std::string& name = specification.name();
+    const std::string& zone = specification.preferred_zone();
+    if (!zone.empty() && std::ranges::find(state.zone_names, zone) == state.zone_names.end()) {
+      return make_error(ErrorCode::kNotFound, "zone {} has no server", quote_text(zone));
+    }
+    std::pair<VolumeId, uint64_t> existing;
+    if (const auto entry = state.volume_ids.find(name); entry != state.volume_ids.end()) {
+      existing = {entry->second, state.volumes.find(entry->second)->creation_request_id};
+    } else if (const auto queued = queued_volumes_.find(name); queued != queued_volumes_.end()) {
+      existing = queued->second;
+    }
+    const bool exists = existing.first != VolumeId{};
+    if (!names.insert(name).second || (exists && existing.second != request_id)) {
+      return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
+    }
+    if (exists) {
+      creation.unstarted_volumes.push_back(existing.first);
+    } else {
+      volumes.push_back({&specification});
+    }
+  }
+  if (state.volumes.size() + queued_volumes_.size() + volumes.size() > kMaxVolumeCount) {
+    return make_error(ErrorCode::kOutOfRange, "a cluster holds at most {} volumes",
+                      kMaxVolumeCount);
+  }
+  return volumes;
+}
+
+Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
+  for (PlannedVolume& volume : volumes) {
+    const proto::VolumeSpecification& specification = *volume.specification;
+    if (const auto pair =
+            placement_.reserve_pair(specification.size_bytes(), specification.preferred_zone())) {
+      volume.pair = *pair;
+      continue;
+    }
+    for (const PlannedVolume& placed : std::span(volumes.data(), &volume)) {
+      placement_.release_pair(placed.pair, placed.specification->size_bytes());
+    }
+    if (context_.monitor.get_reachable_count() < 2) {
+      return make_error(ErrorCode::kUnavailable, "volume '{}' needs 2 servers, but {} is reachable",
+                        specification.name(), context_.monitor.get_reachable_count());
+    }
+    return make_error(ErrorCode::kNoSpace,
+                      "no space for volume '{}': no two active servers have {} bytes free above "
+                      "their floor and reserve",
+                      specification.name(), specification.size_bytes());
+  }
+  return {};
+}
+
+void VolumeCreator::record_volume(proto::VolumeEntry volume_entry, const Placement::Pair& pair) {
+  const VolumeId id{volume_entry.id()};
+  const uint64_t size_bytes = volume_entry.specification().size_bytes();
+  const std::string name = volume_entry.specification().name();
+  volume_entry.set_primary(pair.primary->index);
+  volume_entry.set_buddy(pair.buddy->index);
+  proto::LogEntry entry;
+  *entry.mutable_put_volume() = std::move(volume_entry);
+  context_.add_volume_entry(id, std::move(entry));
+  context_.queue.call_when_applied([this, pair, size_bytes, name] {
+    placement_.release_pair(pair, size_bytes);
+    queued_volumes_.erase(name);
+  });
+}
+
+void VolumeCreator::handle_volume_change(VolumeId id, const Volume* volume) {
+  if (volume != nullptr && !volume->has_started()) {
+    unstarted_volumes_.insert(id);
+    return;
+  }
+  unstarted_volumes_.erase(id);
+  if (!creations_.empty() && !finish_timer_->is_started()) finish_timer_->start(0s);
+}
+
+void VolumeCreator::finish_creations() {
+  creations_.remove_if([this](Creation& creation) {
+    if (!creation.is_recorded) return false;
+    std::vector<VolumeId>& ids = creation.unstarted_volumes;
+    for (; !ids.empty(); ids.pop_back()) {
+      const Volume* volume = context_.state.volumes.find(ids.back());
+      if (volume == nullptr || volume->has_started()) continue;
+      if (context_.runtime.get_time() < creation.deadline) return false;
+      creation.callback(make_error(ErrorCode::kTimeout,
+                                   "volume '{}' was created, but has not started within {} s",
+                                   volume->name, kStartTimeout / 1s));
+      return true;
+    }
+    creation.callback({});
+    return true;
+  });
+}
+
+void VolumeCreator::find_unstarted_volumes() {
+  const auto& volumes = context_.state.volumes;
+  auto entry = volumes.upper_bound(scan_cursor_);
+  for (size_t count = 0; count < kScannedVolumesPerCheck && entry != volumes.end();
+       ++count, ++entry) {
+    scan_cursor_ = entry->first;
+    if (!entry->second.has_started()) unstarted_volumes_.insert(scan_cursor_);
+  }
+}
+
+// A live primary replaces a dead buddy by itself, so only the primary matters here.
+void VolumeCreator::move_stranded_volumes() {
+  size_t moved_count = 0;
+  for (const VolumeId id : unstarted_volumes_) {
+    const Volume& volume = *context_.state.volumes.find(id);
+    if (placement_.is_usable(context_.get_disk(volume.primary)) || volume.is_unconfirmed ||
+        context_.has_pending_change(id)) {
+      continue;
+    }
+    const auto pair = placement_.reserve_pair(volume.size_bytes, volume.preferred_zone);
+    if (!pair) return;
+    log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,
+              pair->primary->server->name);
+    context_.get_activity(id).grant.reset();
+    proto::VolumeEntry entry = encode_volume(context_.state, volume);
+    entry.clear_copies();
+    entry.clear_has_no_copies();
+    record_volume(std::move(entry), *pair);
+    if (++moved_count == kMovedVolumesPerCheck) return;
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,86 @@
+#include "control/admin/volume_health.h"
+
+namespace buddy {
+namespace {
+
+VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) {
+  return {proto::VOLUME_UNAVAILABLE, reason, remedy};
+}
+
+VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
+  return {proto::VOLUME_DEGRADED, reason, remedy};
+}
+
+// For a started volume whose configuration does not serve.
+VolumeHealth explain_unavailability(const ClusterState& state, const DiskMonitor& monitor,
+                                    const Volume& volume, bool lacks_candidate) {
+  const auto is_alive = [&](const Copy& copy) {
+    return monitor.is_alive(*state.disks.find(copy.disk));
+  };
+  if (!is_history_covered(volume, [](const Copy&) { return true; })) {
+    return make_unavailable("data lost: no remaining copy covers part of the history",
+                            "deletion of the volume");
+  }
+  const Disk& primary = *state.disks.find(volume.primary);
+  const Disk& buddy = *state.disks.find(volume.buddy);
+  if (!monitor.is_alive(primary) && !monitor.is_alive(buddy)) {
+    return make_unavailable("both members are unreachable", "the return of a member");
+  }
+  if (!is_history_covered(volume, is_alive)) {
+    return make_unavailable("the reachable copies do not cover the whole history",
+                            "the return of an absent copy");
+  }
+  const Disk& survivor = monitor.is_alive(primary) ? primary : buddy;
+  const Disk& other = monitor.is_alive(primary) ? buddy : primary;
+  if (volume.epoch < survivor.start_epoch && !monitor.is_alive(other) && !other.is_lost) {
+    return make_unavailable("a member restarted while its partner is absent",
+                            "the return or the removal of the absent member");
+  }
+  if (!volume.is_complete(survivor.id) &&
+      !(volume.is_complete(other.id) && monitor.is_alive(other))) {
+    return make_unavailable("no reachable member is complete", "a fill from a retained copy");
+  }
+  if (lacks_candidate) {
+    return make_unavailable("no reachable server has space for a new buddy",
+                            "a server with free space");
+  }
+  return make_unavailable("reconfiguring", "the commit of a new configuration");
+}
+
+}  // namespace
+
+VolumeHealth assess_volume(const ClusterState& state, const DiskMonitor& monitor,
+                           const Volume& volume, bool lacks_candidate) {
+  if (volume.is_unconfirmed) {
+    return make_unavailable("restored, but not confirmed by its servers",
+                            "matching reports from both members");
+  }
+  if (!volume.has_started()) {
+    return make_unavailable("starting", "the commit of its first configuration");
+  }
+  const auto holds_role = [&](DiskId id) {
+    const Disk& disk = *state.disks.find(id);
+    return monitor.is_alive(disk) && volume.epoch > disk.start_epoch;
+  };
+  if (!holds_role(volume.primary) || !holds_role(volume.buddy) ||
+      !volume.is_complete(volume.primary)) {
+    return explain_unavailability(state, monitor, volume, lacks_candidate);
+  }
+
+  if (volume.is_complete(volume.buddy)) {
+    if (volume.copies.size() == 2) return {};
+    return make_degraded("a third copy exists, for a move or until its release",
+                         "the release of the third copy");
+  }
+  if (!is_history_covered(volume, [&](const Copy& copy) { return copy.disk != volume.primary; })) {
+    return make_degraded("part of the data has one copy", "a fill");
+  }
+  const bool has_absent_copy = std::ranges::any_of(volume.copies, [&](const Copy& copy) {
+    return !monitor.is_alive(*state.disks.find(copy.disk));
+  });
+  return has_absent_copy ? make_degraded("the buddy has a gap, and a retained copy is absent",
+                                         "the return of that copy, or a full copy")
+                         : make_degraded("the buddy has a gap", "a fill");
+}
+
+}  // namespace buddy

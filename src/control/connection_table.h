@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "rpc/channel.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// Increasing, and never reused within a process. 0 means "none".
+enum class ConnectionId : uint64_t {};
+
+// A controller's accepted channels. It announces the leadership on each, and closes those whose
+// peer has stopped reading.
+class ConnectionTable {
+ public:
+  struct Handlers {
+    std::function<void(ConnectionId, AccessLevel, Frame&)> on_frame;
+    // Never called inside a method of this class.
+    std::function<void(ConnectionId)> on_closed;
+  };
+
+  ConnectionTable(Runtime& runtime, const Credential& credential, Handlers handlers);
+
+  Result<> listen(const std::string& address);
+  void set_leadership(bool is_leader, uint64_t term);
+
+  // Discards the message if the connection has closed.
+  void send_message(ConnectionId id, FrameType type, const google::protobuf::MessageLite& message);
+  void close(ConnectionId id, std::string_view reason);
+
+  size_t get_count() const { return channels_.size(); }
+  // Connections that are accepted later have higher identifiers.
+  ConnectionId get_last_id() const { return last_id_; }
+
+ private:
+  void accept_stream(std::unique_ptr<Stream> stream);
+  void announce_leadership();
+  void report_closed_connections();
+
+  Runtime& runtime_;
+  Credential credential_;
+  Handlers handlers_;
+  proto::Leadership leadership_;
+  ConnectionId last_id_{};
+  std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
+  std::vector<ConnectionId> closed_ids_;
+  std::unique_ptr<Timer> announcement_timer_;
+  std::unique_ptr<Timer> close_timer_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace buddy

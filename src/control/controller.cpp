@@ -1,0 +1,117 @@
+#include "control/controller.h"
+
+#include "control/admin/status_metrics.h"
+#include "control/leader.h"
+#include "control/settings.h"
+
+namespace buddy {
+namespace {
+
+class ControllerProcess final : public Controller {
+ public:
+  ControllerProcess(Runtime& runtime, ControllerOptions options, std::unique_ptr<DurableLog> log,
+                    std::unique_ptr<File> position_file)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        connections_(runtime, options_.credential,
+                     {.on_frame = std::bind_front(&ControllerProcess::handle_frame, this),
+                      .on_closed = std::bind_front(&ControllerProcess::handle_close, this)}),
+        log_(runtime, options_, std::move(log), std::move(position_file),
+             {.on_leadership_changed = [this] { handle_leadership_change(); },
+              .on_state_changed = std::bind_front(&ControllerProcess::handle_state_change, this),
+              .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); }}),
+        monitor_(runtime, log_.get_state(), connections_,
+                 [this](DiskId disk) {
+                   if (leader_) leader_->handle_disk_change(disk);
+                 }),
+        queries_(runtime, log_, monitor_) {}
+
+  Result<> listen() { return connections_.listen(options_.listen_address); }
+
+  bool is_leader() const override { return log_.is_leader(); }
+  const ClusterState& get_state() const override { return log_.get_state(); }
+
+  proto::AdminReply query(const proto::AdminRequest& request) override {
+    return queries_.execute(request);
+  }
+
+  void collect_metrics(MetricList& metrics) override {
+    collect_process_metrics(log_, connections_, metrics);
+    if (!leader_) return;
+    collect_status_metrics(queries_.get_status(), metrics);
+    leader_->collect_metrics(metrics);
+  }
+
+ private:
+  void handle_leadership_change() {
+    leader_.reset();
+    if (log_.is_leader()) {
+      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, queries_);
+    }
+    connections_.set_leadership(log_.is_leader(), get_state().term);
+  }
+
+  void handle_state_change(const StateChanges* changes) {
+    monitor_.handle_state_change(changes);
+    if (leader_) leader_->handle_state_changes(*changes);
+  }
+
+  void handle_close(ConnectionId connection) {
+    monitor_.handle_closed_connection(connection);
+    if (leader_) leader_->handle_closed_connection(connection);
+  }
+
+  void handle_frame(ConnectionId connection, AccessLevel access, const Frame& frame) {
+    const bool has_cluster_key = access == AccessLevel::kCluster;
+    proto::RouteRequest route_request;
+    proto::AdminRequest admin_request;
+    if (frame.type == FrameType::kServerMessage && has_cluster_key &&
+        frame.decode_message(server_message_)) {
+      if (server_message_.has_heartbeat()) {
+        monitor_.handle_heartbeat(connection, server_message_.heartbeat());
+      }
+      if (leader_) leader_->handle_server_message(connection, server_message_);
+    } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
+      if (leader_) leader_->handle_route_request(connection, route_request);
+    } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
+      if (!has_cluster_key) return refuse_admin_request(connection, admin_request);
+      if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
+    } else {
+      connections_.close(connection,
+                         fmt::format("frame type {} is malformed or not allowed", frame.type));
+    }
+  }
+
+  void refuse_admin_request(ConnectionId connection, const proto::AdminRequest& request) {
+    proto::AdminReply reply;
+    reply.set_request_id(request.request_id());
+    set_reply_error(reply, {ErrorCode::kUnauthenticated,
+                            "administrative commands need the cluster key, not the client key"});
+    connections_.send_message(connection, FrameType::kAdminReply, reply);
+  }
+
+  Runtime& runtime_;
+  const ControllerOptions options_;
+  ConnectionTable connections_;
+  ReplicatedLog log_;
+  DiskMonitor monitor_;
+  QueryService queries_;
+  std::unique_ptr<Leader> leader_;
+  // Reused, so that parsing allocates little.
+  proto::ServerMessage server_message_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Controller>> start_controller(Runtime& runtime, ControllerOptions options,
+                                                     std::unique_ptr<DurableLog> log) {
+  RETURN_IF_ERROR(merge_settings(make_default_settings(), options.initial_settings));
+  Result<std::unique_ptr<File>> position_file = runtime.open_file(options.position_path);
+  RETURN_IF_ERROR(position_file);
+  auto controller = std::make_unique<ControllerProcess>(runtime, std::move(options), std::move(log),
+                                                        std::move(*position_file));
+  RETURN_IF_ERROR(controller->listen());
+  return controller;
+}
+
+}  // namespace buddy

@@ -1,0 +1,148 @@
+#include "control/leader.h"
+
+namespace buddy {
+namespace {
+
+// Batches the changes of the partner graph while many servers join.
+constexpr Duration kSettingsDelay = 200ms;
+constexpr Duration kProgressInterval = 250ms;
+constexpr size_t kPositionsPerInterval = 500;
+
+}  // namespace
+
+Leader::Leader(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor,
+               ConnectionTable& connections, QueryService& queries)
+    : context_(runtime, log, monitor, connections),
+      queries_(queries),
+      sessions_(context_),
+      placement_(context_),
+      registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
+      reconfigurator_(context_, sessions_, placement_),
+      copies_(context_, sessions_, placement_, reconfigurator_),
+      routes_(context_),
+      creator_(context_, placement_),
+      admin_(context_, placement_, registrar_, creator_, queries),
+      traffic_(runtime.get_time()),
+      planner_(create_recovery_planner(copies_)),
+      query_sources_{context_, traffic_, *planner_},
+      settings_timer_(runtime.create_timer([this] {
+        for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
+      })),
+      progress_timer_(runtime.create_timer([this] { record_progress(); })) {
+  copies_.set_planner(*planner_);
+  queries_.set_leader_sources(&query_sources_);
+  progress_timer_->start(kProgressInterval);
+}
+
+Leader::~Leader() {
+  queries_.set_leader_sources(nullptr);
+}
+
+void Leader::handle_server_message(ConnectionId connection, const proto::ServerMessage& message) {
+  if (message.has_registration()) {
+    registrar_.handle_registration(connection, message);
+  } else if (message.has_heartbeat()) {
+    registrar_.retry_registration(connection, message.heartbeat());
+  }
+  const Disk* sender = sessions_.find_disk(connection);
+  if (sender == nullptr) return;
+  reconfigurator_.handle_message(*sender, message);
+  copies_.handle_message(*sender, message);
+  if (message.has_statistics()) {
+    traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());
+  }
+}
+
+void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
+  // Before a restore, every volume would look deleted. Its end starts a new session.
+  if (context_.state.cluster_id != 0) routes_.handle_request(connection, request);
+}
+
+void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {
+  admin_.handle_request(connection, std::move(request));
+}
+
+void Leader::handle_closed_connection(ConnectionId connection) {
+  registrar_.handle_closed_connection(connection);
+  routes_.handle_closed_connection(connection);
+  admin_.handle_closed_connection(connection);
+}
+
+void Leader::handle_state_changes(const StateChanges& changes) {
+  context_.counts.set_append_count(context_.counts.append_count() + 1);
+  if (!changes.disks.empty() || changes.are_settings_changed) schedule_settings_update();
+  for (const DiskId disk : changes.readdressed_disks) {
+    sessions_.announce_address(context_.get_disk(disk));
+    routes_.announce_address(context_.get_disk(disk));
+  }
+  for (const DiskId disk : changes.disks) planner_->on_disk_changed(disk);
+  for (const StateChanges::ChangedVolume& change : changes.volumes) handle_volume_change(change);
+  if (changes.are_settings_changed) planner_->on_settings_changed();
+  // A primary should learn of its epoch before its clients do.
+  sessions_.flush_outboxes();
+}
+
+void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
+  const Volume* volume = context_.state.volumes.find(change.id);
+  for (const DiskId disk : change.former_disks) {
+    if (volume != nullptr && volume->is_member(disk)) continue;
+    sessions_.send_view(context_.get_disk(disk), change.id, volume);
+  }
+  if (volume != nullptr) {
+    sessions_.send_view(context_.get_disk(volume->primary), change.id, volume);
+    sessions_.send_view(context_.get_disk(volume->buddy), change.id, volume);
+  } else {
+    copies_.handle_deleted_volume(change.id,
+                                  {change.former_disks.data(), change.former_disks.size()});
+  }
+  if (change.is_route_changed) routes_.push_route(change.id, volume);
+  creator_.handle_volume_change(change.id, volume);
+  planner_->on_volume_changed(change.id);
+}
+
+void Leader::handle_disk_change(DiskId disk) {
+  if (context_.state.disks.find(disk) != nullptr) planner_->on_disk_changed(disk);
+}
+
+void Leader::handle_session_change(const Disk& disk) {
+  copies_.handle_session_change(disk);
+  sent_settings_.resize(context_.state.disks.size());
+  sent_settings_[disk.index].clear();
+  send_settings(disk);
+  planner_->on_disk_changed(disk.id);
+}
+
+void Leader::schedule_settings_update() {
+  placement_.invalidate_partners();
+  if (!settings_timer_->is_started()) settings_timer_->start(kSettingsDelay);
+}
+
+void Leader::send_settings(const Disk& disk) {
+  if (!sessions_.has_session(disk)) return;
+  const proto::ClusterSettings& cluster_settings = context_.state.settings;
+  const std::vector<DiskId>& partners = placement_.get_partners(disk);
+  proto::ServerSettings settings;
+  for (const DiskId partner : partners) settings.add_partners(to_integer(partner));
+  settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
+  settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
+  const std::string bytes = settings.SerializeAsString();
+  if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;
+  for (const DiskId partner : partners) sessions_.add_address(disk, partner);
+  *sessions_.get_outbox(disk).mutable_settings() = std::move(settings);
+}
+
+void Leader::record_progress() {
+  progress_timer_->start(kProgressInterval);
+  if (context_.queue.get_record_count() > 1) return;
+  proto::LogEntry entry;
+  *entry.mutable_add_counters() = traffic_.take_counters();
+  if (entry.add_counters().ByteSizeLong() != 0) context_.queue.add_entry(std::move(entry));
+
+  const std::vector<const Disk*>& disks = context_.state.disks_by_index;
+  for (size_t count = std::min(disks.size(), kPositionsPerInterval); count > 0; --count) {
+    const Disk& disk = *disks[position_cursor_++ % disks.size()];
+    context_.queue.add_position(disk, context_.monitor.get_entry(disk).position);
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "control/admin/admin_service.h"
+#include "control/copy_operations.h"
+#include "control/route_service.h"
+
+namespace buddy {
+
+// Everything that a controller does during one term as the leader. It dispatches messages to the
+// components, and tells servers, clients and the planner about applied changes.
+class Leader {
+ public:
+  Leader(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor, ConnectionTable& connections,
+         QueryService& queries);
+  ~Leader();
+
+  void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
+  void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
+  void handle_admin_request(ConnectionId connection, proto::AdminRequest request);
+  void handle_closed_connection(ConnectionId connection);
+  void handle_state_changes(const StateChanges& changes);
+  void handle_disk_change(DiskId disk);
+  void collect_metrics(MetricList& metrics) const { planner_->collect_metrics(metrics); }
+
+ private:
+  void handle_session_change(const Disk& disk);
+  void handle_volume_change(const StateChanges::ChangedVolume& change);
+  void schedule_settings_update();
+  // Sends ServerSettings unless the session already has the same.
+  void send_settings(const Disk& disk);
+  // Records the cumulative counters, and the heartbeat positions of some of the disks.
+  void record_progress();
+
+  LeaderContext context_;
+  QueryService& queries_;
+  ServerSessions sessions_;
+  Placement placement_;
+  Registrar registrar_;
+  Reconfigurator reconfigurator_;
+  CopyOperations copies_;
+  RouteService routes_;
+  VolumeCreator creator_;
+  AdminService admin_;
+  TrafficStatistics traffic_;
+  std::unique_ptr<RecoveryPlanner> planner_;
+  QueryService::LeaderSources query_sources_;
+
+  std::vector<std::string> sent_settings_;  // Serialized, by Disk::index.
+  size_t position_cursor_ = 0;
+  std::unique_ptr<Timer> settings_timer_;
+  std::unique_ptr<Timer> progress_timer_;
+};
+
+}  // namespace buddy

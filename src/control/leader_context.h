@@ -1,0 +1,103 @@
+#pragma once
+
+// What the components of one term's leader share. None of it is durable.
+
+#include <optional>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "control/disk_monitor.h"
+#include "control/replicated_log.h"
+
+namespace buddy {
+
+// The last epoch issued for a volume. Only this one can commit.
+struct IssuedGrant {
+  Epoch epoch{};
+  uint64_t attempt = 0;
+  const Disk* proposer = nullptr;
+  const Disk* candidate = nullptr;
+  // DiskActivity::generation at the time of the grant.
+  uint32_t proposer_generation = 0;
+  uint32_t candidate_generation = 0;
+  MonotonicTime issue_time{};
+  // Until then the other member gets no grant.
+  MonotonicTime hold_end_time{};
+  bool is_contested = false;
+  // The log index of its queued commit, or 0.
+  uint64_t commit_index = 0;
+
+  bool is_committing() const { return commit_index != 0; }
+};
+
+struct VolumeActivity {
+  // The log index of the volume's last queued change.
+  uint64_t pending_index = 0;
+  std::optional<IssuedGrant> grant;
+  // Since when a member has been yielding to the other one, and when that lapses unless it asks
+  // again.
+  MonotonicTime yield_start_time{};
+  MonotonicTime yield_reset_time{};
+  // The token bucket, as the time at which it is full again.
+  MonotonicTime bucket_full_time{};
+  bool lacks_candidate = false;
+};
+
+// The effect of queued changes on a disk.
+struct DiskActivity {
+  // Increases when a restart or the loss of the disk is queued, which voids its grants and fills.
+  uint32_t generation = 0;
+  uint64_t pending_index = 0;
+  uint64_t pending_reserved_bytes = 0;
+  uint64_t pending_primary_count = 0;
+};
+
+class LeaderContext {
+ public:
+  LeaderContext(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor,
+                ConnectionTable& connections);
+
+  Epoch allocate_epoch();
+  // `id` is a disk of the state.
+  const Disk& get_disk(DiskId id) const { return *state.disks.find(id); }
+
+  // The references are valid until the next call.
+  VolumeActivity& get_activity(VolumeId volume) { return volume_activities_[volume]; }
+  DiskActivity& get_activity(const Disk& disk);
+  const VolumeActivity* find_activity(VolumeId volume) const;
+  void erase_activity(VolumeId volume) { volume_activities_.erase(volume); }
+
+  // Queues a change of `volume`, which then gets no epoch and no release until it is applied.
+  void add_volume_entry(VolumeId volume, proto::LogEntry entry);
+  bool has_pending_change(VolumeId volume) const;
+  // A restart or the loss of the disk is queued.
+  bool has_pending_change(const Disk& disk) {
+    return get_activity(disk).pending_index > state.log_index;
+  }
+  // Records that `disk` has reached a durable store position.
+  void add_position(const Disk& disk, uint64_t position);
+
+  // The volume's grant, unless it has been applied, or voided by a restart or the loss of either
+  // disk.
+  IssuedGrant* find_valid_grant(VolumeId volume);
+  // The same, unless it is so old that its proposer has probably forgotten it.
+  IssuedGrant* find_outstanding_grant(VolumeId volume);
+  // Takes a token for a reconfiguration that is not needed to resume service.
+  bool take_token(VolumeId volume);
+
+  Runtime& runtime;
+  ReplicatedLog& log;
+  RecordQueue& queue;
+  const ClusterState& state;
+  DiskMonitor& monitor;
+  ConnectionTable& connections;
+  proto::ControlStatus counts;
+
+ private:
+  uint64_t epoch_counter_ = 0;
+  boost::unordered_flat_map<VolumeId, VolumeActivity> volume_activities_;
+  std::vector<DiskActivity> disk_activities_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,147 @@
+#include "control/server_sessions.h"
+
+namespace buddy {
+namespace {
+
+// Keeps a message far below the frame limit.
+constexpr int kMaxViewsPerMessage = 10'000;
+constexpr size_t kPacedViewCount = 2000;
+constexpr Duration kPacedViewInterval = 5ms;
+// In a large cluster, the paced views wait until the failovers after a takeover have committed.
+constexpr Duration kPacedViewDelayPerVolume = 10us;
+constexpr Duration kMaxPacedViewDelay = 1500ms;
+
+}  // namespace
+
+ServerSessions::ServerSessions(LeaderContext& context)
+    : context_(context),
+      flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
+      view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
+
+ServerSessions::~ServerSessions() {
+  for (const auto& [connection, disk] : disks_by_connection_) {
+    context_.monitor.get_entry(*disk).status.has_session = false;
+  }
+}
+
+void ServerSessions::open_session(const Disk& disk, ConnectionId connection, bool is_urgent) {
+  close_session(disk);
+  sessions_.resize(context_.state.disks.size());
+  Session& session = *(sessions_[disk.index] = std::make_unique<Session>());
+  session.connection = connection;
+  disks_by_connection_[connection] = &disk;
+  context_.monitor.get_entry(disk).status.has_session = true;
+  get_outbox(disk).mutable_register_reply()->set_cluster_id(context_.state.cluster_id);
+  if (is_urgent) {
+    send_membership_views(disk);
+    return;
+  }
+  session.needs_views = true;
+  view_queue_.push_back(&disk);
+  if (view_timer_->is_started()) return;
+  const auto volume_count = static_cast<int64_t>(context_.state.volumes.size());
+  view_timer_->start(std::min(kPacedViewDelayPerVolume * volume_count, kMaxPacedViewDelay));
+}
+
+void ServerSessions::close_session(const Disk& disk) {
+  if (!has_session(disk)) return;
+  disks_by_connection_.erase(get_connection(disk));
+  sessions_[disk.index].reset();
+  context_.monitor.get_entry(disk).status.has_session = false;
+}
+
+ConnectionId ServerSessions::get_connection(const Disk& disk) const {
+  const bool exists = disk.index < sessions_.size() && sessions_[disk.index] != nullptr;
+  return exists ? sessions_[disk.index]->connection : ConnectionId{};
+}
+
+const Disk* ServerSessions::find_disk(ConnectionId connection) const {
+  const auto entry = disks_by_connection_.find(connection);
+  return entry == disks_by_connection_.end() ? nullptr : entry->second;
+}
+
+proto::ControllerMessage& ServerSessions::get_outbox(const Disk& disk) {
+  Session& session = *sessions_[disk.index];
+  if (!std::exchange(session.is_listed, true)) {
+    if (pending_indexes_.empty()) flush_timer_->start(0s);
+    pending_indexes_.push_back(disk.index);
+  }
+  return session.outbox;
+}
+
+proto::ControllerMessage& ServerSessions::get_outbox_after_orders(const Disk& disk) {
+  if (!sessions_[disk.index]->outbox.fill_orders().empty()) flush_outbox(*sessions_[disk.index]);
+  return get_outbox(disk);
+}
+
+void ServerSessions::add_address(const Disk& recipient, DiskId named_disk) {
+  sessions_[recipient.index]->addresses.add_address(context_.get_disk(named_disk),
+                                                    get_outbox(recipient));
+}
+
+void ServerSessions::announce_address(const Disk& disk) {
+  for (const auto& [connection, recipient] : disks_by_connection_) {
+    AddressTracker& addresses = sessions_[recipient->index]->addresses;
+    if (addresses.contains(disk)) addresses.add_address(disk, get_outbox(*recipient), true);
+  }
+}
+
+void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume* volume) {
+  if (!has_session(recipient) || (volume != nullptr && volume->is_unconfirmed)) return;
+  proto::ControllerMessage& outbox = get_outbox(recipient);
+  if (outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(*sessions_[recipient.index]);
+  proto::VolumeView& view = *outbox.add_views();
+  view.set_volume(to_integer(id));
+  if (volume == nullptr) return;
+
+  view.set_epoch(to_integer(volume->epoch));
+  view.set_primary(to_integer(volume->primary));
+  view.set_buddy(to_integer(volume->buddy));
+  view.set_is_primary_complete(volume->is_complete(volume->primary));
+  view.set_is_buddy_complete(volume->is_complete(volume->buddy));
+  view.set_size_bytes(volume->size_bytes);
+  view.set_is_partner_lost(volume->is_member(recipient.id) &&
+                           volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
+  add_address(recipient, volume->primary);
+  add_address(recipient, volume->buddy);
+  for (const Copy& copy : volume->copies) {
+    if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
+    view.add_retained(to_integer(copy.disk));
+    add_address(recipient, copy.disk);
+  }
+}
+
+void ServerSessions::flush_outboxes() {
+  for (const uint32_t index : std::exchange(pending_indexes_, {})) {
+    Session* session = sessions_[index].get();
+    if (session != nullptr && std::exchange(session->is_listed, false)) flush_outbox(*session);
+  }
+}
+
+void ServerSessions::flush_outbox(Session& session) {
+  *session.outbox.mutable_position() = get_log_position(context_.state);
+  context_.connections.send_message(session.connection, FrameType::kControllerMessage,
+                                    session.outbox);
+  session.outbox.Clear();
+}
+
+size_t ServerSessions::send_membership_views(const Disk& disk) {
+  for (const VolumeId id : disk.volumes) {
+    const Volume* volume = context_.state.volumes.find(id);
+    if (volume->is_member(disk.id)) send_view(disk, id, volume);
+  }
+  return disk.volumes.size();
+}
+
+void ServerSessions::send_paced_views() {
+  for (size_t view_count = 0; view_count < kPacedViewCount && !view_queue_.empty();) {
+    const Disk& disk = *view_queue_.front();
+    view_queue_.pop_front();
+    if (has_session(disk) && std::exchange(sessions_[disk.index]->needs_views, false)) {
+      view_count += send_membership_views(disk);
+    }
+  }
+  if (!view_queue_.empty()) view_timer_->start(kPacedViewInterval);
+}
+
+}  // namespace buddy

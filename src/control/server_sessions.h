@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "control/address_tracker.h"
+#include "control/leader_context.h"
+
+namespace buddy {
+
+// The leader's sessions with accepted disks. It batches each one's messages per loop iteration.
+class ServerSessions {
+ public:
+  explicit ServerSessions(LeaderContext& context);
+  ~ServerSessions();
+
+  // Replaces the disk's session, and sends it the views of its memberships: at once if `is_urgent`,
+  // otherwise paced.
+  void open_session(const Disk& disk, ConnectionId connection, bool is_urgent);
+  void close_session(const Disk& disk);
+  bool has_session(const Disk& disk) const { return get_connection(disk) != ConnectionId{}; }
+  ConnectionId get_connection(const Disk& disk) const;
+  // Null if `connection` carries no session.
+  const Disk* find_disk(ConnectionId connection) const;
+
+  // The next message to `disk`, which has a session.
+  proto::ControllerMessage& get_outbox(const Disk& disk);
+  // The same, for a cancellation or a release, which must not overtake an earlier fill order.
+  proto::ControllerMessage& get_outbox_after_orders(const Disk& disk);
+  // Call it for each disk that a message to `recipient` names.
+  void add_address(const Disk& recipient, DiskId named_disk);
+  void announce_address(const Disk& disk);
+
+  // Does nothing without a session. `volume` is null if it has been deleted.
+  void send_view(const Disk& recipient, VolumeId id, const Volume* volume);
+  void flush_outboxes();
+
+ private:
+  struct Session {
+    ConnectionId connection{};
+    AddressTracker addresses;
+    proto::ControllerMessage outbox;
+    bool is_listed = false;  // In pending_indexes_.
+    bool needs_views = false;
+  };
+
+  void flush_outbox(Session& session);
+  size_t send_membership_views(const Disk& disk);
+  void send_paced_views();
+
+  LeaderContext& context_;
+  std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
+  std::map<ConnectionId, const Disk*> disks_by_connection_;
+  std::vector<uint32_t> pending_indexes_;
+  std::deque<const Disk*> view_queue_;
+  std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> view_timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,47 @@
+#include "control/takeover_policy.h"
+
+#include <algorithm>
+
+namespace buddy {
+namespace {
+
+constexpr Duration kSilenceTimeout = 450ms;
+constexpr Duration kStaggerInterval = 75ms;
+// Added to the timeout before a leader counts as isolated. It outlasts a reconnection.
+constexpr Duration kIsolationDelay = 1s;
+constexpr Duration kContentionWindow = 20s;
+// The timeout doubles with each contention in the window after the first two, up to this many.
+constexpr size_t kMaxContentionCount = 4;
+
+}  // namespace
+
+void TakeoverPolicy::record_contention(MonotonicTime now) {
+  contention_times_.push_back(now);
+  if (contention_times_.size() > kMaxContentionCount) contention_times_.pop_front();
+  isolation_start_time_.reset();
+}
+
+bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTime now) {
+  // A log that reads slowly also delays the leader's appends.
+  return read_start_time - progress_time_ >= get_timeout(now) + 2 * (now - read_start_time);
+}
+
+bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count,
+                                        MonotonicTime now) {
+  if (uint64_t{own_disk_count} * 4 <= uint64_t{leader_disk_count} * 5) {
+    isolation_start_time_.reset();
+    return false;
+  }
+  if (!isolation_start_time_) isolation_start_time_ = now;
+  return now - *isolation_start_time_ >= get_timeout(now) + kIsolationDelay;
+}
+
+Duration TakeoverPolicy::get_timeout(MonotonicTime now) {
+  while (!contention_times_.empty() && now - contention_times_.front() > kContentionWindow) {
+    contention_times_.pop_front();
+  }
+  const size_t doubling_count = std::max<size_t>(contention_times_.size(), 2) - 2;
+  return kSilenceTimeout * (1 << doubling_count) + kStaggerInterval * controller_index_;
+}
+
+}  // namespace buddy

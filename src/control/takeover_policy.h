@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "common/units.h"
+
+namespace buddy {
+
+// Decides when a standby replaces the leader. Safety does not depend on it: the log's
+// compare-and-swap fences the old leader.
+class TakeoverPolicy {
+ public:
+  TakeoverPolicy(uint32_t controller_index, MonotonicTime now)
+      : controller_index_(controller_index), progress_time_(now) {}
+
+  // The log's head has moved.
+  void record_progress(MonotonicTime now) { progress_time_ = now; }
+  // The term has changed, or a takeover has failed. Repeated ones lengthen the timeout, so that a
+  // slow log or an overloaded leader does not cause endless takeovers.
+  void record_contention(MonotonicTime now);
+
+  // A read between the two times has found the head unchanged.
+  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now);
+  // Whether the leader has for some time heard far fewer disks than this standby.
+  bool is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count, MonotonicTime now);
+
+ private:
+  Duration get_timeout(MonotonicTime now);
+
+  uint32_t controller_index_;
+  MonotonicTime progress_time_;
+  std::deque<MonotonicTime> contention_times_;
+  std::optional<MonotonicTime> isolation_start_time_;
+};
+
+}  // namespace buddy

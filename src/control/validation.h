@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/result.h"
+#include "rpc/admin.pb.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+inline constexpr size_t kMaxNameBytes = 128;
+
+// Shortens and escapes untrusted text for a message.
+std::string quote_text(std::string_view text);
+
+// `kind` names the value in the error message, such as "volume name".
+Result<> validate_name(std::string_view kind, std::string_view name);
+Result<> validate_volume_size(uint64_t size_bytes);
+Result<> validate_volume_limits(uint64_t max_operations_per_second, uint64_t max_bytes_per_second);
+Result<> validate_volume(const proto::VolumeSpecification& specification);
+Result<> validate_server(const proto::ServerDescription& description);
+
+}  // namespace buddy
