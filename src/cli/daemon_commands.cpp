@@ -20,6 +20,23 @@ class GatewayCommand : public Command {
   }
 };
 
+class ControllerCommand : public Command {
+  void declare_options(OptionList& options) override {
+    options.add_flag(
+        "--restore", is_restore_mode_,
+        "On an empty log, wait for `buddy control restore` instead of creating a cluster");
+  }
+
+  Result<> run(const GlobalOptions& global) override {
+    auto config = global.get_config_path().and_then(load_controller_config);
+    RETURN_IF_ERROR(config);
+    config->options.is_restore_mode = is_restore_mode_;
+    return run_controller(*config);
+  }
+
+  bool is_restore_mode_ = false;
+};
+
 class EtcdCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_flag("--authorize-bootstrap", is_authorizing_,
@@ -49,6 +66,7 @@ class EtcdCommand : public Command {
 
 const CommandRegistration<ServerCommand> kServer("server", "Run a storage server");
 const CommandRegistration<GatewayCommand> kGateway("gateway", "Run an NBD gateway");
+const CommandRegistration<ControllerCommand> kController("controller", "Run a controller");
 const CommandRegistration<EtcdCommand> kEtcd("etcd", "Run an etcd member of the control plane");
 
 }  // namespace

@@ -94,7 +94,7 @@ class ControllerProcess final : public Controller {
   const ControllerOptions options_;
   ConnectionTable connections_;
   ReplicatedLog log_;
-  DiskMonitor monitor_;
+  HeartbeatMonitor monitor_;
   QueryService queries_;
   std::unique_ptr<Leader> leader_;
   // Reused, so that parsing allocates little.

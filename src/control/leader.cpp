@@ -10,7 +10,7 @@ constexpr size_t kPositionsPerInterval = 500;
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor,
+Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                ConnectionTable& connections, QueryService& queries)
     : context_(runtime, log, monitor, connections),
       queries_(queries),

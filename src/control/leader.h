@@ -12,8 +12,8 @@ namespace buddy {
 // components, and tells servers, clients and the planner about applied changes.
 class Leader {
  public:
-  Leader(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor, ConnectionTable& connections,
-         QueryService& queries);
+  Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
+         ConnectionTable& connections, QueryService& queries);
   ~Leader();
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
@@ -43,7 +43,7 @@ class Leader {
   RouteService routes_;
   VolumeCreator creator_;
   AdminService admin_;
-  TrafficStatistics traffic_;
+  FleetStatistics traffic_;
   std::unique_ptr<RecoveryPlanner> planner_;
   QueryService::LeaderSources query_sources_;
 

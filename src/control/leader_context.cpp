@@ -11,7 +11,7 @@ constexpr Duration kTokenInterval = 60s;
 
 }  // namespace
 
-LeaderContext::LeaderContext(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor,
+LeaderContext::LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                              ConnectionTable& connections)
     : runtime(runtime),
       log(log),

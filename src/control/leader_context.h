@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "control/disk_monitor.h"
+#include "control/heartbeat_monitor.h"
 #include "control/replicated_log.h"
 
 namespace buddy {
@@ -55,7 +55,7 @@ struct DiskActivity {
 
 class LeaderContext {
  public:
-  LeaderContext(Runtime& runtime, ReplicatedLog& log, DiskMonitor& monitor,
+  LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                 ConnectionTable& connections);
 
   Epoch allocate_epoch();
@@ -90,7 +90,7 @@ class LeaderContext {
   ReplicatedLog& log;
   RecordQueue& queue;
   const ClusterState& state;
-  DiskMonitor& monitor;
+  HeartbeatMonitor& monitor;
   ConnectionTable& connections;
   proto::ControlStatus counts;
 

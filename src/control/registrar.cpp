@@ -75,7 +75,7 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
                                         const proto::ServerMessage& message, const Disk& disk) {
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const proto::ServerDescription& description = message.registration().description();
-  const DiskMonitor::Entry& entry = context_.monitor.get_entry(disk);
+  const HeartbeatMonitor::Entry& entry = context_.monitor.get_entry(disk);
   if (disk.is_lost) {
     waiting_registrations_.erase(connection);
     send_reply(connection, proto::REGISTRATION_DISK_RETIRED, "the disk is recorded as lost");

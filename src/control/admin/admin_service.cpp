@@ -208,7 +208,7 @@ Result<> AdminService::set_server_mode(const Request& request) {
 }
 
 Result<> AdminService::check_removal(const ServerRecord& server) const {
-  const DiskMonitor& monitor = context_.monitor;
+  const HeartbeatMonitor& monitor = context_.monitor;
   std::vector<std::string_view> names;
   for (const DiskId disk_id : server.disks) {
     // A live server's data is given up only if it is reachable elsewhere.

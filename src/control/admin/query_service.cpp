@@ -65,7 +65,8 @@ Result<const ServerRecord*> find_server(const ClusterState& state, const std::st
   return make_error(ErrorCode::kNotFound, "server {} does not exist", quote_text(name));
 }
 
-QueryService::QueryService(Runtime& runtime, const ReplicatedLog& log, const DiskMonitor& monitor)
+QueryService::QueryService(Runtime& runtime, const ReplicatedLog& log,
+                           const HeartbeatMonitor& monitor)
     : runtime_(runtime), log_(log), state_(log.get_state()), monitor_(monitor) {}
 
 proto::AdminReply QueryService::execute(const proto::AdminRequest& request) {

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "control/admin/volume_health.h"
+#include "control/fleet_statistics.h"
 #include "control/leader_context.h"
-#include "control/traffic_statistics.h"
 
 namespace buddy {
 
@@ -17,11 +17,11 @@ class QueryService {
  public:
   struct LeaderSources {
     const LeaderContext& context;
-    const TrafficStatistics& traffic;
+    const FleetStatistics& traffic;
     RecoveryPlanner& planner;
   };
 
-  QueryService(Runtime& runtime, const ReplicatedLog& log, const DiskMonitor& monitor);
+  QueryService(Runtime& runtime, const ReplicatedLog& log, const HeartbeatMonitor& monitor);
 
   // Null on a standby.
   void set_leader_sources(const LeaderSources* sources) { leader_ = sources; }
@@ -46,7 +46,7 @@ class QueryService {
   Runtime& runtime_;
   const ReplicatedLog& log_;
   const ClusterState& state_;
-  const DiskMonitor& monitor_;
+  const HeartbeatMonitor& monitor_;
   const LeaderSources* leader_ = nullptr;
   // The volume counts and reasons, which take a scan of all volumes.
   proto::ClusterStatus volume_summary_;

@@ -12,7 +12,7 @@ VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
 }
 
 // For a started volume whose configuration does not serve.
-VolumeHealth explain_unavailability(const ClusterState& state, const DiskMonitor& monitor,
+VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMonitor& monitor,
                                     const Volume& volume, bool lacks_candidate) {
   const auto is_alive = [&](const Copy& copy) {
     return monitor.is_alive(*state.disks.find(copy.disk));
@@ -49,7 +49,7 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskMonitor
 
 }  // namespace
 
-VolumeHealth assess_volume(const ClusterState& state, const DiskMonitor& monitor,
+VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
                            const Volume& volume, bool lacks_candidate) {
   if (volume.is_unconfirmed) {
     return make_unavailable("restored, but not confirmed by its servers",

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "control/disk_monitor.h"
+#include "control/heartbeat_monitor.h"
 
 namespace buddy {
 
@@ -15,7 +15,7 @@ struct VolumeHealth {
 
 // Judges by the volume's record and the disks' heartbeats. `lacks_candidate` says that the last
 // request for a new buddy found no disk.
-VolumeHealth assess_volume(const ClusterState& state, const DiskMonitor& monitor,
+VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
                            const Volume& volume, bool lacks_candidate);
 
 // Whether the copies that `is_included` accepts together cover the volume's whole history.

@@ -1,4 +1,4 @@
-#include "control/disk_monitor.h"
+#include "control/heartbeat_monitor.h"
 
 #include "common/log.h"
 #include "rpc/timing.h"
@@ -12,8 +12,9 @@ constexpr size_t kMaxLossTimeCount = 8;
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(Runtime& runtime, const ClusterState& state,
-                         const ConnectionTable& connections, std::function<void(DiskId)> on_changed)
+HeartbeatMonitor::HeartbeatMonitor(Runtime& runtime, const ClusterState& state,
+                                   const ConnectionTable& connections,
+                                   std::function<void(DiskId)> on_changed)
     : runtime_(runtime),
       state_(state),
       connections_(connections),
@@ -23,7 +24,7 @@ DiskMonitor::DiskMonitor(Runtime& runtime, const ClusterState& state,
   timer_->start(kCheckInterval);
 }
 
-void DiskMonitor::handle_state_change(const StateChanges* changes) {
+void HeartbeatMonitor::handle_state_change(const StateChanges* changes) {
   for (size_t index = state_.disks.size(); index < entries_.size(); ++index) {
     set_reachable(entries_[index], false);
   }
@@ -35,7 +36,7 @@ void DiskMonitor::handle_state_change(const StateChanges* changes) {
   }
 }
 
-void DiskMonitor::update_entry(const Disk& disk) {
+void HeartbeatMonitor::update_entry(const Disk& disk) {
   Entry& entry = entries_[disk.index];
   if (entry.id != disk.id || entry.incarnation != disk.incarnation || disk.is_lost) {
     set_reachable(entry, false);
@@ -50,7 +51,8 @@ void DiskMonitor::update_entry(const Disk& disk) {
   entry.incarnation = disk.incarnation;
 }
 
-void DiskMonitor::handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat) {
+void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
+                                        const proto::Heartbeat& heartbeat) {
   const Disk* disk = state_.disks.find(DiskId{heartbeat.disk()});
   if (disk == nullptr || disk->is_lost || disk->incarnation != heartbeat.incarnation()) return;
   Entry& entry = entries_[disk->index];
@@ -69,24 +71,24 @@ void DiskMonitor::handle_heartbeat(ConnectionId connection, const proto::Heartbe
   set_reachable(entry, true);
 }
 
-void DiskMonitor::handle_closed_connection(ConnectionId connection) {
+void HeartbeatMonitor::handle_closed_connection(ConnectionId connection) {
   const auto node = disk_indexes_.extract(connection);
   if (!node || node.mapped() >= entries_.size()) return;
   Entry& entry = entries_[node.mapped()];
   if (entry.connection == connection) set_reachable(entry, false);
 }
 
-bool DiskMonitor::is_alive(const Disk& disk) const {
+bool HeartbeatMonitor::is_alive(const Disk& disk) const {
   const DiskStatus& status = get_status(disk);
   return status.is_reachable && status.condition != proto::CONDITION_FAILED_DISK;
 }
 
-bool DiskMonitor::is_responsive(const Disk& disk) const {
+bool HeartbeatMonitor::is_responsive(const Disk& disk) const {
   return is_alive(disk) &&
          runtime_.get_time() - entries_[disk.index].receive_time < kResponsiveTimeout;
 }
 
-void DiskMonitor::set_reachable(Entry& entry, bool is_reachable) {
+void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
   DiskStatus& status = entry.status;
   if (std::exchange(status.is_reachable, is_reachable) == is_reachable) return;
   status.change_time = runtime_.get_time();
@@ -102,7 +104,7 @@ void DiskMonitor::set_reachable(Entry& entry, bool is_reachable) {
   on_changed_(entry.id);
 }
 
-void DiskMonitor::check_timeouts() {
+void HeartbeatMonitor::check_timeouts() {
   const MonotonicTime now = runtime_.get_time();
   // Time in which this process did not run is no evidence against a server.
   const Duration delay = std::max<Duration>(now - check_time_ - kCheckInterval, 0s);

@@ -1,4 +1,4 @@
-#include "control/traffic_statistics.h"
+#include "control/fleet_statistics.h"
 
 namespace buddy {
 namespace {
@@ -7,8 +7,8 @@ constexpr int64_t kRecopyWindowSeconds = 3;
 
 }  // namespace
 
-void TrafficStatistics::add_report(DiskId sender, const proto::Statistics& statistics,
-                                   MonotonicTime now) {
+void FleetStatistics::add_report(DiskId sender, const proto::Statistics& statistics,
+                                 MonotonicTime now) {
   const int64_t second = (now - start_time_) / 1s;
   Interval& interval = intervals_[static_cast<size_t>(second) % intervals_.size()];
   if (interval.second != second) interval = {.second = second};
@@ -33,8 +33,8 @@ void TrafficStatistics::add_report(DiskId sender, const proto::Statistics& stati
   }
 }
 
-void TrafficStatistics::describe_traffic(const ClusterState& state, MonotonicTime now,
-                                         proto::ClusterStatus& status) const {
+void FleetStatistics::describe_traffic(const ClusterState& state, MonotonicTime now,
+                                       proto::ClusterStatus& status) const {
   const int64_t second = (now - start_time_) / 1s;
   const int64_t window_seconds = std::clamp<int64_t>(second, 1, std::ssize(intervals_) - 1);
   const int64_t recopy_window_seconds = std::min(window_seconds, kRecopyWindowSeconds);

@@ -11,9 +11,9 @@
 namespace buddy {
 
 // Sums the servers' Statistics messages over a sliding window, for one term.
-class TrafficStatistics {
+class FleetStatistics {
  public:
-  explicit TrafficStatistics(MonotonicTime now) : start_time_(now) {}
+  explicit FleetStatistics(MonotonicTime now) : start_time_(now) {}
 
   void add_report(DiskId sender, const proto::Statistics& statistics, MonotonicTime now);
   // Returns the increments of the cumulative counters since the last call.

@@ -13,7 +13,7 @@ namespace buddy {
 
 // Tracks every disk's heartbeats, on the leader and on standbys. Only the heartbeats of a disk's
 // recorded incarnation count.
-class DiskMonitor {
+class HeartbeatMonitor {
  public:
   struct Entry {
     DiskStatus status;
@@ -29,8 +29,8 @@ class DiskMonitor {
   };
 
   // `on_changed` reports changes of is_reachable and condition.
-  DiskMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
-              std::function<void(DiskId)> on_changed);
+  HeartbeatMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
+                   std::function<void(DiskId)> on_changed);
 
   // `changes` is null if the whole state was replaced.
   void handle_state_change(const StateChanges* changes);
