@@ -26,7 +26,8 @@ if(BUDDY_SANITIZE)
   add_link_options(-fsanitize=address,undefined)
 endif()
 if(BUDDY_FUZZ)
-  add_compile_options(-fsanitize=fuzzer-no-link)
+  # Clang 14 cannot compile coroutines with the function sanitizer.
+  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize=function)
 endif()
 
 find_package(Boost 1.81 REQUIRED)

@@ -131,6 +131,7 @@ class HedgingClient final : public HttpsClient {
   Result<HttpResponse> send_request(const HttpRequest& request) override {
     if (Clock::now() >= failback_time_) preferred_index_ = 0;
     Result<HttpResponse> response = run_attempts(request);
+    if (!response) switch_address();
     for (const auto& attempt : std::exchange(attempts_, {})) attempt->connection->close();
     return response;
   }

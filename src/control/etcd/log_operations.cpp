@@ -18,7 +18,7 @@ constexpr std::string_view kChunkPrefix = "buddy/v1/chunks/";
 constexpr size_t kChunkBytes = 256 * kKiB;
 constexpr CallTiming kSnapshotTiming{.timeout = 5s, .hedge_interval = 1s};
 // A request that a member has forwarded to a dead leader is never answered, so it is repeated soon.
-constexpr Duration kHedgeInterval = 80ms;
+constexpr Duration kHedgeInterval = 60ms;
 // Larger records are repeated later, so that slowness does not multiply the load.
 constexpr Duration kHedgeDelayPerKiB = 200us;
 constexpr int kMaxSnapshotReadAttempts = 3;
