@@ -1,0 +1,98 @@
+// Run by test_client_library.py with the configuration of a cluster that has a 64 MiB volume
+// "disk".
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include <buddy/client.h>
+#include <gtest/gtest.h>
+
+namespace buddy::api {
+namespace {
+
+std::string config_path;
+
+std::optional<ErrorCode> get_error_code(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.get_code();
+  }
+  return std::nullopt;
+}
+
+TEST(ClientLibraryTest, ThreadsShareOneBlock) {
+  Volume volume = Client(config_path).attach_volume("disk");
+  std::vector<std::jthread> threads;
+  for (uint64_t thread_index = 0; thread_index < 8; ++thread_index) {
+    threads.emplace_back([&volume, thread_index] {
+      for (int round = 0; round < 50; ++round) {
+        const std::vector data(100, std::byte(thread_index + round));
+        std::vector<std::byte> result(data.size());
+        volume.write(thread_index * data.size(), data);
+        volume.read(thread_index * data.size(), result);
+        EXPECT_EQ(result, data);
+      }
+    });
+  }
+}
+
+TEST(ClientLibraryTest, DestructorWaitsForCallbacks) {
+  std::atomic<int> success_count = 0;
+  const auto count_success = [&](const std::optional<Error>& error) { success_count += !error; };
+  std::vector<std::byte> result(2);
+  {
+    Volume volume = Client(config_path).attach_volume("disk");
+    volume.write_async(0, std::vector(2, std::byte{7}), count_success);
+    volume.write_zeroes_async(1, volume.get_size_bytes() - 1, count_success);
+    volume.read_async(0, result, count_success);
+    EXPECT_TRUE(volume.get_block_status(4096, 4096).front().is_zero);
+  }
+  EXPECT_EQ(success_count, 3);
+  EXPECT_EQ(result, (std::vector{std::byte{7}, std::byte{0}}));
+}
+
+TEST(ClientLibraryTest, ReportsErrorCodes) {
+  Client client(config_path);
+  EXPECT_EQ(client.list_volumes(), std::vector<std::string>{"disk"});
+  Volume first = client.attach_volume("disk");
+  Client other_client(config_path);
+  const uint64_t size_bytes = other_client.look_up_size_bytes("disk");
+  EXPECT_EQ(get_error_code([&] { first.write_zeroes(size_bytes, 1); }), ErrorCode::kOutOfRange);
+  EXPECT_EQ(get_error_code([&] { other_client.attach_volume("disk"); }),
+            ErrorCode::kAttachedElsewhere);
+  Volume second = other_client.attach_volume("disk", AttachMode::kForced);
+  EXPECT_EQ(get_error_code([&] { first.write_zeroes(0, 1); }), ErrorCode::kFenced);
+  second.detach();
+  EXPECT_EQ(get_error_code([&] { second.write_zeroes(0, 1); }), ErrorCode::kFailedPrecondition);
+  EXPECT_THROW(Client("/nonexistent.toml"), Error);
+}
+
+TEST(ClientLibraryTest, CallbackCannotBlockButMayDestroyVolumeAndClient) {
+  auto volume = std::make_unique<Volume>(Client(config_path).attach_volume("disk"));
+  std::promise<void> submitted;
+  std::promise<void> destroyed;
+  volume->write_zeroes_async(0, 1, [&](const std::optional<Error>&) {
+    submitted.get_future().wait();
+    EXPECT_EQ(get_error_code([&] { volume->detach(); }), ErrorCode::kFailedPrecondition);
+    volume.reset();
+    destroyed.set_value();
+  });
+  submitted.set_value();
+  destroyed.get_future().wait();
+  // The detach continues in the background.
+  Client client(config_path);
+  while (get_error_code([&] { client.attach_volume("disk"); }) == ErrorCode::kAttachedElsewhere) {
+  }
+}
+
+}  // namespace
+}  // namespace buddy::api
+
+int main(int argument_count, char** arguments) {
+  testing::InitGoogleTest(&argument_count, arguments);
+  if (argument_count != 2) return 2;
+  buddy::api::config_path = arguments[1];
+  return RUN_ALL_TESTS();
+}

@@ -1,0 +1,155 @@
+"""NBD clients through failures of servers, gateways and the control plane."""
+
+import contextlib
+import json
+import random
+import subprocess
+import tomllib
+
+import nbd
+import pytest
+
+from harness import BUDDY, KIB, MIB, wait_until
+from nbd_tools import get_reconnecting_options, run_tool, start_tool
+
+
+def get_gateway_name(cluster):
+    (name,) = cluster.get_processes("gateway")
+    return name
+
+
+def try_connect(socket, volume_name):
+    """Returns a connected handle, or None."""
+    handle = nbd.NBD()
+    try:
+        handle.connect_uri(f"nbd+unix:///{volume_name}?socket={socket}")
+    except nbd.Error:
+        return None
+    return handle
+
+
+@contextlib.contextmanager
+def start_second_gateway(cluster, **settings):
+    """Yields the socket of an additional gateway with the given [gateway] settings."""
+    socket = cluster.directory / "second.sock"
+    tables = {"cluster": tomllib.loads(cluster.config.read_text())["cluster"],
+              "gateway": {"listen": [f"unix:{socket}"], **settings}}
+    config = cluster.directory / "second-gateway.toml"
+    config.write_text("".join(
+        f"[{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+        for name, table in tables.items()))
+    with start_tool(BUDDY, "gateway", "--config", config) as gateway:
+        wait_until(socket.exists, "the second gateway listens")
+        assert socket.stat().st_mode & 0o077 == 0
+        yield socket
+        gateway.terminate()
+        assert gateway.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize("block_size, queue_depth, size",
+                         [(512, 32, 2 * MIB), (4 * KIB, 128, 16 * MIB), (32 * MIB, 3, 96 * MIB)])
+def test_fio_verifies_across_kill_of_primary(cluster, scratch_directory, block_size, queue_depth,
+                                             size):
+    cluster.create_volume("disk", size)
+    cluster.wait_until_healthy()
+    before = cluster.get_volume("disk")
+    # The rate keeps fio writing for 4 s, however fast the machine is.
+    with cluster.connect("disk") as observer, start_tool(
+            "fio", "--name=verify", "--ioengine=nbd", f"--uri={cluster.get_uri('disk')}",
+            "--rw=randwrite", f"--bs={block_size}", f"--iodepth={queue_depth}", f"--size={size}",
+            "--verify=crc32c", "--verify_fatal=1", f"--rate=,{size // 4}",
+            cwd=scratch_directory) as fio:
+        wait_until(lambda: any(observer.pread(64 * KIB, offset).strip(b"\0")
+                               for offset in range(0, size, 32 * MIB)), "fio has written")
+        cluster.kill(before["primary"])
+        assert fio.poll() is None
+        assert fio.wait(timeout=300) == 0
+    assert cluster.get_volume("disk")["primary"] == before["buddy"]
+
+
+def test_second_gateway_attaches_only_after_first_is_gone(cluster):
+    cluster.create_volume("disk")
+    with start_second_gateway(cluster) as socket:
+        second_uri = f"nbd+unix:///disk?socket={socket}"
+        first = try_connect(cluster.socket, "disk")
+        first.pwrite(b"1" * 512, 0)
+        refusal = subprocess.run(["qemu-img", "info", second_uri], capture_output=True, text=True)
+        assert "volume 'disk' is attached to another client" in refusal.stderr
+
+        cluster.kill(get_gateway_name(cluster))
+        second = wait_until(lambda: try_connect(socket, "disk"), "the second gateway attaches")
+        assert second.pread(512, 0) == b"1" * 512
+        second.shutdown()
+
+
+def test_forced_gateway_fences_paused_gateway(cluster):
+    cluster.create_volume("disk")
+    gateway = get_gateway_name(cluster)
+    first = try_connect(cluster.socket, "disk")
+    with start_second_gateway(cluster, force_attach=True) as socket:
+        cluster.pause(gateway)
+        cookie = first.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"1" * 512)), 0)
+        second = try_connect(socket, "disk")
+        second.pwrite(b"2" * 512, 0)
+        cluster.resume(gateway)
+        with pytest.raises(nbd.Error):
+            while not first.aio_command_completed(cookie):
+                first.poll(-1)
+        assert try_connect(cluster.socket, "disk") is None
+        assert second.pread(512, 0) == b"2" * 512
+
+
+def test_immediate_reconnects_succeed(cluster):
+    cluster.create_volume("disk")
+    for index in range(200):
+        with cluster.connect("disk") as handle:
+            assert handle.pread(512, 0) == bytes([index]) * 512
+            handle.pwrite(bytes([index + 1]) * 512, 0)
+
+
+@pytest.mark.parametrize("stop_method", ["stop", "kill"])
+def test_qemu_reconnects_across_gateway_restart(cluster, stop_method):
+    cluster.create_volume("disk")
+    gateway = get_gateway_name(cluster)
+    block_count = 250
+    commands = [f"--cmd={command}" for index in range(block_count)
+                for command in (f"write -P {index + 1} {index * 4}k 4k", "sleep 10")]
+    with start_tool("qemu-io", "--image-opts", *commands,
+                    get_reconnecting_options(cluster.socket, "disk"),
+                    stdout=subprocess.DEVNULL) as qemu:
+        wait_until(lambda: any(cluster.read_volume("disk", 512)), "qemu-io has written")
+        getattr(cluster, stop_method)(gateway)
+        assert qemu.poll() is None
+        cluster.start(gateway)
+        assert qemu.wait(timeout=120) == 0
+    assert cluster.read_volume("disk", block_count * 4 * KIB) == b"".join(
+        bytes([index + 1]) * 4 * KIB for index in range(block_count))
+
+
+def test_open_export_serves_without_control_plane(cluster):
+    cluster.create_volume("disk")
+    data = random.Random(1).randbytes(MIB)
+    with cluster.connect("disk"):
+        cluster.kill(*cluster.get_processes("controller"))
+        cluster.write_volume("disk", data)
+        assert cluster.read_volume("disk", MIB) == data
+        assert int(run_tool("nbdinfo", "--size", cluster.get_uri("disk"))) == 64 * MIB
+
+
+def test_timed_out_write_never_reverts_later_write(cluster):
+    cluster.create_volume("disk")
+    cluster.wait_until_healthy()
+    volume = cluster.get_volume("disk")
+    with start_second_gateway(cluster, io_timeout="2s") as socket:
+        first = try_connect(socket, "disk")
+        cluster.pause(volume["primary"], volume["buddy"])
+        with pytest.raises(nbd.Error):
+            first.pwrite(b"1" * 512, 0)
+        assert not first.aio_is_ready()
+
+        cluster.resume(volume["buddy"])
+        second = wait_until(lambda: try_connect(socket, "disk"), "the buddy serves")
+        second.pwrite(b"2" * 512, 0)
+        cluster.resume(volume["primary"])
+        cluster.wait_until_healthy()
+        assert second.pread(512, 0) == b"2" * 512
