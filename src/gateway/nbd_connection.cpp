@@ -35,6 +35,8 @@ void NbdConnection::start_transmission(NegotiatedExport negotiated) {
   // This may be a reconnect. An unread write of the abandoned connection must not execute after
   // the client has resent it here and then written newer data.
   for (NbdSocket* older_socket : negotiated.shared_export->sockets) {
+    // After a disconnect command it only sends replies.
+    if (!older_socket->is_accepting_input()) continue;
     if (!context_.options.is_multi_connection_enabled || older_socket->has_peer_closed()) {
       older_socket->close();
     }

@@ -49,7 +49,8 @@ class Guest:
 def inject_faults(cluster, guest):
     guest.wait_for_progress("boot")
     guest.wait_for_progress("no fault", OUTAGE_SECONDS)
-    for begin_outage, end_outage in ((cluster.pause, cluster.resume), (cluster.kill, cluster.start)):
+    outages = ((cluster.pause, cluster.resume), (cluster.kill, cluster.start))
+    for begin_outage, end_outage in outages:
         zone = list_primary_zone(cluster)
         begin_outage(*zone)
         guest.wait_for_progress(f"{begin_outage.__name__} of the primary's zone", OUTAGE_SECONDS)
