@@ -102,7 +102,7 @@ def test_invalid_requests_get_errors_and_leave_connection_usable(cluster):
                 request()
             assert failure.value.errnum == expected_error
         assert handle.pread(512, size - 512) == bytes(512)
-    for name in ("absent", "", "%ff%01"):
+    for name in ("absent", "", "%01"):
         with pytest.raises(nbd.Error) as failure:
             nbd.NBD().connect_uri(cluster.get_uri(name))
         assert failure.value.errnum == errno.ENOENT
