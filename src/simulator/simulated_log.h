@@ -37,6 +37,7 @@ class SimulatedLog {
   // The callbacks run on `host`.
   std::unique_ptr<DurableLog> create_client(SimulatedHost& host);
 
+  const LogConditions& get_conditions() const { return conditions_; }
   void set_conditions(const LogConditions& conditions) { conditions_ = conditions; }
   void set_reachable(const SimulatedHost& host, bool is_reachable);
   // Fails every call for `duration`.

@@ -84,6 +84,7 @@ bool EventQueue::run_next_event(Duration deadline) {
     CHECK_LT(event_count_ - event_count_at_time_change_, kMaxEventsPerInstant);
     add_to_trace(time_.count() + entry.number);
     task.number = 0;
+    running_group_ = task.group;
     task.callback();
     return true;
   }

@@ -68,6 +68,8 @@ class EventQueue {
   // Covers the time and order of every event that ran, and the values added to the trace.
   uint64_t get_trace_hash() const { return trace_hash_; }
   void add_to_trace(uint64_t value) { trace_hash_ = Random::mix_bits(trace_hash_ + value); }
+  // The group of the latest event. Null for an event that belongs to no process.
+  const Group* get_running_group() const { return running_group_; }
   uint64_t get_event_count() const { return event_count_; }
 
  protected:
@@ -89,6 +91,7 @@ class EventQueue {
   Random random_;
   Duration time_{};
   std::vector<Entry> heap_;
+  const Group* running_group_ = nullptr;
   uint64_t last_number_ = 0;
   uint64_t event_count_ = 0;
   uint64_t event_count_at_time_change_ = 0;

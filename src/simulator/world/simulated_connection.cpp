@@ -27,11 +27,7 @@ class SimulatedConnection::OpenStream final : public Stream {
     end_.handlers = std::make_shared<Handlers>(std::move(handlers));
   }
   void send(Buffer buffer) override { send_copy(buffer.span()); }
-  void send_copy(ByteSpan bytes) override {
-    if (!end_.is_open || end_.pending_error || bytes.empty()) return;
-    end_.bytes.insert(end_.bytes.end(), bytes.begin(), bytes.end());
-    if (!end_.send_event.is_started()) end_.send_event.start(0s);
-  }
+  void send_copy(ByteSpan bytes) override { connection_->queue_bytes(end_, bytes); }
   size_t get_unsent_bytes() const override { return end_.get_unsent_bytes(); }
   bool has_peer_closed() const override {
     const End& sender = end_.peer;
@@ -136,6 +132,17 @@ void SimulatedConnection::accept() {
   on_accept(std::move(stream));
 }
 
+StreamIdentity SimulatedConnection::identify_stream(const End& end) const {
+  return {number_, end.host, end.peer.host, port_};
+}
+
+void SimulatedConnection::queue_bytes(End& end, ByteSpan bytes) {
+  if (!end.is_open || end.pending_error || bytes.empty()) return;
+  if (network_.send_observer_) network_.send_observer_(identify_stream(end), bytes);
+  end.bytes.insert(end.bytes.end(), bytes.begin(), bytes.end());
+  if (!end.send_event.is_started()) end.send_event.start(0s);
+}
+
 void SimulatedConnection::send_unsent_bytes(End& end) {
   if (!is_established_ || !end.is_open || end.get_unsent_bytes() == 0) return;
   while (true) {
@@ -143,9 +150,9 @@ void SimulatedConnection::send_unsent_bytes(End& end) {
     const size_t size_bytes = std::min({end.get_unsent_bytes(), window_bytes, kMaxSegmentBytes});
     if (size_bytes == 0) break;
     end.link_byte_count += size_bytes;
-    if (network_.traffic_observer_) {
-      network_.traffic_observer_(end.host, end.peer.host, port_,
-                                 ByteSpan(end.bytes).subspan(end.accepted_offset, size_bytes));
+    if (network_.link_observer_) {
+      network_.link_observer_(identify_stream(end),
+                              ByteSpan(end.bytes).subspan(end.accepted_offset, size_bytes));
     }
     end.accepted_offset += size_bytes;
     push_segment(end, size_bytes);

@@ -66,6 +66,8 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
 
   void attempt_handshake();
   void accept();
+  StreamIdentity identify_stream(const End& end) const;
+  void queue_bytes(End& end, ByteSpan bytes);
   void send_unsent_bytes(End& end);
   void push_segment(End& end, size_t size_bytes);
   void handle_arrival(End& end);

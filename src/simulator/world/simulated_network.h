@@ -24,15 +24,20 @@ struct LinkConditions {
   double split_probability = 0.1;
 };
 
+// One direction of one connection.
+struct StreamIdentity {
+  uint64_t connection_number;
+  SimulatedHost& source;
+  SimulatedHost& destination;
+  const std::string& port;  // The listener's.
+};
+
 // TCP between simulated hosts. A partition drops packets and closes nothing: bytes that the
 // sender's kernel accepted are retransmitted with backoff, and arrive after the heal even if the
 // sender has closed the stream since.
 class SimulatedNetwork {
  public:
-  // Reports bytes as they enter a link. `port` is the listener's, for both directions.
-  using TrafficObserver =
-      std::function<void(const SimulatedHost& source, const SimulatedHost& destination,
-                         const std::string& port, ByteSpan bytes)>;
+  using StreamObserver = std::function<void(const StreamIdentity&, ByteSpan)>;
 
   struct Link {
     LinkConditions conditions;
@@ -44,10 +49,13 @@ class SimulatedNetwork {
 
   explicit SimulatedNetwork(EventQueue& queue) : queue_(queue) {}
 
+  const LinkConditions& get_conditions() const { return default_conditions_; }
   // Applies to every link, present and future.
   void set_conditions(const LinkConditions& conditions);
   void set_max_retransmission_timeout(Duration timeout) { max_retransmission_timeout_ = timeout; }
-  void set_traffic_observer(TrafficObserver observer) { traffic_observer_ = std::move(observer); }
+  // These see bytes when a process sends them, and when they enter the link.
+  void set_send_observer(StreamObserver observer) { send_observer_ = std::move(observer); }
+  void set_link_observer(StreamObserver observer) { link_observer_ = std::move(observer); }
   Link& get_link(const SimulatedHost& source, const SimulatedHost& destination);
 
   // Drops the packets of one direction, until a matching unblock_link or heal_partitions.
@@ -82,7 +90,8 @@ class SimulatedNetwork {
   EventQueue& queue_;
   LinkConditions default_conditions_;
   Duration max_retransmission_timeout_ = 400ms;
-  TrafficObserver traffic_observer_;
+  StreamObserver send_observer_;
+  StreamObserver link_observer_;
   std::map<std::string, SimulatedHost*, std::less<>> hosts_;
   std::map<std::pair<size_t, size_t>, Link> links_;
   std::map<ListenerKey, Runtime::AcceptHandler> listeners_;

@@ -1,0 +1,87 @@
+#include "simulator/checkers/budget_checker.h"
+
+#include <algorithm>
+
+#include "simulator/checkers/violation.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kWindowSeconds = 10;
+constexpr Duration kWindow = std::chrono::seconds(kWindowSeconds);
+// A lowered budget applies once the rate leases that were granted under the old one have ended.
+constexpr Duration kBudgetChangeDelay = 5s;
+constexpr uint64_t kUnlimited = kTiB * kMiB;
+
+// Indexed by scope.
+std::array<std::string, 3> get_scope_names(const SimulatedServer& server) {
+  const ServerOptions& options = server.get_loop_options().front();
+  return {options.name, options.zone + "/" + options.rack, options.zone};
+}
+
+}  // namespace
+
+BudgetChecker::BudgetChecker(Deployment& deployment) : deployment_(deployment) {
+  deployment.add_state_observer([this] { record_budgets(); });
+  deployment.get_network().set_link_observer([this](const StreamIdentity& stream, ByteSpan bytes) {
+    if (!SimulatedServer::is_fill_port(stream.port)) return;
+    deployment_.get_observations().record_result(count_transfer(stream, bytes.size()));
+  });
+}
+
+void BudgetChecker::record_budgets() {
+  const proto::ClusterSettings& settings = deployment_.get_state().settings;
+  Budgets budgets{deployment_.get_world().get_time(),
+                  {settings.server_bytes_per_second(), settings.rack_bytes_per_second(),
+                   settings.zone_bytes_per_second()}};
+  if (settings.budget_scope() == proto::SCOPE_SERVER_ONLY) {
+    budgets.bytes_per_second[kRack] = budgets.bytes_per_second[kZone] = kUnlimited;
+  }
+  if (settings.recovery_policy() == proto::POLICY_UNBUDGETED_FULL_COPY) {
+    budgets.bytes_per_second.fill(kUnlimited);
+  }
+  if (budget_history_.empty() ||
+      budget_history_.back().bytes_per_second != budgets.bytes_per_second) {
+    budget_history_.push_back(budgets);
+  }
+}
+
+Result<> BudgetChecker::count_transfer(const StreamIdentity& stream, uint64_t size_bytes) {
+  total_bytes_ += size_bytes;
+  deployment_.get_observations().counters["fill.bytes"] += size_bytes;
+  const auto sources = get_scope_names(*deployment_.find_server(stream.source));
+  const auto destinations = get_scope_names(*deployment_.find_server(stream.destination));
+  for (const Scope scope : {kServer, kRack, kZone}) {
+    if (sources[scope] == destinations[scope]) continue;
+    RETURN_IF_ERROR(add_to_window(scope, "out of " + sources[scope], size_bytes));
+    RETURN_IF_ERROR(add_to_window(scope, "into " + destinations[scope], size_bytes));
+  }
+  return {};
+}
+
+Result<> BudgetChecker::add_to_window(Scope scope, const std::string& name, uint64_t size_bytes) {
+  const Duration now = deployment_.get_world().get_time();
+  Window& window = windows_[name];
+  window.transfers.emplace_back(now, size_bytes);
+  window.total_bytes += size_bytes;
+  while (window.transfers.front().first <= now - kWindow) {
+    window.total_bytes -= window.transfers.front().second;
+    window.transfers.pop_front();
+  }
+  const uint64_t limit_bytes = get_highest_recent_budget(scope) * kWindowSeconds;
+  if (window.total_bytes <= limit_bytes) return {};
+  return make_violation("budget: {} bytes went {} in {} s, expected at most {}", window.total_bytes,
+                        name, kWindowSeconds, limit_bytes);
+}
+
+uint64_t BudgetChecker::get_highest_recent_budget(Scope scope) const {
+  const Duration first_time = deployment_.get_world().get_time() - kWindow - kBudgetChangeDelay;
+  uint64_t highest = 0;
+  for (auto budgets = budget_history_.rbegin(); budgets != budget_history_.rend(); ++budgets) {
+    highest = std::max(highest, budgets->bytes_per_second[scope]);
+    if (budgets->start_time <= first_time) break;
+  }
+  return highest;
+}
+
+}  // namespace buddy

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "simulator/cluster/deployment.h"
+
+namespace buddy {
+
+// Counts every byte that enters a link on a fill port, and checks each server's, rack's and zone's
+// total in each direction over every interval of 10 s.
+class BudgetChecker {
+ public:
+  explicit BudgetChecker(Deployment& deployment);
+
+  uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  enum Scope { kServer, kRack, kZone, kScopeCount };
+
+  struct Window {
+    std::deque<std::pair<Duration, uint64_t>> transfers;
+    uint64_t total_bytes = 0;
+  };
+  struct Budgets {
+    Duration start_time;
+    std::array<uint64_t, kScopeCount> bytes_per_second;
+  };
+
+  void record_budgets();
+  Result<> count_transfer(const StreamIdentity& stream, uint64_t size_bytes);
+  Result<> add_to_window(Scope scope, const std::string& name, uint64_t size_bytes);
+  uint64_t get_highest_recent_budget(Scope scope) const;
+
+  Deployment& deployment_;
+  std::vector<Budgets> budget_history_;
+  std::map<std::string, Window> windows_;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace buddy

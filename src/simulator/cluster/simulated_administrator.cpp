@@ -1,0 +1,76 @@
+#include "simulator/cluster/simulated_administrator.h"
+
+#include "common/check.h"
+
+namespace buddy {
+
+SimulatedAdministrator::SimulatedAdministrator(Runtime& runtime,
+                                               std::vector<std::string> controller_addresses,
+                                               const Credential& credential)
+    : runtime_(runtime),
+      connection_(
+          connect_controllers(runtime, std::move(controller_addresses), credential,
+                              {.on_session_started = [this] { repeat_requests(); },
+                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {}
+
+void SimulatedAdministrator::submit_request(proto::AdminRequest request, Callback callback) {
+  if (request.request_id() == 0) request.set_request_id(runtime_.generate_random() | 1);
+  connection_->send_to_leader(FrameType::kAdminRequest, request);
+  const uint64_t request_id = request.request_id();
+  pending_requests_[request_id] = {std::move(request), std::move(callback)};
+}
+
+void SimulatedAdministrator::repeat_requests() {
+  for (const auto& [request_id, pending] : pending_requests_) {
+    connection_->send_to_leader(FrameType::kAdminRequest, pending.request);
+  }
+}
+
+void SimulatedAdministrator::handle_frame(const Frame& frame) {
+  proto::AdminReply reply;
+  CHECK(frame.type == FrameType::kAdminReply && frame.decode_message(reply));
+  const auto node = pending_requests_.extract(reply.request_id());
+  if (!node || !node.mapped().callback) return;
+  if (reply.error_code() == 0) {
+    node.mapped().callback(std::move(reply));
+  } else {
+    node.mapped().callback(
+        make_error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message()));
+  }
+}
+
+proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes) {
+  proto::AdminRequest request;
+  proto::VolumeSpecification& volume = *request.mutable_create_volumes()->add_volumes();
+  volume.set_name(name);
+  volume.set_size_bytes(size_bytes);
+  return request;
+}
+
+proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes) {
+  proto::AdminRequest request;
+  request.mutable_resize_volume()->set_name(name);
+  request.mutable_resize_volume()->set_size_bytes(size_bytes);
+  return request;
+}
+
+proto::AdminRequest make_delete_request(const std::string& name) {
+  proto::AdminRequest request;
+  request.mutable_delete_volume()->set_name(name);
+  return request;
+}
+
+proto::AdminRequest make_mode_request(const std::string& server_name, proto::ServerMode mode) {
+  proto::AdminRequest request;
+  request.mutable_set_server_mode()->set_name(server_name);
+  request.mutable_set_server_mode()->set_mode(mode);
+  return request;
+}
+
+proto::AdminRequest make_budget_request(uint64_t server_bytes_per_second) {
+  proto::AdminRequest request;
+  request.mutable_update_settings()->set_server_bytes_per_second(server_bytes_per_second);
+  return request;
+}
+
+}  // namespace buddy

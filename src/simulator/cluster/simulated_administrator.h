@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "rpc/admin.pb.h"
+#include "rpc/controller_connection.h"
+
+namespace buddy {
+
+// Sends administrative requests, and repeats the unanswered ones in each new session.
+class SimulatedAdministrator {
+ public:
+  using Callback = std::function<void(Result<proto::AdminReply>)>;
+
+  SimulatedAdministrator(Runtime& runtime, std::vector<std::string> controller_addresses,
+                         const Credential& credential);
+
+  // Keeps a request_id that is already set. `callback` may be empty.
+  void submit_request(proto::AdminRequest request, Callback callback = {});
+  bool is_idle() const { return pending_requests_.empty(); }
+
+ private:
+  struct PendingRequest {
+    proto::AdminRequest request;
+    Callback callback;
+  };
+
+  void repeat_requests();
+  void handle_frame(const Frame& frame);
+
+  Runtime& runtime_;
+  std::map<uint64_t, PendingRequest> pending_requests_;
+  std::unique_ptr<ControllerConnection> connection_;
+};
+
+proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes);
+proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes);
+proto::AdminRequest make_delete_request(const std::string& name);
+proto::AdminRequest make_mode_request(const std::string& server_name, proto::ServerMode mode);
+proto::AdminRequest make_budget_request(uint64_t server_bytes_per_second);
+
+}  // namespace buddy

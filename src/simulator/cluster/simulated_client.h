@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "client/client.h"
+#include "simulator/cluster/observations.h"
+#include "simulator/cluster/simulated_process.h"
+
+namespace buddy {
+
+// A process with the production client library. It records every request in its volume's history.
+class SimulatedClient final : public SimulatedProcess {
+ public:
+  using Callback = std::function<void(const Result<>&)>;
+
+  struct Attachment {
+    // The true time since which some request has been waiting for service, if any has.
+    std::optional<Duration> get_stall_start_time() const;
+
+    uint64_t number = 0;                     // In the volume's history.
+    std::shared_ptr<AttachedVolume> handle;  // Null until the attach succeeds.
+    bool is_detaching = false;
+    std::map<uint64_t, Duration> submission_times;  // Of the unfinished requests, by number.
+    // The submission of the first request that has timed out since the latest success.
+    std::optional<Duration> first_timeout_submission_time;
+  };
+
+  SimulatedClient(SimulatedWorld& world, std::string name, ClientOptions options,
+                  Observations& observations)
+      : SimulatedProcess(world, std::move(name)),
+        options_(std::move(options)),
+        observations_(observations) {}
+
+  // Includes attaches in progress. A fenced attachment is removed.
+  const std::map<VolumeId, Attachment>& get_attachments() const { return attachments_; }
+  // Null unless requests may be submitted.
+  const Attachment* find_usable_attachment(VolumeId volume) const;
+
+  // The process is responsive, and has no attachment of `volume`.
+  void attach_volume(VolumeId volume, const std::string& name, bool is_forced,
+                     Callback callback = {});
+  // These two need a usable attachment. Callbacks do not run once the attachment is removed.
+  void detach_volume(VolumeId volume);
+  void submit_request(VolumeId volume, VolumeHistory::Kind kind, uint64_t first_sector,
+                      uint64_t sector_count, Callback callback = {});
+  // Destroys the handle, and leaves its unfinished requests with unknown outcomes.
+  void drop_attachment(VolumeId volume);
+
+ private:
+  struct PendingRequest {
+    VolumeId volume;
+    uint64_t number;
+    Callback callback;
+  };
+
+  void create_program() override { client_ = create_client(host_, options_); }
+  void destroy_program() override;
+  void send_request(AttachedVolume& handle, const VolumeHistory::Request& request,
+                    PendingRequest pending);
+  // `record_success` enters a successful outcome in the history.
+  template <typename Value, typename RecordSuccess>
+  AttachedVolume::Callback<Value> make_completion(PendingRequest pending,
+                                                  RecordSuccess record_success);
+  void finish_request(const PendingRequest& pending, const Result<>& result);
+  void record_check(VolumeId volume, const Result<>& result);
+  Result<> check_error(VolumeId volume, const Error& error) const;
+
+  ClientOptions options_;
+  Observations& observations_;
+  std::unique_ptr<Client> client_;
+  std::map<VolumeId, Attachment> attachments_;
+};
+
+}  // namespace buddy

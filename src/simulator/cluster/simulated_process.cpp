@@ -1,0 +1,106 @@
+#include "simulator/cluster/simulated_process.h"
+
+#include "common/check.h"
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint32_t kFirstDataPort = 7100;
+constexpr uint32_t kFirstFillPort = 8100;
+constexpr Duration kRestartDelay = 1s;
+
+}  // namespace
+
+void SimulatedProcess::start() {
+  if (is_running_ || is_destroyed_) return;
+  log_event(LogLevel::kInfo, "process_started", "name={}", get_name());
+  host_.restore_power();
+  host_.resume();
+  is_running_ = true;
+  start_time_ = world_.get_time();
+  create_program();
+}
+
+void SimulatedProcess::kill() {
+  if (is_running_) log_event(LogLevel::kInfo, "process_ended", "name={}", get_name());
+  is_running_ = false;
+  destroy_program();
+}
+
+void SimulatedProcess::lose_power() {
+  host_.lose_power();
+  kill();
+}
+
+void SimulatedProcess::destroy_host() {
+  is_destroyed_ = true;
+  lose_power();
+}
+
+SimulatedServer::SimulatedServer(SimulatedWorld& world, const ServerOptions& options)
+    : SimulatedProcess(world, options.name),
+      exit_event_(world, nullptr,
+                  [this] {
+                    const bool is_requested = is_shutting_down_;
+                    kill();
+                    if (!is_requested) restart_event_.start(kRestartDelay);
+                  }),
+      restart_event_(world, nullptr, [this] { start(); }) {
+  for (uint32_t index = 0; index < options.loop_count; ++index) {
+    ServerOptions& loop = loop_options_.emplace_back(options);
+    loop.loop_index = index;
+    loop.address = fmt::format("{}:{}", options.name, kFirstDataPort + index);
+    loop.listen_address = loop.address;
+    loop.fill_address = fmt::format("{}:{}", options.name, kFirstFillPort + index);
+    loop.fill_listen_address = loop.fill_address;
+    loop.store_path = fmt::format("store-{}", index);
+  }
+}
+
+bool SimulatedServer::is_fill_port(const std::string& port) {
+  static_assert(kFirstFillPort == 8100);
+  return port.starts_with("81");
+}
+
+void SimulatedServer::shut_down() {
+  if (!is_responsive() || is_shutting_down_) return;
+  is_shutting_down_ = true;
+  for (const auto& loop : loops_) loop->shut_down();
+}
+
+std::vector<Store*> SimulatedServer::list_stores() const {
+  std::vector<Store*> stores;
+  for (const auto& loop : loops_) {
+    if (Store* store = loop->get_store()) stores.push_back(store);
+  }
+  return stores;
+}
+
+void SimulatedServer::create_program() {
+  for (const ServerOptions& options : loop_options_) {
+    loops_.push_back(start_server(host_, options,
+                                  [this](const Result<>& result) { handle_loop_stopped(result); }));
+  }
+}
+
+void SimulatedServer::destroy_program() {
+  loops_.clear();
+  stopped_loop_count_ = 0;
+  is_shutting_down_ = false;
+  exit_event_.stop();
+  restart_event_.stop();
+}
+
+void SimulatedServer::handle_loop_stopped(const Result<>& result) {
+  if (!result) log_event(LogLevel::kInfo, "server_failed", "error={}", result.error().message);
+  if (++stopped_loop_count_ == loop_options_.size() || !result) exit_event_.start(0s);
+}
+
+void SimulatedController::create_program() {
+  auto controller = start_controller(host_, options_, log_.create_client(host_));
+  if (!controller) fail_check(__FILE__, __LINE__, controller.error().message);
+  controller_ = std::move(*controller);
+}
+
+}  // namespace buddy

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/controller.h"
+#include "server/server.h"
+#include "simulator/simulated_log.h"
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+
+// A production program on a host of its own. Each method does nothing if it does not apply, so
+// faults may overlap. None may be called from one of the program's own callbacks.
+class SimulatedProcess {
+ public:
+  SimulatedProcess(SimulatedWorld& world, std::string name)
+      : world_(world), host_(world.add_host(std::move(name))) {}
+  virtual ~SimulatedProcess() = default;
+
+  SimulatedHost& get_host() const { return host_; }
+  const std::string& get_name() const { return host_.get_name(); }
+  bool is_running() const { return is_running_; }
+  bool is_responsive() const { return is_running_ && !host_.is_paused(); }
+  Duration get_start_time() const { return start_time_; }
+
+  // Restores power first.
+  void start();
+  // SIGKILL.
+  void kill();
+  void lose_power();
+  // A power loss after which start() does nothing.
+  void destroy_host();
+  bool is_destroyed() const { return is_destroyed_; }
+
+ protected:
+  virtual void create_program() = 0;
+  virtual void destroy_program() = 0;
+
+  SimulatedWorld& world_;
+  SimulatedHost& host_;
+
+ private:
+  bool is_running_ = false;
+  bool is_destroyed_ = false;
+  Duration start_time_{};
+};
+
+class SimulatedServer final : public SimulatedProcess {
+ public:
+  // Sets the addresses and the store path of each of options.loop_count event loops.
+  SimulatedServer(SimulatedWorld& world, const ServerOptions& options);
+
+  static bool is_fill_port(const std::string& port);
+  const std::vector<ServerOptions>& get_loop_options() const { return loop_options_; }
+
+  // SIGTERM. The process exits when every loop has stopped.
+  void shut_down();
+  bool is_shutting_down() const { return is_shutting_down_; }
+
+  // The open stores.
+  std::vector<Store*> list_stores() const;
+
+ private:
+  void create_program() override;
+  void destroy_program() override;
+  void handle_loop_stopped(const Result<>& result);
+
+  std::vector<ServerOptions> loop_options_;
+  std::vector<std::unique_ptr<Server>> loops_;
+  size_t stopped_loop_count_ = 0;
+  bool is_shutting_down_ = false;
+  EventQueue::Event exit_event_;
+  // Like a service manager, restarts a process that exited with an error.
+  EventQueue::Event restart_event_;
+};
+
+class SimulatedController final : public SimulatedProcess {
+ public:
+  SimulatedController(SimulatedWorld& world, SimulatedLog& log, ControllerOptions options)
+      : SimulatedProcess(world, options.name), log_(log), options_(std::move(options)) {}
+
+  bool is_leader() const { return controller_ && controller_->is_leader(); }
+
+ private:
+  void create_program() override;
+  void destroy_program() override { controller_.reset(); }
+
+  SimulatedLog& log_;
+  ControllerOptions options_;
+  std::unique_ptr<Controller> controller_;
+};
+
+}  // namespace buddy

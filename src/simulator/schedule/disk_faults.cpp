@@ -1,0 +1,103 @@
+#include <algorithm>
+
+#include "simulator/schedule/faults.h"
+
+namespace buddy {
+namespace {
+
+// With fewer, a destroyed server could leave too few for a pair and a replacement.
+constexpr size_t kMinServersForDestruction = 4;
+
+// Sets one condition of the server's disk. The repair sets it to `normal_value`.
+template <typename Value>
+FaultRepair change_condition(const FaultTarget& target, Value DiskConditions::*field, Value value,
+                             Value normal_value = {}) {
+  const auto set_field = [field, &disk = target.server.get_host().get_disk()](Value new_value) {
+    DiskConditions conditions = disk.get_conditions();
+    conditions.*field = new_value;
+    disk.set_conditions(conditions);
+  };
+  set_field(value);
+  return [set_field, normal_value] { set_field(normal_value); };
+}
+
+FaultRepair slow_down_disk(const FaultTarget& target) {
+  return change_condition(target, &DiskConditions::maximum_latency,
+                          target.random.generate_between(30ms, 2s),
+                          DiskConditions{}.maximum_latency);
+}
+
+FaultRepair hang_disk(const FaultTarget& target) {
+  return change_condition(target, &DiskConditions::is_hung, true);
+}
+
+FaultRepair fill_disk(const FaultTarget& target) {
+  target.cluster.get_observations().expected_errors.insert(ErrorCode::kNoSpace);
+  return change_condition(target, &DiskConditions::is_full, true);
+}
+
+// A store stays failed after an error, so the repair restarts the server.
+FaultRepair fail_disk(const FaultTarget& target) {
+  const double probability = target.random.generate_bool(0.5) ? 0.1 : 1.0;
+  return [clear_errors = change_condition(target, &DiskConditions::error_probability, probability),
+          &cluster = target.cluster, &server = target.server] {
+    clear_errors();
+    cluster.record_fault("restart", server.get_name());
+    server.kill();
+    server.start();
+  };
+}
+
+FaultRepair wipe_disk(const FaultTarget& target) {
+  if (!target.cluster.has_full_redundancy()) return {};
+  target.cluster.wipe_server(target.server);
+  return [&server = target.server] { server.start(); };
+}
+
+// The fault's duration becomes the age of the snapshot.
+FaultRepair roll_back_disk(const FaultTarget& target) {
+  return [snapshot = target.server.get_host().get_disk().take_snapshot(), &cluster = target.cluster,
+          &server = target.server, downtime = target.random.generate_between(0s, 1500ms)] {
+    if (!cluster.has_full_redundancy() || server.is_destroyed()) return;
+    cluster.roll_back_server(server, snapshot);
+    cluster.get_world().schedule(downtime, [&server] { server.start(); });
+  };
+}
+
+FaultRepair corrupt_disk(const FaultTarget& target) {
+  if (!target.cluster.has_full_redundancy()) return {};
+  target.cluster.get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  const size_t block_count = target.random.generate_between(1, 12);
+  target.cluster.corrupt_disk(target.server, block_count, target.random.generate_bool(0.6));
+  // Without a restart, the server's memory hides most of the damage.
+  if (target.random.generate_bool(0.3)) return {};
+  target.server.kill();
+  return [&server = target.server] { server.start(); };
+}
+
+FaultRepair destroy_server(const FaultTarget& target) {
+  SimulatedCluster& cluster = target.cluster;
+  const size_t server_count =
+      std::ranges::count(cluster.get_servers(), false, &SimulatedServer::is_destroyed);
+  if (!cluster.has_full_redundancy() || server_count < kMinServersForDestruction) return {};
+  cluster.wipe_server(target.server);
+  target.server.destroy_host();
+  return [&cluster, name = target.server.get_name()] {
+    cluster.get_administrator().submit_request(make_mode_request(name, proto::MODE_REMOVED));
+  };
+}
+
+constexpr FaultKind kFaults[] = {
+    {"slow_disk", 3, slow_down_disk},     {"hung_disk", 3, hang_disk},
+    {"full_disk", 2, fill_disk},          {"disk_errors", 2, fail_disk},
+    {"wipe_attempt", 2, wipe_disk},       {"rollback_attempt", 3, roll_back_disk},
+    {"corrupt_attempt", 2, corrupt_disk}, {"destroy_attempt", 1, destroy_server},
+};
+
+}  // namespace
+
+std::span<const FaultKind> list_disk_faults() {
+  return kFaults;
+}
+
+}  // namespace buddy

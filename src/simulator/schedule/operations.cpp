@@ -1,0 +1,112 @@
+#include <array>
+
+#include "simulator/schedule/faults.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxVolumeCount = 6;
+constexpr size_t kMaxServerCount = 7;
+// 0 pauses re-copy.
+constexpr std::array<uint64_t, 4> kBudgets = {0, 64 * kKiB, 512 * kKiB, 100 * kMiB};
+
+const Volume* select_volume(const FaultTarget& target) {
+  const auto& volumes = target.cluster.get_state().volumes;
+  return volumes.size() == 0 ? nullptr : &target.random.select_element(volumes).second;
+}
+
+FaultRepair change_mode(const FaultTarget& target, proto::ServerMode mode) {
+  SimulatedAdministrator& administrator = target.cluster.get_administrator();
+  administrator.submit_request(make_mode_request(target.server.get_name(), mode));
+  return [&administrator, &server = target.server] {
+    if (server.is_destroyed()) return;
+    administrator.submit_request(make_mode_request(server.get_name(), proto::MODE_ACTIVE));
+  };
+}
+
+FaultRepair drain_server(const FaultTarget& target) {
+  return change_mode(target, proto::MODE_DRAINING);
+}
+
+FaultRepair begin_maintenance(const FaultTarget& target) {
+  return change_mode(target, proto::MODE_MAINTENANCE);
+}
+
+// The server may be running, or cut off and return later.
+FaultRepair remove_server(const FaultTarget& target) {
+  if (!target.cluster.has_full_redundancy()) return {};
+  target.cluster.mark_disks_damaged(target.server);
+  return change_mode(target, proto::MODE_REMOVED);
+}
+
+FaultRepair add_server(const FaultTarget& target) {
+  if (target.cluster.get_servers().size() < kMaxServerCount) target.cluster.add_server();
+  return {};
+}
+
+FaultRepair change_budget(const FaultTarget& target) {
+  target.cluster.get_administrator().submit_request(
+      make_budget_request(target.random.select_element(kBudgets)));
+  return {};
+}
+
+FaultRepair create_volume(const FaultTarget& target) {
+  if (target.cluster.get_state().volumes.size() >= kMaxVolumeCount) return {};
+  target.cluster.get_administrator().submit_request(
+      make_create_request(fmt::format("added-{:x}", target.random.generate()), kMiB));
+  return {};
+}
+
+FaultRepair resize_volume(const FaultTarget& target) {
+  if (const Volume* volume = select_volume(target)) {
+    const uint64_t added_bytes = target.random.generate_between(1, 64) * kSectorBytes;
+    target.cluster.get_administrator().submit_request(
+        make_resize_request(volume->name, volume->size_bytes + added_bytes));
+  }
+  return {};
+}
+
+FaultRepair delete_volume(const FaultTarget& target) {
+  if (target.cluster.get_state().volumes.size() < 2) return {};
+  const Volume& volume = *select_volume(target);
+  target.cluster.get_observations().deleted_volumes.insert(volume.id);
+  target.cluster.get_administrator().submit_request(make_delete_request(volume.name));
+  return {};
+}
+
+// A client that is attached detaches; any other competes for the volume.
+FaultRepair toggle_attachment(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  SimulatedClient& client = target.random.select_element(target.cluster.get_clients());
+  if (volume == nullptr || !client.is_responsive()) return {};
+  if (!client.get_attachments().contains(volume->id)) {
+    client.attach_volume(volume->id, volume->name, /*is_forced=*/target.random.generate_bool(0.7));
+  } else if (client.find_usable_attachment(volume->id) != nullptr) {
+    if (target.random.generate_bool(0.5)) {
+      client.detach_volume(volume->id);
+    } else {
+      client.drop_attachment(volume->id);
+    }
+  }
+  return {};
+}
+
+constexpr FaultKind kOperations[] = {
+    {"drain", 3, drain_server},
+    {"maintenance", 1, begin_maintenance},
+    {"remove_attempt", 1, remove_server},
+    {"add_server", 1, add_server},
+    {"budget_change", 1, change_budget},
+    {"create", 2, create_volume},
+    {"resize", 1, resize_volume},
+    {"delete", 1, delete_volume},
+    {"attach_or_detach", 8, toggle_attachment},
+};
+
+}  // namespace
+
+std::span<const FaultKind> list_operations() {
+  return kOperations;
+}
+
+}  // namespace buddy
