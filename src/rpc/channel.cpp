@@ -206,8 +206,8 @@ class StreamChannel final : public Channel {
     close({error.code, fmt::format("{}: {}", peer_name_, error.message)});
   }
 
-  void close(const Error& reason) {
-    const Error error = reason;  // The stream may own `reason`.
+  // Takes a copy, because the stream may own the original.
+  void close(Error error) {
     const std::shared_ptr<SharedState> shared = shared_;
     state_ = State::kClosed;
     urgent_frames_.clear();
