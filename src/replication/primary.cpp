@@ -113,8 +113,9 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
     return ReplyStatus::kUnavailable;
   }
   if (is_attachment_change(header.operation)) return ReplyStatus::kOk;
-  // The client may have learned of a resize first.
-  if (header.offset_bytes + header.length_bytes > view_.size_bytes) {
+  // The client may have learned of a resize first. A block status covers a partial last block whole.
+  const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
+  if (header.offset_bytes + header.length_bytes > limit_bytes) {
     return ReplyStatus::kUnavailable;
   }
   return fence_.check_request(request);

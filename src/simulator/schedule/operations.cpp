@@ -78,7 +78,7 @@ FaultRepair delete_volume(const FaultTarget& target) {
 FaultRepair toggle_attachment(const FaultTarget& target) {
   const Volume* volume = select_volume(target);
   SimulatedClient& client = target.random.select_element(target.cluster.get_clients());
-  if (volume == nullptr || !client.is_responsive()) return {};
+  if (volume == nullptr || !volume->has_started() || !client.is_responsive()) return {};
   if (!client.get_attachments().contains(volume->id)) {
     client.attach_volume(volume->id, volume->name, /*is_forced=*/target.random.generate_bool(0.7));
   } else if (client.find_usable_attachment(volume->id) != nullptr) {

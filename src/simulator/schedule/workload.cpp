@@ -57,7 +57,7 @@ void Workload::serve_volume(const Volume& volume) {
     }
   }
   SimulatedClient& client = random_.select_element(cluster_.get_clients());
-  if (!is_held && client.is_responsive()) {
+  if (!is_held && volume.has_started() && client.is_responsive()) {
     client.attach_volume(volume.id, volume.name, /*is_forced=*/random_.generate_bool(0.5));
   }
 }
