@@ -206,6 +206,7 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
     const Disk& disk = *state_.disks.find(id);
     const DiskStatus& status = monitor_.get_status(disk);
     if (disk.loop_index == 0) summary.set_address(disk.address);
+    summary.add_fill_addresses(disk.fill_address);
     if (summary.state() == "up") summary.set_state(std::string(get_condition_name(status)));
     if (!status.is_reachable) {
       summary.set_absent_seconds(to_seconds(runtime_.get_time() - status.change_time));

@@ -50,7 +50,7 @@ class DrillRunner:
         self._admin = self._cluster.admin
         is_in_zones = scenario.load.clients_in_zones
         self._clients = self._cluster.zone_clients if is_in_zones else [OUTSIDE_CLIENT]
-        self._file_system = run_program(["stat", "-f", "-c", "%T", work_directory]).strip()
+        self._file_system = run_program(["findmnt", "-no", "FSTYPE", "-T", work_directory]).strip()
 
     def run_scenario(self) -> None:
         try:
