@@ -1,0 +1,142 @@
+#pragma once
+
+// Runs the production controllers, and the production pacing and feedback code, against thousands
+// of modelled servers. Control messages are real; block data and guest requests are modelled as
+// flows over shared disks, rack uplinks and zone links. docs/fleet_simulator.md has the model.
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/units.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy::fleet {
+
+enum class EventAction {
+  kCut,       // Partitions the selected servers from everything.
+  kPowerOff,  // Also restarts their processes when the event ends.
+  kRemove,    // Powers them off for good, and declares them lost.
+  kDrain,
+  kAddServers,  // Adds `server_count` empty servers.
+  kKillLeader,
+  kChangeSettings,
+};
+
+struct FleetEvent {
+  Duration start_time{};
+  EventAction action = EventAction::kCut;
+  // Absent for a permanent fault.
+  std::optional<Duration> duration;
+  uint32_t repeat_count = 1;
+  Duration repeat_interval{};
+
+  // The union of these is selected. A zone includes its controller; zone 0 has the first leader.
+  std::optional<uint32_t> zone_index;
+  uint32_t rack_count = 0;    // Chosen at random.
+  uint32_t server_count = 0;  // Chosen at random.
+
+  proto::ClusterSettings settings;
+};
+
+struct FleetScenario {
+  uint64_t seed = 1;
+  // Event times and the run time count from when all volumes have been created.
+  Duration run_time = 2min;
+  std::vector<FleetEvent> events;
+  proto::ClusterSettings settings;
+
+  uint32_t server_count = 2000;
+  uint32_t zone_count = 3;
+  uint32_t servers_per_rack = 20;
+  // With 3 there is one in each zone. With 1 it is outside every cut, and runs are faster.
+  uint32_t controller_count = 3;
+  // Pauses a controller for the processor time that it uses. Runs are then not reproducible.
+  bool is_controller_time_charged = false;
+
+  uint32_t volume_count = 150'000;
+  uint64_t min_volume_bytes = 50'000'000'000;
+  uint64_t max_volume_bytes = 500'000'000'000;
+  // Sets the servers' capacity.
+  uint32_t utilization_percent = 70;
+  uint32_t writes_per_second = 400'000;
+  uint32_t max_volume_writes_per_second = 3000;
+  // The share of each volume that its guest writes to.
+  uint32_t working_set_percent = 5;
+
+  // Physical capacities. A disk's is shared by reads and writes; a link's is per direction.
+  uint64_t disk_bytes_per_second = 1 * kGiB;
+  uint64_t rack_bytes_per_second = 5 * kGiB;
+  uint64_t zone_bytes_per_second = 25 * kGiB;
+};
+
+// Indexes the two groups of volumes that are measured separately.
+enum VolumeGroup : size_t { kUnaffected, kAffected };
+
+// One 10 s window.
+struct FleetSample {
+  double end_seconds = 0;
+  std::array<double, 2> p99_seconds{};
+  uint64_t stalled_volume_count = 0;
+  // Without two complete, reachable members.
+  uint64_t exposed_volume_count = 0;
+  double recopy_bytes_per_second = 0;
+  // Of the busiest link, as its counters would show it.
+  double budget_share = 0;
+  uint64_t used_bytes = 0;
+  uint64_t control_request_count = 0;
+};
+
+struct FleetReport {
+  // Volumes that had a member on a failed server, and those of them that had no complete member
+  // outside it. The stall figures leave out the latter.
+  uint64_t affected_volume_count = 0;
+  uint64_t outside_bound_volume_count = 0;
+  double stall_p99_seconds = 0;  // Of the affected volumes' longest stalls.
+  double max_stall_seconds = 0;
+  double max_outside_bound_stall_seconds = 0;
+
+  // The worst windows before the first fault, and after the last heal. Without a heal, the latter
+  // starts 10 s after the last fault.
+  double baseline_p99_seconds = 0;
+  std::array<double, 2> recovery_p99_seconds{};
+
+  // From the last heal, or else the last fault, until no volume is exposed for the rest of the run.
+  std::optional<double> heal_seconds;
+  // What the bytes on the busiest link need at its budget.
+  double budget_implied_seconds = 0;
+  double exposed_volume_hours = 0;
+  double max_budget_share = 0;
+
+  uint64_t replay_bytes = 0;
+  uint64_t full_copy_bytes = 0;
+  // Distinct blocks written to affected volumes while their former member was absent.
+  uint64_t changed_bytes = 0;
+  // The peak growth of used space, as a share of the space that was free.
+  double spare_space_share = 0;
+  double max_disk_utilization = 0;
+  uint64_t false_suspicion_count = 0;
+  uint64_t reconfiguration_count = 0;
+  // Pairs whose members share a zone, at the end.
+  uint64_t same_zone_pair_count = 0;
+
+  // The busiest controller, from the start of the run. These depend on the machine.
+  double controller_cpu_seconds = 0;
+  double controller_peak_cpu_share = 0;  // In one second.
+  double controller_longest_callback_seconds = 0;
+  uint64_t controller_memory_bytes = 0;  // The leader's heap, at the end.
+  uint64_t log_record_count = 0;
+  uint64_t log_bytes = 0;
+  uint64_t peak_log_bytes_per_second = 0;
+
+  proto::ClusterStatus final_status;
+  proto::ServerList final_servers;
+  std::vector<FleetSample> timeline;
+};
+
+// Fails if the scenario is invalid or its volumes cannot be created.
+Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario);
+
+}  // namespace buddy::fleet
