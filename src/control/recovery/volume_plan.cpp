@@ -9,8 +9,8 @@ namespace {
 
 // Above this, a volume's fills are urgent and its partial copies are merged into the buddy.
 constexpr size_t kMaxRetainedCopies = 3;
-// A move keeps its progress through an absence of its target that is shorter than this.
-constexpr Duration kMoveTargetWait = 1min;
+// A member or a move's target is not given up for an absence that is shorter than this.
+constexpr Duration kShortAbsence = 1min;
 
 class VolumePlanner {
  public:
@@ -168,17 +168,16 @@ class VolumePlanner {
   // The survivor serves, but the other member is incomplete or absent.
   VolumePlan plan_repair(DiskId survivor) const {
     const DiskId buddy = volume_.get_other_member(survivor);
-    const bool is_buddy_lost = volume_.find_copy(buddy) == nullptr;
-    if (is_buddy_lost || get_disk(buddy).availability == Availability::kAwaited ||
-        (get_disk(buddy).availability == Availability::kExpired && is_recently_absent(buddy) &&
-         !get_disk(buddy).is_writable)) {
+    // The survivor replaces a failed buddy by itself, unless only the controller misses that buddy.
+    const bool is_awaited = get_disk(buddy).availability == Availability::kAwaited;
+    if (volume_.find_copy(buddy) == nullptr ||
+        (!get_disk(buddy).is_writable && (is_awaited || is_recently_absent(buddy)))) {
       return make_wait(WaitReason::kNewBuddy, buddy);
     }
-    DiskId target = choose_reserved_copy(survivor);
+    const DiskId awaited = find_awaited_copy(survivor);
+    DiskId target = choose_reserved_copy(survivor, /*is_waiting=*/awaited != DiskId{});
     if (target == DiskId{}) {
-      if (const DiskId awaited = find_awaited_copy(survivor); awaited != DiskId{}) {
-        return plan_during_wait(survivor, awaited);
-      }
+      if (awaited != DiskId{}) return plan_during_wait(survivor, awaited);
       const bool can_stay = get_disk(buddy).accepts_copies && has_space(buddy);
       target = can_stay ? buddy : context_.choose_copy_target(volume_, survivor);
       if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
@@ -187,7 +186,7 @@ class VolumePlanner {
   }
 
   bool is_recently_absent(DiskId disk) const {
-    return context_.get_runtime().get_time() < disks_.get_absence_time(disk) + kMoveTargetWait;
+    return context_.get_runtime().get_time() < disks_.get_absence_time(disk) + kShortAbsence;
   }
 
   FillPriority get_repair_priority(DiskId target) const {
@@ -200,7 +199,8 @@ class VolumePlanner {
   }
 
   // Among the copies that already have their space, the one with the fewest remaining bytes, or 0.
-  DiskId choose_reserved_copy(DiskId survivor) const {
+  // While `is_waiting`, a full copy continues only on the buddy.
+  DiskId choose_reserved_copy(DiskId survivor, bool is_waiting) const {
     const DiskId buddy = volume_.get_other_member(survivor);
     const bool is_buddy_eligible = is_reserved(buddy) && get_disk(buddy).is_writable;
     if (is_buddy_eligible && has_base_data(*volume_.find_copy(buddy))) return buddy;
@@ -214,7 +214,7 @@ class VolumePlanner {
     for (const Copy& copy : volume_.copies) {
       if (volume_.is_member(copy.disk) || !copy.is_reserved) continue;
       if (get_disk(copy.disk).availability != Availability::kStable) continue;
-      if (has_base_data(copy) && !is_replay_enabled) continue;
+      if (has_base_data(copy) ? !is_replay_enabled : is_waiting) continue;
       if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
       const uint64_t bytes = sizes_.estimate_missing_bytes(volume_, copy.disk);
       if (bytes < best_bytes) std::tie(best, best_bytes) = std::pair(copy.disk, bytes);

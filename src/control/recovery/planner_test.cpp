@@ -1,0 +1,335 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/recovery/fill_priority.h"
+#include "control/recovery/scripted_recovery_context.h"
+
+namespace buddy {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+constexpr DiskId kA{1};
+constexpr DiskId kB{2};
+constexpr DiskId kC{3};
+constexpr DiskId kD{4};
+constexpr DiskId kE{5};
+
+// One volume on A and B, among nine servers.
+class PlannerTest : public ::testing::Test, protected ScriptedRecoveryContext {
+ protected:
+  PlannerTest() : ScriptedRecoveryContext(9) {}
+
+  void run_for(Duration duration = 200ms) { world.run_for(duration); }
+
+  // Leaves A complete, C with (900, now], and B retained with (0, 900].
+  void replace_buddy() {
+    set_reachable(kB, false);
+    reconfigure(volume_, kA, kC, 900);
+    run_for();
+  }
+
+  void commit_directive(DiskId proposer, DiskId candidate, Sequence start_sequence) {
+    ASSERT_TRUE(directives.contains(volume_.id));
+    ASSERT_EQ(directives[volume_.id], (SentDirective{proposer, candidate}));
+    reconfigure(volume_, proposer, candidate, start_sequence);
+    run_for();
+  }
+
+  void expect_fill(DiskId source, DiskId target, SequenceRange range, FillPriority priority) {
+    ASSERT_TRUE(fills.contains(volume_.id));
+    const FillPlan& plan = fills[volume_.id].second;
+    EXPECT_EQ(plan.source, source);
+    EXPECT_EQ(plan.target, target);
+    EXPECT_EQ(plan.ranges, SequenceRanges{range});
+    EXPECT_EQ(plan.priority, to_integer(priority));
+  }
+
+  void finish_fill(DiskId source, DiskId target, SequenceRange range, FillPriority priority) {
+    ASSERT_NO_FATAL_FAILURE(expect_fill(source, target, range, priority));
+    end_fill(volume_, FillOutcome::kRecorded);
+    run_for();
+  }
+
+  bool is_at_rest() const { return fills.empty() && directives.empty(); }
+
+  std::vector<DiskId> list_copies() const {
+    std::vector<DiskId> disks;
+    for (const Copy& copy : volume_.copies) disks.push_back(copy.disk);
+    return disks;
+  }
+
+  std::string explain_volume() {
+    proto::VolumeDescription description;
+    planner->describe_volume(volume_, description);
+    return description.waiting_for();
+  }
+
+  // B returns while C has received `copied_percent` of a full copy, after 5% of the volume changed.
+  void return_buddy_during_full_copy(uint64_t copied_percent) {
+    replace_buddy();
+    run_for(15min);
+    const uint64_t percent_bytes = kVolumeBytes / 100;
+    planner->on_fill_progress(volume_.id, fills.at(volume_.id).first,
+                              copied_percent * percent_bytes);
+    report_copy(volume_, kA, kVolumeBytes);
+    report_copy(volume_, kC, (copied_percent + 5) * percent_bytes);
+    set_reachable(kB, true);
+    run_for(6s);
+  }
+
+  Volume& volume_ = add_volume(kA, kB);
+};
+
+TEST_F(PlannerTest, ReturnedBuddyGetsOnlyTheReplayAfterTheHoldDown) {
+  replace_buddy();
+  run_for(10min);
+  EXPECT_THAT(explain_volume(),
+              HasSubstr("server-2 to return; otherwise a full copy starts in 300"));
+  set_reachable(kB, true);
+  run_for(4500ms);
+  EXPECT_TRUE(is_at_rest());
+  run_for(1s);
+  commit_directive(kA, kB, 1500);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kC));
+  EXPECT_FALSE(fills[volume_.id].second.is_full_copy);
+  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+  run_for(5min);
+  EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(PlannerTest, HoldDownDoublesWithEachLoss) {
+  replace_buddy();
+  for (int count = 0; count < 2; ++count) {
+    set_reachable(kB, true);
+    run_for(1s);
+    set_reachable(kB, false);
+    run_for(1s);
+  }
+  set_reachable(kB, true);
+  run_for(19s);
+  EXPECT_TRUE(is_at_rest());
+  run_for(2s);
+  EXPECT_TRUE(directives.contains(volume_.id));
+}
+
+TEST_F(PlannerTest, FlappingDoesNotRestartTheWait) {
+  replace_buddy();
+  for (int count = 0; count < 8; ++count) {
+    run_for(2min);
+    set_reachable(kB, true);
+    run_for(1s);
+    set_reachable(kB, false);
+  }
+  EXPECT_TRUE(volume_.find_copy(kC)->is_reserved);
+}
+
+TEST_F(PlannerTest, IsolatedServerIsAwaitedForFifteenMinutes) {
+  replace_buddy();
+  run_for(15min - 1s);
+  EXPECT_FALSE(volume_.find_copy(kC)->is_reserved);
+  run_for(2s);
+  EXPECT_TRUE(fills[volume_.id].second.is_full_copy);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kC));
+  finish_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, MassOutageIsAwaitedForAnHour) {
+  set_reachable(kE, false);
+  replace_buddy();
+  run_for(59min);
+  EXPECT_TRUE(is_at_rest());
+  run_for(1min + 1s);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+}
+
+TEST_F(PlannerTest, ServerThatMissesTheHealGetsItsOwnWait) {
+  set_reachable(kE, false);
+  replace_buddy();
+  run_for(20min);
+  set_reachable(kE, true);
+  run_for(14min);
+  EXPECT_TRUE(is_at_rest());
+  run_for(1min + 1s);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+}
+
+TEST_F(PlannerTest, MaintenanceExtendsTheWait) {
+  set_mode(kB, proto::MODE_MAINTENANCE);
+  replace_buddy();
+  run_for(45min);
+  EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(PlannerTest, LostDiskIsNotAwaited) {
+  replace_buddy();
+  lose_disk(kB);
+  run_for();
+  expect_fill(kA, kC, {0, 900}, FillPriority::kExposed);
+}
+
+TEST_F(PlannerTest, ReplayReplacesAHalfFinishedFullCopy) {
+  return_buddy_during_full_copy(50);
+  EXPECT_TRUE(fills.empty());
+  commit_directive(kA, kB, 1500);
+  finish_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+}
+
+TEST_F(PlannerTest, NearlyFinishedFullCopyBeatsTheReplay) {
+  return_buddy_during_full_copy(94);
+  EXPECT_TRUE(directives.empty());
+  finish_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, ReplayNeedsNoSpace) {
+  replace_buddy();
+  full_disks = {all_disks.begin(), all_disks.end()};
+  set_reachable(kB, true);
+  run_for(6s);
+  commit_directive(kA, kB, 1500);
+  expect_fill(kA, kB, {900, 1500}, FillPriority::kReplay);
+}
+
+TEST_F(PlannerTest, FullCopyWaitsForSpaceAndThenUsesAnotherServer) {
+  replace_buddy();
+  full_disks = {all_disks.begin(), all_disks.end()};
+  lose_disk(kB);
+  run_for(1min);
+  EXPECT_TRUE(is_at_rest());
+  EXPECT_THAT(explain_volume(), HasSubstr("free-space floor"));
+  full_disks.erase(kE);
+  run_for(2s);
+  commit_directive(kA, kE, 1500);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC, kE));
+  finish_fill(kA, kE, {0, 1500}, FillPriority::kExposed);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kE));
+}
+
+TEST_F(PlannerTest, PrimaryLostDuringGapIsRestoredFromSeveralSources) {
+  replace_buddy();
+  reconfigure(volume_, kA, kD, 1200);
+  set_reachable(kA, false);
+  reconfigure(volume_, kD, kE, 1500);
+  run_for(1s);
+  EXPECT_TRUE(is_at_rest());
+  EXPECT_THAT(explain_volume(), HasSubstr("server-1, server-2"));
+
+  set_reachable(kB, true);
+  run_for();
+  commit_directive(kD, kB, 1500);
+  finish_fill(kC, kB, {900, 1200}, FillPriority::kUnavailable);
+  finish_fill(kD, kB, {1200, 1500}, FillPriority::kUnavailable);
+  EXPECT_TRUE(volume_.is_complete(kB));
+}
+
+TEST_F(PlannerTest, WritesWithOneSurvivingCopyDoNotAwaitTheOldBuddy) {
+  replace_buddy();
+  lose_disk(kC);
+  reconfigure(volume_, kA, kD, 1200);
+  run_for();
+  finish_fill(kA, kD, {900, 1200}, FillPriority::kExposed);
+  EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(PlannerTest, PartialCopiesAreMergedWhenTooManyAreRetained) {
+  replace_buddy();
+  for (uint64_t disk = 4; disk <= 6; ++disk) reconfigure(volume_, kA, DiskId{disk}, 300 * disk);
+  run_for();
+  finish_fill(kA, DiskId{6}, {900, 1800}, FillPriority::kExposed);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, DiskId{6}));
+}
+
+TEST_F(PlannerTest, FailedStalledAndForgottenFillsAreOrderedAgain) {
+  replace_buddy();
+  lose_disk(kB);
+  run_for();
+  end_fill(volume_, FillOutcome::kFailed);
+  run_for(1s);
+  const Epoch second_number = fills.at(volume_.id).first;
+  run_for(25s);
+  EXPECT_GT(fills.at(volume_.id).first, second_number);
+  start_term();
+  run_for();
+  expect_fill(kA, kC, {0, 900}, FillPriority::kExposed);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, IgnoredDirectiveIsRepeated) {
+  replace_buddy();
+  set_reachable(kB, true);
+  run_for(6s);
+  directives.clear();
+  run_for(8s);
+  commit_directive(kA, kB, 1500);
+}
+
+TEST_F(PlannerTest, DrainPreCopiesBeforeItSwapsAndKeepsItsTargetAcrossTerms) {
+  set_mode(kA, proto::MODE_DRAINING);
+  run_for();
+  commit_directive(kB, kA, 1000);
+  start_term();
+  run_for();
+  finish_fill(kB, kC, {0, 1000}, FillPriority::kDrain);
+  commit_directive(kB, kA, 1100);
+  finish_fill(kB, kC, {1000, 1100}, FillPriority::kDrain);
+  commit_directive(kB, kC, 1110);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, kC));
+  finish_fill(kB, kC, {1100, 1110}, FillPriority::kReplay);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
+}
+
+TEST_F(PlannerTest, RepairGoesAheadOfADrain) {
+  set_mode(kA, proto::MODE_DRAINING);
+  run_for();
+  commit_directive(kB, kA, 900);
+  set_reachable(kB, false);
+  reconfigure(volume_, kA, kD, 1000);
+  set_reachable(kB, true);
+  run_for(6s);
+  commit_directive(kA, kB, 1500);
+  finish_fill(kA, kB, {1000, 1500}, FillPriority::kReplay);
+  expect_fill(kB, kC, {0, 1500}, FillPriority::kDrain);
+}
+
+TEST_F(PlannerTest, CancelledDrainReleasesItsPreCopy) {
+  set_mode(kB, proto::MODE_DRAINING);
+  run_for();
+  commit_directive(kA, kB, 1000);
+  set_mode(kB, proto::MODE_ACTIVE);
+  run_for();
+  EXPECT_TRUE(is_at_rest());
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+}
+
+TEST_F(PlannerTest, AdmitsAFewFullCopiesAtATime) {
+  for (int count = 0; count < 20; ++count) reconfigure(add_volume(kA, kB), kA, kC, 900);
+  replace_buddy();
+  lose_disk(kB);
+  run_for(1s);
+  EXPECT_EQ(fills.size(), 3);
+  const auto is_reserved = [](const auto& entry) {
+    return entry.second.find_copy(kC)->is_reserved;
+  };
+  EXPECT_EQ(std::ranges::count_if(state.volumes, is_reserved), 3);
+
+  proto::ClusterStatus status;
+  planner->describe_recovery(status);
+  EXPECT_EQ(status.recopy().queued_fill_count(), 18);
+  EXPECT_NEAR(status.recopy().seconds_to_heal(), 21.0 * kVolumeBytes / (92 * kMiB), 1);
+}
+
+TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
+  volume_.preferred_zone = state.disks[kB].server->zone;
+  run_for(31s);
+  commit_directive(kB, kA, 100);
+  run_for(1min);
+  EXPECT_TRUE(is_at_rest());
+}
+
+}  // namespace
+}  // namespace buddy
