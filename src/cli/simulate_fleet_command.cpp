@@ -6,7 +6,7 @@
 #include "cli/output.h"
 #include "simulator/fleet/fleet_simulation.h"
 #include "tools/config/config_table.h"
-#include "tools/config/settings_text.h"
+#include "tools/config/cluster_settings.h"
 
 namespace buddy {
 namespace {
