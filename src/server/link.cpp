@@ -37,6 +37,12 @@ MonotonicTime Link::get_suspicion_time() const {
                   connection_->get_channel().get_last_receive_time() + kFailureTimeout);
 }
 
+void Link::discount_pause(Duration pause) {
+  // Bytes that were read since the pause have already restarted the timeout.
+  suspicion_time_ =
+      std::min(get_suspicion_time() + pause, context_.runtime.get_time() + kFailureTimeout);
+}
+
 bool Link::is_unused(MonotonicTime now) const {
   return !is_needed_ && now > last_needed_time_ + kUnusedTimeout;
 }

@@ -50,7 +50,7 @@ class Link final : public PeerLink,
   void maintain(const std::string& address, bool is_needed);
   void update_reachability();
   // This process did not run for `pause`, so the peer's silence meanwhile proves nothing.
-  void discount_pause(Duration pause) { suspicion_time_ = get_suspicion_time() + pause; }
+  void discount_pause(Duration pause);
   void send_heartbeat(bool requests_reply);
 
  private:
