@@ -117,7 +117,7 @@ class MemberLauncher {
       if (peers->is_majority_healthy()) {
         Result<StartPlan> plan = rejoin_cluster(*peers);
         if (plan || !is_retryable(plan.error().code)) return plan;
-        log_progress("etcd_rejoin_failed", plan.error().message);
+        log_progress("etcd_member_waiting", plan.error().message);
         continue;
       }
       const StartDecision decision = decide_start(report_, peers->fetch_reports());
@@ -130,6 +130,12 @@ class MemberLauncher {
 
   // A healthy majority has every committed entry, so whatever this disk holds is dispensable.
   Result<StartPlan> rejoin_cluster(MemberPeers& peers) {
+    // A joining etcd exits if the membership changes before it has started, so joins take turns.
+    for (const MemberReport& peer : peers.fetch_reports()) {
+      if (is_launcher_state(peer.state) && peer.name < self_.name) {
+        return make_error(ErrorCode::kUnavailable, "{} joins first", peer.name);
+      }
+    }
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
     RETURN_IF_ERROR(publish_report());

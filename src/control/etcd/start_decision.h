@@ -36,6 +36,11 @@ enum class MemberState {
   kRunning,
 };
 
+// Whether the member's launcher is running, rather than etcd or nothing.
+constexpr bool is_launcher_state(MemberState state) {
+  return state >= MemberState::kEmpty && state <= MemberState::kProven;
+}
+
 struct MemberReport {
   std::string name;
   MemberState state = MemberState::kUnreachable;
