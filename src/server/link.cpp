@@ -15,6 +15,7 @@ constexpr Duration kUnusedTimeout = 10s;
 // A heartbeat joins other frames after this interval, which saves its own packet and keeps the
 // lease of a busy link fresh.
 constexpr Duration kPiggybackInterval = kHeartbeatInterval / 3;
+constexpr Duration kReplyOverdueTime = kHeartbeatInterval * 9 / 8;
 
 }  // namespace
 
@@ -81,7 +82,12 @@ void Link::maintain(const std::string& address, bool is_needed) {
     next_connect_time_ = now + add_jitter(context_.runtime, connect_delay_);
     connect_delay_ = std::min(2 * connect_delay_, kMaxConnectDelay);
   }
-  if (now >= last_heartbeat_time_ + kHeartbeatInterval / 2) send_heartbeat(is_lease_awaited_);
+  // On an idle link the lower disk sends and the higher one replies. The reply carries TCP's
+  // acknowledgement, which saves one packet in four.
+  const bool is_initiator = context_.disk < peer_;
+  if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
+    send_heartbeat(is_initiator || is_lease_awaited_);
+  }
 }
 
 void Link::update_reachability() {
