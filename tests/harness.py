@@ -15,6 +15,7 @@ BUDDY = Path(os.environ.get("BUDDY_EXECUTABLE", REPOSITORY / "build/release/budd
 KIB = 1024
 MIB = 1024 * KIB
 GIB = 1024 * MIB
+SECTOR = b"data" * 128
 
 
 def wait_until(condition, description, timeout_seconds=60):

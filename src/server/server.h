@@ -20,7 +20,7 @@ class Server {
   virtual void shut_down() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 
-  // For the simulator's checkers. Null while the store is being opened.
+  // For readiness and the simulator's checkers. Null while the store is being opened.
   virtual Store* get_store() = 0;
 };
 

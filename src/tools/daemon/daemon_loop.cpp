@@ -6,6 +6,11 @@
 #include "tools/cluster/background_process.h"
 
 namespace buddy {
+namespace {
+
+constexpr Duration kStartCheckInterval = 20ms;
+
+}  // namespace
 
 Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config) {
   install_daemon_log(config.log_level);
@@ -13,7 +18,8 @@ Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config
 }
 
 Result<> run_daemon_loop(EventLoop& loop, const DaemonConfig& config, MetricCollector collect,
-                         const std::function<void()>& shut_down) {
+                         const std::function<void()>& shut_down,
+                         const std::function<bool()>& has_started) {
   auto endpoint = start_metrics_endpoint(loop, config.metrics_address, std::move(collect));
   RETURN_IF_ERROR(endpoint);
   loop.set_termination_handler([shut_down, is_stopping = false]() mutable {
@@ -21,8 +27,13 @@ Result<> run_daemon_loop(EventLoop& loop, const DaemonConfig& config, MetricColl
     log_event(LogLevel::kInfo, "daemon_stopping", "pid={}", getpid());
     shut_down();
   });
-  log_event(LogLevel::kInfo, "daemon_started", "pid={}", getpid());
-  notify_ready();
+  std::unique_ptr<Timer> start_timer;
+  start_timer = loop.create_timer([&] {
+    if (!has_started()) return start_timer->start(kStartCheckInterval);
+    log_event(LogLevel::kInfo, "daemon_started", "pid={}", getpid());
+    notify_ready();
+  });
+  start_timer->start(0s);
   loop.run();
   return {};
 }

@@ -38,6 +38,9 @@ class ServerLoop {
     return start_result_.get_future().get();
   }
 
+  // Only for loop 0.
+  bool is_store_open() const { return server_->get_store() != nullptr; }
+
   void shut_down() {
     loop_->post([this] {
       if (!is_stopped_) server_->shut_down();
@@ -132,8 +135,10 @@ Result<> run_server(const ServerConfig& config) {
   for (ServerOptions& options : *loop_options) {
     RETURN_IF_ERROR(loops.emplace_back(**main_loop).start(std::move(options), on_stopped));
   }
-  RETURN_IF_ERROR(run_daemon_loop(
-      **main_loop, config, std::bind_front(collect_all_metrics, std::ref(loops)), shut_down));
+  const auto has_started = [&] { return !is_stopping && loops.front().is_store_open(); };
+  RETURN_IF_ERROR(run_daemon_loop(**main_loop, config,
+                                  std::bind_front(collect_all_metrics, std::ref(loops)), shut_down,
+                                  has_started));
   return first_failure;
 }
 

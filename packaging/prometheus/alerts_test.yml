@@ -1,0 +1,42 @@
+# Run with `promtool test rules alerts_test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: A change of leader neither fires BuddyNoLeader nor resets BuddyVolumesUnavailable
+    interval: 15s
+    input_series:
+      - {series: 'buddy_controller_is_leader{instance="c1"}', values: 1 1 0 0 0}
+      - {series: 'buddy_controller_is_leader{instance="c2"}', values: 0 0 1 1 1}
+      - {series: 'buddy_volumes{instance="c1",state="unavailable"}', values: 0 3 stale}
+      - {series: 'buddy_volumes{instance="c2",state="unavailable"}', values: _ _ 3 3 3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BuddyNoLeader}
+      - eval_time: 45s
+        alertname: BuddyVolumesUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "3 volumes are not serving; `buddy status` gives the reasons."
+
+  - name: An outage of six processes is one alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="buddy",instance="s1"}', values: 0x10}
+      - {series: 'up{job="buddy",instance="s2"}', values: 0x10}
+      - {series: 'up{job="buddy",instance="s3"}', values: 0x10}
+      - {series: 'up{job="buddy",instance="s4"}', values: 0x10}
+      - {series: 'up{job="buddy",instance="s5"}', values: 0x10}
+      - {series: 'up{job="buddy",instance="s6"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: BuddyProcessDown}
+      - eval_time: 10m
+        alertname: BuddyManyProcessesDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 6 processes do not answer.}
+      - eval_time: 10m
+        alertname: BuddyNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No controller leads, so no volume can fail over."}

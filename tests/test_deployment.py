@@ -1,0 +1,135 @@
+"""`buddy init`, and each way to install the product, outside the checkout."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import shlex
+import shutil
+import subprocess
+
+import nbd
+
+from harness import BUDDY, MIB, REPOSITORY, SECTOR, get_error, run_buddy, wait_until
+
+ZONES = ["a", "b", "c"]
+
+
+def read_tree(directory):
+    return {str(path.relative_to(directory)): path.read_bytes()
+            for path in directory.rglob("*") if path.is_file()}
+
+
+def run_tool(*command):
+    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE,
+                          text=True).stdout
+
+
+def assert_survives_failover(cluster):
+    data = os.urandom(MIB)
+    primary = cluster.create_volume("disk")["primary"]
+    cluster.write_volume("disk", data)
+    cluster.kill(primary)
+    assert cluster.read_volume("disk", MIB) == data
+
+
+def test_init_gives_each_host_only_its_keys_and_keeps_them(scratch_directory):
+    topology = scratch_directory / "topology.toml"
+    shutil.copy(REPOSITORY / "packaging/topology.toml", topology)
+    output = scratch_directory / "output"
+    run_buddy("init", topology, "--output", output)
+    assert all(path.stat().st_mode & 0o077 == 0 for path in output.rglob("*") if path.is_file())
+
+    def get_entries(host):
+        return {path.name for path in (output / f"hosts/{host}.example.com").iterdir()}
+
+    assert get_entries("compute-a1") == {"client.key", "cluster.toml", "gateway"}
+    assert get_entries("store-a1") == {"cluster.key", "cluster.toml", "server"}
+    assert get_entries("control-a") == {"cluster.key", "cluster.toml", "tls", "controller", "etcd"}
+
+    original_files = read_tree(output)
+    del original_files["prometheus_targets.json"]
+    with topology.open("a") as file:
+        file.write('[[server]]\nhost = "store-a1.example.com"\nzone = "a"\nrack = "a1"\n')
+    run_buddy("init", topology, "--output", output)
+    assert original_files.items() < read_tree(output).items()
+
+    credentials = read_tree(output / "credentials")
+    topology.write_text(topology.read_text().replace("control-b", "control-d"))
+    run_buddy("init", topology, "--output", output)
+    assert read_tree(output / "credentials") == credentials
+    assert not any(b"control-b" in content for content in read_tree(output).values())
+
+    shutil.rmtree(output / "credentials")
+    assert "credentials" in get_error(run_buddy("init", topology, "--output", output, check=False))
+
+
+def format_topology(directory):
+    """Three hosts with a controller and two servers each, and a fourth with a gateway."""
+    network = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
+    text = f'[defaults]\ndata_directory = "{directory}/{{name}}"\nmetrics_host = "{{host}}"\n'
+    text += 'dashboard_host = "{host}"\n'
+    for number, zone in enumerate(ZONES, 1):
+        location = f'host = "{network}.{number}"\nzone = "{zone}"\n'
+        text += f'[[controller]]\n{location}[[server]]\n{location}rack = "{zone}1"\ncount = 2\n'
+    return text + f'[[gateway]]\nhost = "{network}.4"\nlisten = ["unix:{directory}/nbd.sock"]\n'
+
+
+def get_unit_command(root, process):
+    """Returns the unit's ExecStart, with the host's directory in place of /etc/buddy."""
+    unit = (root / f"usr/lib/systemd/system/buddy-{process['role']}@.service").read_text()
+    command = re.search("^ExecStart=(.*)$", unit, re.MULTILINE)[1].replace("%i", process["name"])
+    host_directory = os.path.dirname(os.path.dirname(process["config"]))
+    return shlex.split(f"{root}/usr/bin/" + command.replace("/etc/buddy", host_directory))
+
+
+def test_debian_package_runs_a_generated_deployment(scratch_directory):
+    run_tool("cpack", "--config", BUDDY.parent / "CPackConfig.cmake", "-B", scratch_directory)
+    [package] = scratch_directory.glob("buddy_*.deb")
+    assert "libprotobuf" in run_tool("dpkg-deb", "--field", package, "Depends")
+    root = scratch_directory / "root"
+    run_tool("dpkg-deb", "--extract", package, root)
+
+    def run_installed(*arguments, **options):
+        return run_buddy(*arguments, executable=root / "usr/bin/buddy",
+                         config=scratch_directory / "output/cluster.toml", **options)
+
+    topology = scratch_directory / "topology.toml"
+    topology.write_text(format_topology(scratch_directory))
+    processes = json.loads(
+        run_installed("init", topology, "--output", scratch_directory / "output", "--json").stdout)
+    with contextlib.ExitStack() as stack:
+        daemons = {}
+        for process in processes:
+            if process["role"] == "etcd":
+                run_installed("etcd", "--authorize-bootstrap", "--config", process["config"])
+            daemon = stack.enter_context(subprocess.Popen(get_unit_command(root, process), cwd="/"))
+            stack.callback(daemon.kill)
+            daemons[process["name"]] = daemon
+        wait_until(lambda: "6 of 6 up" in run_installed("status", check=False).stdout,
+                   "every server registers")
+        volume = json.loads(run_installed("volume", "create", "disk", "--size=1M", "--json").stdout)
+        handle = nbd.NBD()
+        handle.connect_uri(f"nbd+unix:///disk?socket={scratch_directory}/nbd.sock")
+        handle.pwrite(SECTOR, 0)
+        daemons[volume["primary"]].kill()
+        assert handle.pread(512, 0) == SECTOR
+
+
+def test_cmake_install_runs_a_cluster(create_cluster, scratch_directory):
+    prefix = scratch_directory / "prefix"
+    run_tool("cmake", "--install", BUDDY.parent, "--prefix", prefix)
+    assert_survives_failover(create_cluster("--servers", 3, executable=prefix / "bin/buddy"))
+
+
+def test_moved_bundle_uses_its_own_libraries_and_etcd(create_cluster, scratch_directory):
+    run_tool(REPOSITORY / "scripts/bundle", scratch_directory / "original")
+    bundle = (scratch_directory / "original").rename(scratch_directory / "moved")
+    libraries = re.findall(r"(\S+) => (\S+)", run_tool("ldd", bundle / "buddy"))
+    external_names = {name for name, path in libraries if not path.startswith(str(bundle))}
+    assert external_names <= {"libc.so.6", "libm.so.6"}
+
+    cluster = create_cluster("--servers", 3, executable=bundle / "buddy")
+    assert os.readlink(f"/proc/{cluster.get_processes()['etcd-1']['pid']}/exe") == f"{bundle}/etcd"
+    assert_survives_failover(cluster)

@@ -1,0 +1,94 @@
+"""A background NBD writer that remembers what the cluster has acknowledged."""
+
+import contextlib
+import random
+import threading
+import time
+
+import nbd
+
+from harness import MIB, wait_until
+
+BLOCK_BYTES = 4096
+
+
+class VerifiedLoad:
+    """Writes random blocks to the start of each volume in turn, and checks a read after each."""
+
+    def __init__(self, cluster, volume_names, size_bytes=4 * MIB):
+        self.cluster = cluster
+        self.expected = {name: bytearray(random.randbytes(size_bytes)) for name in volume_names}
+        self.write_count = 0
+        self.longest_stall_seconds = 0.0
+        self.error = None
+        # (volume name, offset, data) of a failed write, which may or may not have been applied.
+        self.uncertain_block = None
+        self.stop_event = threading.Event()
+        self.thread = threading.Thread(target=self.run_load, daemon=True)
+
+    def start(self):
+        for name, data in self.expected.items():
+            self.cluster.write_volume(name, bytes(data))
+        self.thread.start()
+        self.wait_for_progress()
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, exception_type, *_):
+        if exception_type is None:
+            self.wait_for_progress()
+        self.stop_event.set()
+        if exception_type is None:
+            self.thread.join()
+            assert self.error is None
+            self.verify_volumes()
+
+    def wait_for_progress(self):
+        """Waits until every volume has acknowledged another write."""
+        target_count = self.write_count + len(self.expected) + 1
+        wait_until(lambda: self.error or self.write_count >= target_count, "writes succeed")
+        assert self.error is None
+
+    def run_load(self):
+        try:
+            with contextlib.ExitStack() as stack:
+                handles = {name: stack.enter_context(self.cluster.connect(name))
+                           for name in self.expected}
+                while not self.stop_event.wait(0.002):
+                    for name, handle in handles.items():
+                        self.write_and_read(name, handle)
+        except (nbd.Error, AssertionError) as error:
+            self.error = error
+
+    def write_and_read(self, name, handle):
+        expected = self.expected[name]
+        offset, read_offset = (random.randrange(0, len(expected), BLOCK_BYTES) for _ in range(2))
+        data = random.randbytes(BLOCK_BYTES)
+        start_time = time.monotonic()
+        self.uncertain_block = (name, offset, data)
+        handle.pwrite(data, offset)
+        self.uncertain_block = None
+        expected[offset:offset + BLOCK_BYTES] = data
+        self.longest_stall_seconds = max(self.longest_stall_seconds, time.monotonic() - start_time)
+        expected_block = expected[read_offset:read_offset + BLOCK_BYTES]
+        is_equal = handle.pread(BLOCK_BYTES, read_offset) == expected_block
+        assert is_equal, f"{name}: wrong data at offset {read_offset}"
+        self.write_count += 1
+
+    def verify_volumes(self):
+        for name, expected in self.expected.items():
+            actual = self.cluster.read_volume(name, len(expected))
+            if self.uncertain_block is not None and self.uncertain_block[0] == name:
+                _, offset, data = self.uncertain_block
+                if actual[offset:offset + BLOCK_BYTES] == data:
+                    expected[offset:offset + BLOCK_BYTES] = data
+            is_equal = actual == expected
+            assert is_equal, f"{name} differs from the acknowledged writes"
+
+
+def create_volumes(cluster, count, size="64M"):
+    """Returns the names of `count` new volumes."""
+    cluster.run("volume", "create", "disk", "--count", count, "--size", size)
+    return [f"disk{index}" for index in range(count)]
