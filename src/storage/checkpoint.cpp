@@ -101,6 +101,7 @@ Result<> apply_manifest(Engine& engine, const Manifest& manifest) {
     }
     blocks = blocks.subspan(block_count);
   }
+  engine.copies.reset_counts();
   install_roots(engine, manifest.roots);
   engine.index_writer.get_dropped_subtrees() = manifest.dropped_subtrees;
   engine.table_pages = manifest.table_pages;

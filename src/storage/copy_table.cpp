@@ -196,7 +196,8 @@ void CopyTable::put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count
 }
 
 void CopyTable::release_copy(Copy& copy, Epoch number) {
-  deleted_blocks_ += (copy.state.stored_bytes + copy.state.tail_bytes) / kBlockBytes;
+  // A copy without data may still have index pages.
+  deleted_blocks_ += 1 + (copy.state.stored_bytes + copy.state.tail_bytes) / kBlockBytes;
   copy.state = {.promise = number};
   copy.tail_blocks.clear();
   copy.active.reset_copy();
@@ -217,7 +218,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
                                 copy.tail_blocks.end());
   }
   for (const Change& change : changes) manifest.operations.push_back(change.operation);
-  change_count_ = deleted_blocks_ = 0;
+  reset_counts();
 }
 
 }  // namespace buddy::storage

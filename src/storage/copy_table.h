@@ -60,6 +60,7 @@ class CopyTable {
   // Since freeze_state: the index entries changed, and an upper bound of the data blocks deleted.
   uint64_t get_change_count() const { return change_count_; }
   uint64_t get_deleted_blocks() const { return deleted_blocks_; }
+  void reset_counts() { change_count_ = deleted_blocks_ = 0; }
 
  private:
   bool append_entry(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,

@@ -72,13 +72,15 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
   }
   counters_.written_bytes += size_bytes;
   counters_.flush_count += is_durable ? 1 : 0;
-  while (true) {
+  for (bool is_retry = false;; is_retry = true) {
     Completion completion{.operation_name = "write",
                           .location = location,
                           .may_lack_space = are_write_retries_enabled_};
     file_->write(location * kBlockBytes, buffers, is_durable, track_operation(completion));
     co_await completion;
+    waiting_write_count_ -= is_retry ? 1 : 0;
     if (!completion.lacks_space) break;
+    ++waiting_write_count_;
     co_await wait_for_space();
   }
 }

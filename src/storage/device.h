@@ -38,6 +38,8 @@ class Device {
   // Makes writes wait for space. Before this call, a full file system is a failure.
   void enable_write_retries() { are_write_retries_enabled_ = true; }
 
+  bool is_write_waiting_for_space() const { return waiting_write_count_ > 0; }
+
   // Awaiting the result suspends the caller permanently.
   std::suspend_always fail(ErrorCode code, std::string message);
   bool has_failed() const { return has_failed_; }
@@ -64,6 +66,7 @@ class Device {
   std::function<void(Error)> on_failed_;
   bool has_failed_ = false;
   bool are_write_retries_enabled_ = false;
+  size_t waiting_write_count_ = 0;
   std::list<MonotonicTime> start_times_;
   Counters counters_;
   size_t background_read_count_ = 0;

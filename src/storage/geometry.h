@@ -64,7 +64,7 @@ class Geometry {
   // are not tiny get an extra allowance.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const uint64_t extra_blocks = live_blocks - std::min(live_blocks, kSmallStoreBlocks);
-    return get_floor_blocks() + live_blocks / 2 + std::min(extra_blocks, kMaxExtraGarbageBlocks);
+    return get_floor_blocks() + live_blocks / 3 + std::min(extra_blocks, kMaxExtraGarbageBlocks);
   }
   // Free space to keep allocated, so that a checkpoint can finish on a full file system.
   uint64_t get_pool_blocks(uint64_t live_blocks) const {
@@ -79,7 +79,7 @@ class Geometry {
  private:
   static constexpr uint64_t kMaxLogBlocks = 512 * kMiB / kBlockBytes;
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
-  static constexpr uint64_t kMaxExtraGarbageBlocks = 4 * kGiB / kBlockBytes;
+  static constexpr uint64_t kMaxExtraGarbageBlocks = 2 * kGiB / kBlockBytes;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
   uint64_t get_overhead_blocks() const {

@@ -16,9 +16,9 @@ constexpr uint64_t kMaxPendingBlocks = 4 * kMiB / kBlockBytes;
 
 }  // namespace
 
-Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_checkpoint)
+Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_progress)
     : engine_(engine),
-      on_checkpoint_(std::move(on_checkpoint)),
+      on_progress_(std::move(on_progress)),
       tick_timer_(runtime.create_timer([this] { handle_tick(); })),
       checkpoint_position_(engine.superblock.log_start.position),
       live_blocks_(engine.table.get_live_blocks()) {
@@ -42,6 +42,8 @@ void Scheduler::handle_tick() {
     tick_timer_->start(kTickInterval);
   } else {
     engine_.pool.clear_demand();
+    // A writer that still waits asks again, and so renews the demand.
+    if (std::exchange(refused_blocks_, 0) > 0) on_progress_();
   }
   start_checkpoint_if_needed();
 }
@@ -76,7 +78,7 @@ Task<> Scheduler::run_checkpoints() {
     co_await write_checkpoint(engine_);
     live_blocks_ = engine_.table.get_live_blocks();
     ++checkpoint_count_;
-    on_checkpoint_();
+    on_progress_();
   } while (needs_checkpoint());
   is_checkpoint_running_ = false;
 }
@@ -95,18 +97,26 @@ bool Scheduler::has_free_blocks(uint64_t block_count) const {
                                                engine_.cleaner.get_remaining_blocks();
 }
 
+bool Scheduler::has_ready_blocks(uint64_t block_count) const {
+  return engine_.pool.get_ready_blocks() >= get_needed_ready_blocks(block_count);
+}
+
 bool Scheduler::admit_write(uint64_t data_bytes) {
   const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
   if (block_count == 0) return true;
   const uint64_t max_pending_blocks =
       block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
-  if (engine_.log.get_pending_blocks() >= max_pending_blocks || !has_free_blocks(block_count) ||
-      engine_.log.get_length_blocks() >= 2 * engine_.geometry.get_max_checkpoint_blocks()) {
+  if (engine_.log.get_pending_blocks() >= max_pending_blocks ||
+      engine_.log.get_length_blocks() >= 2 * engine_.geometry.get_max_checkpoint_blocks() ||
+      engine_.device.is_write_waiting_for_space()) {
     return false;
   }
-  const uint64_t needed_blocks = get_needed_ready_blocks(block_count);
-  if (engine_.pool.get_ready_blocks() >= needed_blocks) return true;
-  engine_.pool.raise_demand(needed_blocks);
+  if (has_free_blocks(block_count) && has_ready_blocks(block_count)) {
+    if (block_count >= refused_blocks_) refused_blocks_ = 0;
+    return true;
+  }
+  refused_blocks_ = std::max(refused_blocks_, block_count);
+  if (has_free_blocks(block_count)) engine_.pool.raise_demand(get_needed_ready_blocks(block_count));
   record_activity();
   return false;
 }
@@ -116,11 +126,12 @@ SpaceUsage Scheduler::get_space_usage() const {
   for (const auto& [volume, copy] : engine_.copies.get_copies()) {
     used_bytes += copy.state.stored_bytes + copy.state.tail_bytes;
   }
+  const uint64_t block_count = std::max(refused_blocks_, kMaxEntryBlocks);
   const bool lacks_file_space =
-      engine_.pool.is_file_system_full() &&
-      engine_.pool.get_ready_blocks() < get_needed_ready_blocks(kMaxEntryBlocks);
+      engine_.device.is_write_waiting_for_space() ||
+      (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count));
   const bool lacks_store_space = live_blocks_ >= engine_.geometry.get_max_live_blocks() ||
-                                 (!is_checkpoint_running_ && !has_free_blocks(kMaxEntryBlocks));
+                                 (!is_checkpoint_running_ && !has_free_blocks(block_count));
   return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,
           lacks_file_space || lacks_store_space};
 }

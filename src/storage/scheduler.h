@@ -8,8 +8,8 @@ namespace buddy::storage {
 // a write is refused, either background work is under way to admit it, or the store is full.
 class Scheduler {
  public:
-  // `on_checkpoint` reports that a checkpoint has finished.
-  Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_checkpoint);
+  // `on_progress` reports that admit_write may have become true.
+  Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_progress);
 
   // Call it after a mutation or a watermark change.
   void record_activity();
@@ -27,9 +27,10 @@ class Scheduler {
   void handle_tick();
   uint64_t get_needed_ready_blocks(uint64_t block_count) const;
   bool has_free_blocks(uint64_t block_count) const;
+  bool has_ready_blocks(uint64_t block_count) const;
 
   Engine& engine_;
-  std::function<void()> on_checkpoint_;
+  std::function<void()> on_progress_;
   // Runs once a second while the store is active, and a few times afterwards.
   std::unique_ptr<Timer> tick_timer_;
   int idle_tick_count_ = 0;
@@ -37,6 +38,8 @@ class Scheduler {
   StorePosition checkpoint_position_ = 0;
   // As of the latest checkpoint, because the table's count is in flux during one.
   uint64_t live_blocks_ = 0;
+  // The largest write that was refused for lack of space and has not been admitted since.
+  uint64_t refused_blocks_ = 0;
   uint64_t checkpoint_count_ = 0;
   TaskScope tasks_;
 };

@@ -43,6 +43,12 @@ void SegmentPool::add_used_segment(SegmentIndex segment) {
 }
 
 Task<> SegmentPool::start() {
+  // The previous process may have allocated segments beyond the last used one.
+  const uint64_t capacity_count = geometry_.get_capacity_blocks() / geometry_.get_segment_blocks();
+  if (end_segment_ < capacity_count) {
+    const SegmentIndex count = std::min(get_target_count(), capacity_count - end_segment_);
+    unknown_.add_run({std::exchange(end_segment_, end_segment_ + count), count});
+  }
   while (!is_retry_pending_ && get_missing_count() > 0 &&
          get_ready_blocks() < geometry_.get_pool_blocks(0)) {
     co_await allocate_run();
@@ -157,14 +163,19 @@ Task<> SegmentPool::run_maintenance() {
 }
 
 Task<> SegmentPool::allocate_run() {
+  const bool may_be_allocated = !unknown_.empty();
   const Run run =
       take_unallocated(is_file_system_full_ ? 1 : std::min(get_missing_count(), kMaxRunSegments));
   const bool is_allocated = co_await device_.allocate(geometry_.get_first_location(run.first),
                                                       run.count * geometry_.get_segment_blocks());
-  (is_allocated ? allocated_ : unknown_).add_run(run);
-  if (is_allocated) co_return;
+  if (is_allocated) {
+    allocated_.add_run(run);
+    co_return;
+  }
+  // Trying the unknown segments one by one finds those that already have their space.
   is_file_system_full_ = true;
-  if (run.count == 1) tasks_.adopt(retry_allocation());
+  (may_be_allocated && run.count > 1 ? unknown_ : holes_).add_run(run);
+  if (!may_be_allocated && run.count == 1) tasks_.adopt(retry_allocation());
 }
 
 Task<> SegmentPool::retry_allocation() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "common/check.h"
 #include "simulator/simulated_world.h"
@@ -74,7 +74,9 @@ class StoreFixture {
 
   // Asks again only after on_progress, as callers do. Returns false if the store is full.
   bool wait_until_writable(uint64_t data_bytes) {
+    const Duration deadline = world.get_time() + kTimeout;
     while (!store->can_write(data_bytes)) {
+      CHECK(world.get_time() < deadline);
       const uint64_t progress_count = progress_count_;
       wait_until([&] { return progress_count_ != progress_count || is_full(); });
       if (progress_count_ == progress_count) return false;
@@ -156,6 +158,55 @@ class StoreFixture {
 
   std::optional<Result<>> open_result_;
   uint64_t progress_count_ = 0;
+};
+
+// Starts each test with an open store that holds one empty copy.
+class StoreTestBase : public testing::Test, public StoreFixture {
+ protected:
+  static constexpr VolumeId kVolume{1};
+
+  StoreTestBase() { format_store(options.capacity_bytes); }
+
+  void format_store(uint64_t capacity_bytes) {
+    store.reset();
+    get_disk().wipe();
+    options.capacity_bytes = capacity_bytes;
+    CHECK(open_store());
+    store->record_promise(kVolume, Epoch{1});
+  }
+
+  // Loses no mutation.
+  void restart_after_power_loss() {
+    wait_until_durable();
+    lose_power();
+    const Result<> opened = open_store();
+    ASSERT_TRUE(opened) << opened.error().message;
+  }
+
+  // Releasing data in an idle store starts a checkpoint.
+  void run_checkpoint() {
+    constexpr VolumeId kTemporaryVolume{99};
+    store->record_promise(kTemporaryVolume, Epoch{1});
+    write_blocks(kTemporaryVolume, 0, 1);
+    store->release_copy(kTemporaryVolume, Epoch{2});
+    const uint64_t checkpoint_count = get_metric("checkpoints_total");
+    world.run_for(5s);
+    ASSERT_GT(get_metric("checkpoints_total"), checkpoint_count);
+  }
+
+  void expect_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
+                     Sequence version) {
+    const ReadResult result = read_blocks(volume, first_block, block_count);
+    EXPECT_TRUE(result.damaged_blocks.empty());
+    EXPECT_TRUE(are_equal(result.data.span(), make_data(first_block, block_count, version).span()));
+  }
+
+  void expect_open_failure(ErrorCode code, const std::string& message_part) {
+    const Result<> opened = open_store();
+    ASSERT_FALSE(opened);
+    EXPECT_EQ(opened.error().code, code);
+    EXPECT_THAT(opened.error().message, testing::HasSubstr(message_part));
+  }
 };
 
 }  // namespace buddy::storage

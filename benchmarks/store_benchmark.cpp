@@ -1,0 +1,269 @@
+// Measures one store on a real disk, without the network or replication. Every read is verified.
+//
+//   store_benchmark --path /var/tmp/store --volume-size 2GiB --seconds 10
+
+#include <sys/resource.h>
+
+#include <filesystem>
+#include <random>
+
+#include <CLI/CLI.hpp>
+
+#include "common/check.h"
+#include "common/latency_histogram.h"
+#include "runtime/io_uring_runtime.h"
+#include "storage/store.h"
+
+namespace buddy {
+namespace {
+
+constexpr VolumeId kMainVolume{1};
+constexpr VolumeId kProbeVolume{2};
+constexpr uint64_t kCopyCount = 150;
+constexpr Duration kProbeInterval = 2ms;
+
+struct Workload {
+  std::string name;
+  bool is_read = false;
+  bool is_random = false;
+  uint64_t block_count = 1;
+  uint64_t queue_depth = 1;
+};
+
+struct CpuTime {
+  double user_seconds = 0;
+  double system_seconds = 0;
+};
+
+CpuTime get_cpu_time() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto convert_time = [](timeval time) { return time.tv_sec + time.tv_usec * 1e-6; };
+  return {convert_time(usage.ru_utime), convert_time(usage.ru_stime)};
+}
+
+double get_milliseconds(const LatencyHistogram& histogram, double quantile) {
+  return to_seconds(histogram.get_quantile(quantile)) * 1e3;
+}
+
+// The main workload is a closed loop. Beside it, a probe writes 4 KiB to another volume at a fixed
+// rate, and its latency counts from the intended time.
+class Benchmark {
+ public:
+  Benchmark(EventLoop& loop, StoreOptions options, uint64_t volume_bytes)
+      : loop_(loop),
+        options_(std::move(options)),
+        versions_(volume_bytes / kBlockBytes),
+        probe_timer_(loop.create_timer([this] { write_probes(); })) {
+    std::ranges::generate(pattern_.span(), [this] { return static_cast<std::byte>(random_()); });
+    std::memcpy(pattern_.data() + kMiB, pattern_.data(), kMiB);
+    open_store();
+    for (uint64_t volume = 1; volume <= kCopyCount; ++volume) {
+      store_->record_promise(VolumeId{volume}, Epoch{1});
+    }
+  }
+
+  // Returns the time until the store can serve.
+  Duration open_store() {
+    store_.reset();
+    const MonotonicTime start_time = loop_.get_time();
+    store_ = buddy::open_store(loop_, options_, [this](const Result<>& result) {
+      if (!result) fail_check(__FILE__, __LINE__, result.error().message);
+      loop_.stop();
+    });
+    store_->set_handlers(
+        {[this] { complete_writes(); },
+         [](const Error& error) { fail_check(__FILE__, __LINE__, error.message); }});
+    loop_.run();
+    for (const VolumeId volume : store_->list_copies()) {
+      store_->advance_watermark(volume, store_->find_copy(volume)->get_last_sequence());
+    }
+    return loop_.get_time() - start_time;
+  }
+
+  double get_metric(const std::string& name) const {
+    MetricList metrics;
+    store_->collect_metrics(metrics);
+    return std::ranges::find(metrics, "buddy_store_" + name, &Metric::name)->value;
+  }
+
+  // Stops after `duration` or max_block_count blocks.
+  void run_workload(const Workload& workload, Duration duration, uint64_t max_block_count) {
+    workload_ = workload;
+    latencies_ = probe_latencies_ = {};
+    remaining_count_ = max_block_count / workload.block_count;
+    const CpuTime start_cpu = get_cpu_time();
+    const double start_written_bytes = get_metric("written_bytes_total");
+    const MonotonicTime start_time = next_probe_time_ = loop_.get_time();
+    end_time_ = start_time + duration;
+    if (workload.queue_depth > 1) probe_timer_->start(0s);
+    start_requests();
+    loop_.run();
+
+    const double seconds = to_seconds(loop_.get_time() - start_time);
+    const auto count = static_cast<double>(latencies_.get_count());
+    const double bytes = count * static_cast<double>(workload.block_count * kBlockBytes);
+    const CpuTime cpu = get_cpu_time();
+    fmt::print(
+        "{:<24} {:>7.0f}/s {:>5.0f} MiB/s  p50 {:.2f} p99 {:5.2f} ms  probe p99 {:5.2f} max "
+        "{:6.1f} ms  "
+        "CPU user {:5.1f} system {:5.1f} us  written {:.2f}x  file {:.0f} MiB\n",
+        workload.name, count / seconds, bytes / kMiB / seconds, get_milliseconds(latencies_, 0.5),
+        get_milliseconds(latencies_, 0.99), get_milliseconds(probe_latencies_, 0.99),
+        get_milliseconds(probe_latencies_, 1),
+        (cpu.user_seconds - start_cpu.user_seconds) / count * 1e6,
+        (cpu.system_seconds - start_cpu.system_seconds) / count * 1e6,
+        (get_metric("written_bytes_total") - start_written_bytes) / bytes,
+        get_metric("file_bytes") / kMiB);
+    std::fflush(stdout);
+  }
+
+ private:
+  struct PendingWrite {
+    StorePosition position;
+    VolumeId volume;
+    Sequence sequence;
+    MonotonicTime start_time;
+  };
+
+  // Each block's data is a slice of the random pattern, selected by its address and version.
+  Buffer get_data(uint64_t block, Sequence version, uint64_t block_count) const {
+    return pattern_.slice((block + version % 251) % 256 * kBlockBytes, block_count * kBlockBytes);
+  }
+
+  void append_write(VolumeId volume, uint64_t block, uint64_t block_count, MonotonicTime time) {
+    const Sequence sequence = store_->find_copy(volume)->get_last_sequence() + 1;
+    store_->append_entry(volume, {sequence, EntryKind::kWrite, block, block_count,
+                                  get_data(block, sequence, block_count)});
+    if (volume == kMainVolume) std::fill_n(&versions_[block], block_count, sequence % 251);
+    pending_writes_.push_back({store_->get_position(), volume, sequence, time});
+  }
+
+  void start_read(uint64_t block, MonotonicTime start_time) {
+    store_->read_blocks(
+        kMainVolume, block, workload_.block_count, [=, this](const ReadResult& result) {
+          CHECK(result.damaged_blocks.empty());
+          for (uint64_t index = 0; index < workload_.block_count; ++index) {
+            const Buffer expected = get_data(block + index, versions_[block + index], 1);
+            CHECK(std::memcmp(result.data.data() + index * kBlockBytes, expected.data(),
+                              kBlockBytes) == 0);
+          }
+          latencies_.record(loop_.get_time() - start_time);
+          --running_count_;
+          start_requests();
+        });
+  }
+
+  void start_requests() {
+    const MonotonicTime now = loop_.get_time();
+    if (now >= end_time_) remaining_count_ = 0;
+    const uint64_t block_count = workload_.block_count;
+    for (; remaining_count_ > 0 && running_count_ < workload_.queue_depth; --remaining_count_) {
+      if (!workload_.is_read && !store_->can_write(block_count * kBlockBytes)) break;
+      const uint64_t index = workload_.is_random ? random_() : next_index_++;
+      const uint64_t block = index % (versions_.size() / block_count) * block_count;
+      ++running_count_;
+      if (workload_.is_read) {
+        start_read(block, now);
+      } else {
+        append_write(kMainVolume, block, block_count, now);
+      }
+    }
+    if (remaining_count_ > 0 || running_count_ > 0) return;
+    probe_timer_->stop();
+    if (pending_writes_.empty()) loop_.stop();
+  }
+
+  void write_probes() {
+    for (; next_probe_time_ <= loop_.get_time() && store_->can_write(kBlockBytes);
+         next_probe_time_ += kProbeInterval) {
+      append_write(kProbeVolume, random_() % 1024, 1, next_probe_time_);
+    }
+    probe_timer_->start(std::max<Duration>(next_probe_time_ - loop_.get_time(), 100us));
+  }
+
+  void complete_writes() {
+    const MonotonicTime now = loop_.get_time();
+    if (pending_writes_.empty() && remaining_count_ == 0) return;
+    for (; !pending_writes_.empty() &&
+           pending_writes_.front().position <= store_->get_durable_position();
+         pending_writes_.pop_front()) {
+      const PendingWrite& write = pending_writes_.front();
+      store_->advance_watermark(write.volume, write.sequence);
+      (write.volume == kMainVolume ? latencies_ : probe_latencies_).record(now - write.start_time);
+      running_count_ -= write.volume == kMainVolume ? 1 : 0;
+    }
+    if (probe_timer_->is_started()) write_probes();
+    start_requests();
+  }
+
+  EventLoop& loop_;
+  StoreOptions options_;
+  std::mt19937_64 random_{1};
+  // Unaligned, like data from the network. The second half repeats the first.
+  Buffer pattern_ = Buffer::allocate(2 * kMiB);
+  std::vector<uint8_t> versions_;
+  std::unique_ptr<Store> store_;
+  Workload workload_;
+  MonotonicTime end_time_;
+  uint64_t remaining_count_ = 0;
+  uint64_t running_count_ = 0;
+  uint64_t next_index_ = 0;
+  std::deque<PendingWrite> pending_writes_;
+  LatencyHistogram latencies_;
+  std::unique_ptr<Timer> probe_timer_;
+  MonotonicTime next_probe_time_;
+  LatencyHistogram probe_latencies_;
+};
+
+void run_workloads(EventLoop& loop, const StoreOptions& options, uint64_t volume_bytes,
+                   Duration duration) {
+  const uint64_t volume_blocks = volume_bytes / kBlockBytes;
+  const Workload random_write{"4 KiB write, depth 128", false, true, 1, 128};
+  Benchmark benchmark(loop, options, volume_bytes);
+  benchmark.run_workload({"prefill", false, false, 64, 16}, 1h, volume_blocks);
+  for (const Workload& workload : {Workload{"256 KiB read, depth 16", true, false, 64, 16},
+                                   Workload{"4 KiB write, depth 1", false, true, 1, 1}}) {
+    benchmark.run_workload(workload, duration, ~uint64_t{0});
+  }
+  // This many overwrites bring the cleaner to its steady state.
+  benchmark.run_workload({"warm-up", false, true, 1, 128}, 1h,
+                         volume_blocks / 2 + 4 * kGiB / kBlockBytes);
+  benchmark.run_workload(random_write, duration, ~uint64_t{0});
+  const double log_bytes = benchmark.get_metric("log_bytes");
+  fmt::print("restart with {:.0f} MiB of log: {:.3f} s\n", log_bytes / kMiB,
+             to_seconds(benchmark.open_store()));
+  for (const Workload& workload : {Workload{"4 KiB read, depth 1", true, true, 1, 1},
+                                   Workload{"4 KiB read, depth 128", true, true, 1, 128},
+                                   Workload{"fragmented 256 KiB read", true, false, 64, 16},
+                                   Workload{"256 KiB write, depth 16", false, false, 64, 16}}) {
+    benchmark.run_workload(workload, duration, ~uint64_t{0});
+  }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("peak memory: {} MiB\n", usage.ru_maxrss / 1024);
+}
+
+}  // namespace
+}  // namespace buddy
+
+// NOLINTNEXTLINE(bugprone-exception-escape): CLI11_PARSE catches parsing errors.
+int main(int argc, char** argv) {
+  using namespace buddy;
+  StoreOptions options{.capacity_bytes = 4 * kTiB};
+  uint64_t volume_bytes = 2 * kGiB;
+  double seconds = 10;
+  CLI::App app("Measures the storage engine on a real disk.");
+  app.add_option("--path", options.path, "A file to create and delete")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--volume-size", volume_bytes)
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::Range(kMiB, kTiB));
+  app.add_option("--seconds", seconds, "The duration of each workload");
+  CLI11_PARSE(app, argc, argv);
+  const auto loop = create_event_loop();
+  if (!loop) fail_check(__FILE__, __LINE__, loop.error().message);
+  run_workloads(**loop, options, volume_bytes / kMiB * kMiB, from_seconds(seconds));
+  std::filesystem::remove(options.path);
+}

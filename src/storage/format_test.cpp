@@ -1,0 +1,111 @@
+// The golden bytes are format version 1. Changing one needs a new version and an upgrade path.
+
+#include "storage/format.h"
+
+#include <gtest/gtest.h>
+
+#include "common/checksum.h"
+
+namespace buddy::storage {
+namespace {
+
+constexpr uint64_t kLogSecret = 0x1122334455667788;
+const Superblock kSuperblock{DiskId{0xd15c},  kLogSecret,     256, 5, 4, 30,
+                             {0x102, 20, 99}, {0x300, 0xabcd}};
+const Operation kOperation{
+    OperationCode::kAppendWrite, Commit::kMutation, 0, VolumeId{7}, {9, 0x100, 1}};
+const BatchHeader kBatchHeader{{4, 30, 29, 0x105}, {kOperation}, {0xc0ffee}};
+const Manifest kManifest{{{0x302, 1}},
+                         {{VolumeId{7}, {{{0x304, 2}, 8, 3}, 1}}},
+                         {{{{0x306, 3}, 6, 2}, 0}},
+                         {kOperation},
+                         {{0x104, 4}}};
+
+// Formats the bytes in groups of 8, without the trailing zeros.
+std::string format_hex(ByteSpan bytes) {
+  while (!bytes.empty() && bytes.back() == std::byte{0}) bytes = bytes.first(bytes.size() - 1);
+  std::string text;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    text += fmt::format("{}{:02x}", index > 0 && index % 8 == 0 ? " " : "",
+                        std::to_integer<int>(bytes[index]));
+  }
+  return text;
+}
+
+TEST(FormatTest, SuperblockHasGoldenBytes) {
+  const Buffer block = encode_superblock(kSuperblock);
+  EXPECT_EQ(format_hex(block.span()),
+            "a3372c4ad876b4ae 4244534201000000 5800000000000000 5cd1000000000000 8877665544332211 "
+            "0001000000000000 0500000000000000 0400000000000000 1e00000000000000 0201000000000000 "
+            "1400000000000000 6300000000000000 0003000000000000 cdab");
+  EXPECT_EQ(format_hex(encode_struct(decode_superblock(block.span()).value())),
+            format_hex(encode_struct(kSuperblock)));
+}
+
+TEST(FormatTest, BatchHeaderHasGoldenBytes) {
+  EXPECT_EQ(format_hex(encode_batch_header(kBatchHeader, kLogSecret).span()),
+            "84c78af2e3fd4402 42444c4701000000 5c00000000000000 0400000000000000 1e00000000000000 "
+            "1d00000000000000 0501000000000000 0100000000000000 0100020000000000 0700000000000000 "
+            "0900000000000000 0001000000000000 0100000000000000 0100000000000000 eeffc0");
+}
+
+TEST(FormatTest, ManifestHasGoldenBytes) {
+  const std::vector<std::byte> bytes = encode_manifest(kManifest);
+  EXPECT_EQ(format_hex(bytes),
+            "0f7ae6ee2747a980 42444d4601000000 c800000000000000 0100000000000000 0203000000000000 "
+            "0100000000000000 0100000000000000 0700000000000000 0403000000000000 0200000000000000 "
+            "0800000000000000 0300000000000000 0100000000000000 0100000000000000 0603000000000000 "
+            "0300000000000000 0600000000000000 0200000000000000 0000000000000000 0100000000000000 "
+            "0100020000000000 0700000000000000 0900000000000000 0001000000000000 0100000000000000 "
+            "0100000000000000 0401000000000000 04");
+  EXPECT_EQ(encode_manifest(decode_manifest(bytes).value()), bytes);
+}
+
+TEST(FormatTest, IndexSlotsHaveGoldenBytes) {
+  const BlockEntry entry(0x01020304050607, {0x1112131415, 0x21222324});
+  EXPECT_EQ(format_hex(encode_struct(entry)), "1107060504030201 1514131224232221");
+  EXPECT_EQ(entry.get_location(), 0x1112131415U);
+  EXPECT_EQ(format_hex(encode_struct(BlockEntry::make_damaged(2))), "0002000000000000 01");
+  EXPECT_EQ(format_hex(encode_struct(NodePointer{{0x304, 2}, 8, 3})),
+            "0403000000000000 0200000000000000 0800000000000000 03");
+}
+
+TEST(FormatTest, BlockChecksumHasGoldenValue) {
+  EXPECT_EQ(
+      fmt::format("{:08x}", compute_block_checksum(Buffer::allocate_zeroed(kBlockBytes).span())),
+      "48c689ba");
+}
+
+TEST(FormatTest, RejectsBatchHeaderOfAnotherStore) {
+  const Buffer block = encode_batch_header(kBatchHeader, kLogSecret);
+  EXPECT_TRUE(decode_batch_header(block.span(), kLogSecret));
+  EXPECT_FALSE(decode_batch_header(block.span(), kLogSecret + 1));
+}
+
+TEST(FormatTest, RejectsOperationOutOfRange) {
+  BatchHeader header = kBatchHeader;
+  header.operations[0].arguments[1] = kMaxVolumeBlocks;
+  EXPECT_FALSE(decode_batch_header(encode_batch_header(header, 0).span(), 0));
+}
+
+TEST(FormatTest, RejectsEveryBitFlipAndTruncationOfManifest) {
+  std::vector<std::byte> bytes = encode_manifest(kManifest);
+  for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
+    bytes[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_FALSE(decode_manifest(bytes)) << bit;
+    bytes[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_FALSE(decode_manifest(ByteSpan(bytes).first(bit / 8))) << bit;
+  }
+}
+
+TEST(FormatTest, NamesUnsupportedVersion) {
+  const Buffer block = encode_superblock(kSuperblock);
+  set_slot(block, 3, kFormatVersion + 1);
+  set_slot(block, 0, compute_checksum(block.span().subspan(8, 16 + sizeof(Superblock))));
+  const Result<Superblock> decoded = decode_superblock(block.span());
+  ASSERT_FALSE(decoded);
+  EXPECT_EQ(decoded.error().message, "format version 2, expected 1");
+}
+
+}  // namespace
+}  // namespace buddy::storage

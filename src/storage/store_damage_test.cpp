@@ -1,0 +1,193 @@
+// One test per kind of corruption.
+
+#include "storage/testing/store_fixture.h"
+
+namespace buddy::storage {
+namespace {
+
+class StoreDamageTest : public StoreTestBase {
+ protected:
+  // Writes blocks 0 to 2 with the versions 1 to 3, in one batch each.
+  StoreDamageTest() {
+    wait_until_durable();
+    for (uint64_t block = 0; block < 3; ++block) {
+      write_blocks(kVolume, block, 1);
+      wait_until_durable();
+    }
+  }
+
+  Buffer read_location(Location location) {
+    Buffer block = Buffer::allocate(kBlockBytes);
+    get_file().read(location * kBlockBytes, block.span());
+    return block;
+  }
+
+  Superblock read_superblock() { return decode_superblock(read_location(0).span()).value(); }
+
+  Manifest read_manifest() {
+    const Buffer page = read_location(read_superblock().manifest.location);
+    return decode_manifest(page.span().subspan(sizeof(BlockPointer))).value();
+  }
+
+  // Returns the location of the header of the batch that wrote `block`.
+  Location find_batch(uint64_t block) {
+    const Buffer data = make_data(block, 1, block + 1);
+    const auto is_data = [&](ByteSpan stored) { return are_equal(stored, data.span()); };
+    return get_file().find_blocks(is_data).at(0) / kBlockBytes - kMetadataCopies;
+  }
+
+  void corrupt_location(Location location) { get_file().corrupt_byte(location * kBlockBytes + 30); }
+
+  void corrupt_both_copies(Location location) {
+    corrupt_location(location);
+    corrupt_location(location + 1);
+  }
+
+  // The second copy can be damaged too once the first has been restored from it.
+  void expect_recovery_from_either_copy(Location first, Location second) {
+    for (const Location location : {first, second}) {
+      corrupt_location(location);
+      restart_after_power_loss();
+      expect_blocks(kVolume, 1, 1, 2);
+    }
+  }
+
+  void expect_damaged_block(uint64_t block, Sequence version) {
+    const ReadResult result = read_blocks(kVolume, 0, 3);
+    ASSERT_EQ(result.damaged_blocks.size(), 1U);
+    EXPECT_EQ(result.damaged_blocks[0].block, block);
+    EXPECT_EQ(result.damaged_blocks[0].version, version);
+    EXPECT_EQ(scan_blocks(kVolume, {{{version - 1, version}}}).at(0).kind, ExtentKind::kDamaged);
+  }
+};
+
+TEST_F(StoreDamageTest, TornLastBatchEndsLog) {
+  const StorePosition position = store->get_position();
+  corrupt_data_block(2, 3);
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_position(), position - 1);
+}
+
+TEST_F(StoreDamageTest, DiscardedBatchStaysDiscardedWhenItsDataReappears) {
+  const Location data_location = find_batch(2) + kMetadataCopies;
+  corrupt_location(data_location);
+  restart_after_power_loss();
+  const StorePosition position = store->get_position();
+  // As if a torn retry had rewritten only the data.
+  corrupt_location(data_location);
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_position(), position);
+}
+
+TEST_F(StoreDamageTest, DamagedDataInLogIsReportedAndRepaired) {
+  corrupt_data_block(0, 1);
+  restart_after_power_loss();
+  expect_damaged_block(0, 1);
+  store->repair_block(kVolume, {0, 1}, make_data(0, 1, 1));
+  restart_after_power_loss();
+  expect_blocks(kVolume, 0, 1, 1);
+}
+
+TEST_F(StoreDamageTest, DamagedDataInLastBatchOfIdleStoreIsNotTornWrite) {
+  world.run_for(2s);
+  corrupt_data_block(2, 3);
+  restart_after_power_loss();
+  expect_damaged_block(2, 3);
+}
+
+TEST_F(StoreDamageTest, RepairDoesNotRevertNewerWrite) {
+  const Sequence sequence = write_blocks(kVolume, 0, 1);
+  run_checkpoint();
+  store->repair_block(kVolume, {0, 1}, make_data(0, 1, 1));
+  expect_blocks(kVolume, 0, 1, sequence);
+}
+
+TEST_F(StoreDamageTest, CleanerPreservesDamage) {
+  const Location location = find_batch(1) + kMetadataCopies;
+  corrupt_location(location);
+  const Buffer damaged = read_location(location);
+  while (are_equal(read_location(location).span(), damaged.span())) {
+    write_blocks(kVolume, 10 + world.get_random().generate_below(200), 1);
+    wait_until_durable();
+  }
+  restart_after_power_loss();
+  expect_damaged_block(1, 2);
+}
+
+TEST_F(StoreDamageTest, DamagedTailFailsOpening) {
+  store->append_entry(kVolume, make_write(4, 9, 1));
+  world.run_for(2s);
+  corrupt_data_block(9, 4);
+  expect_open_failure(ErrorCode::kDamaged, "tail entry 4 of volume 1");
+}
+
+TEST_F(StoreDamageTest, DamagedBatchHeaderIsRestored) {
+  expect_recovery_from_either_copy(find_batch(1), find_batch(1) + 1);
+}
+
+TEST_F(StoreDamageTest, LostBatchHeaderFailsOpening) {
+  corrupt_both_copies(find_batch(1));
+  expect_open_failure(ErrorCode::kDamaged, "durable log batch");
+}
+
+TEST_F(StoreDamageTest, LostLastBatchOfEarlierSessionFailsOpening) {
+  restart_after_power_loss();
+  corrupt_both_copies(find_batch(2));
+  expect_open_failure(ErrorCode::kDamaged, "durable log batch");
+}
+
+TEST_F(StoreDamageTest, DamagedSuperblockIsRestored) {
+  run_checkpoint();
+  expect_recovery_from_either_copy(kSuperblockLocations[0], kSuperblockLocations[1]);
+}
+
+TEST_F(StoreDamageTest, LostSuperblocksFailOpeningInsteadOfFormatting) {
+  for (const Location location : kSuperblockLocations) corrupt_location(location);
+  expect_open_failure(ErrorCode::kDamaged, "no valid superblock");
+}
+
+TEST_F(StoreDamageTest, DamagedManifestIsRestored) {
+  run_checkpoint();
+  const Location location = read_superblock().manifest.location;
+  expect_recovery_from_either_copy(location, location + 1);
+}
+
+TEST_F(StoreDamageTest, DamagedSegmentTableIsRestored) {
+  run_checkpoint();
+  const Location location = read_manifest().table_pages.at(0).location;
+  expect_recovery_from_either_copy(location, location + 1);
+}
+
+TEST_F(StoreDamageTest, DamagedIndexPageIsRestored) {
+  run_checkpoint();
+  const Location location = read_manifest().roots.at(0).root.node.page.location;
+  expect_recovery_from_either_copy(location, location + 1);
+}
+
+TEST_F(StoreDamageTest, LostIndexPageFailsStore) {
+  run_checkpoint();
+  corrupt_both_copies(read_manifest().roots.at(0).root.node.page.location);
+  restart_after_power_loss();
+  store->read_blocks(kVolume, 0, 1, [](const ReadResult&) { FAIL(); });
+  wait_until([this] { return failure.has_value(); });
+  EXPECT_EQ(failure.value_or(Error{}).code, ErrorCode::kDamaged);
+}
+
+TEST_F(StoreDamageTest, SurvivesDamageToAnySingleBlock) {
+  run_checkpoint();
+  write_blocks(kVolume, 3, 1);
+  world.run_for(2s);
+  const StorePosition position = store->get_position();
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  for (const uint64_t offset_bytes : get_file().find_blocks([](ByteSpan) { return true; })) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    corrupt_location(offset_bytes / kBlockBytes);
+    ASSERT_TRUE(open_store()) << offset_bytes;
+    EXPECT_EQ(store->get_position(), position);
+    EXPECT_LE(read_blocks(kVolume, 0, 4).damaged_blocks.size(), 1U);
+  }
+}
+
+}  // namespace
+}  // namespace buddy::storage
