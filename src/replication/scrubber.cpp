@@ -28,7 +28,8 @@ void Scrubber::start_pass() {
   remaining_volumes_ = host_.get_store().list_copies();
   if (remaining_volumes_.empty()) return;
   const uint64_t shift = host_.get_runtime().generate_random() % remaining_volumes_.size();
-  std::ranges::rotate(remaining_volumes_, remaining_volumes_.begin() + static_cast<int64_t>(shift));
+  std::rotate(remaining_volumes_.begin(), remaining_volumes_.begin() + static_cast<int64_t>(shift),
+              remaining_volumes_.end());
 }
 
 void Scrubber::scan_next_chunk() {

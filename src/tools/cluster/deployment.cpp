@@ -67,8 +67,8 @@ void add_control_keys(TomlWriter& writer, const Topology& topology,
     }
     return;
   }
-  std::ranges::stable_partition(members,
-                                [&](const auto* member) { return member->zone == process.zone; });
+  std::stable_partition(members.begin(), members.end(),
+                        [&](const auto* member) { return member->zone == process.zone; });
   writer.add_addresses("etcd_endpoints", members);
   if (topology.settings.empty()) return;
   writer.begin_table("[settings]");

@@ -259,9 +259,8 @@ std::vector<uint32_t> ProcessSpecification::get_fill_ports() const {
 
 std::vector<const ProcessSpecification*> Topology::get_processes(Role role) const {
   std::vector<const ProcessSpecification*> selected;
-  for (const auto& process :
-       std::ranges::equal_range(processes, role, {}, &ProcessSpecification::role)) {
-    selected.push_back(&process);
+  for (const auto& process : processes) {
+    if (process.role == role) selected.push_back(&process);
   }
   return selected;
 }
