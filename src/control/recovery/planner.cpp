@@ -141,8 +141,7 @@ class Planner final : public RecoveryPlanner {
   void run_tick() {
     const MonotonicTime now = get_time();
     disks_.update(now);
-    rebalancer_.update(
-        now, disks_.is_mass_outage() || queue_.count_more_urgent(FillPriority::kFullCopy) > 0);
+    rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
     plan_changed_volumes(now);
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);

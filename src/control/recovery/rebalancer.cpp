@@ -26,7 +26,9 @@ Rebalancer::Rebalancer(RecoveryContext& context, const AvailabilityTracker& disk
       on_move_started_(std::move(on_move_started)),
       next_update_time_(context.get_runtime().get_time() + kDelayAfterRecovery) {}
 
-void Rebalancer::update(MonotonicTime now, bool is_recovery_active) {
+void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
+  // Each move ends with a replay of its own.
+  const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
   if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
   if (now < next_update_time_ || !context_.get_state().settings.is_rebalance_enabled()) return;
   next_update_time_ = now + kUpdateInterval;

@@ -18,7 +18,8 @@ class Rebalancer {
              std::function<void(VolumeId)> on_move_started);
 
   // Examines a slice of the cluster if that is due, and recovery has been inactive for a while.
-  void update(MonotonicTime now, bool is_recovery_active);
+  // `urgent_fill_count` counts the queued and running fills that rank above full copies.
+  void update(MonotonicTime now, size_t urgent_fill_count);
 
   std::optional<Move> find_move(VolumeId volume) const;
   void end_move(VolumeId volume);

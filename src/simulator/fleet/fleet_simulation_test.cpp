@@ -29,7 +29,8 @@ class FleetSimulationTest : public ::testing::Test {
   }
 
   void expect_healthy() const {
-    EXPECT_EQ(report_.final_status.volumes().healthy(), scenario_.volume_count);
+    EXPECT_EQ(report_.final_status.volumes().healthy(), scenario_.volume_count)
+        << report_.final_status.DebugString().substr(0, 600);
     EXPECT_EQ(report_.same_zone_pair_count, 0);
     EXPECT_EQ(report_.timeline.back().recopy_bytes_per_second, 0);
     EXPECT_EQ(report_.timeline.back().control_request_count, 0);
