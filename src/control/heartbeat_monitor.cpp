@@ -91,11 +91,11 @@ bool HeartbeatMonitor::is_responsive(const Disk& disk) const {
 void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
   DiskStatus& status = entry.status;
   if (std::exchange(status.is_reachable, is_reachable) == is_reachable) return;
-  status.change_time = runtime_.get_time();
-  if (is_reachable) {
-    ++reachable_count_;
-  } else {
-    --reachable_count_;
+  const MonotonicTime now = runtime_.get_time();
+  const Duration previous_duration = now - std::exchange(status.change_time, now);
+  reachable_count_ += is_reachable ? 1 : -1;
+  // A heal delivers the old connection's last heartbeats and then its close, which is no new loss.
+  if (!is_reachable && (status.loss_times.empty() || previous_duration >= kHeartbeatInterval)) {
     if (status.loss_times.size() == kMaxLossTimeCount) {
       status.loss_times.erase(status.loss_times.begin());
     }

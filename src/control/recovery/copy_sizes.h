@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <boost/container/small_vector.hpp>
 
 #include "control/cluster_state.h"
@@ -44,7 +43,7 @@ class CopySizes {
   const CopySize* find_copy(VolumeId volume, DiskId disk) const;
   uint64_t estimate_volume_bytes(const Volume& volume) const;
 
-  absl::btree_map<VolumeId, VolumeSizes> volumes_;
+  IndexedMap<VolumeId, VolumeSizes> volumes_;
 };
 
 }  // namespace buddy

@@ -10,8 +10,8 @@
 #include <tuple>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "control/recovery/budget_allocator.h"
 #include "control/recovery/fill_priority.h"
@@ -106,7 +106,7 @@ class FillQueue {
   BudgetAllocator& allocator_;
   PathFunction get_path_;
   uint64_t server_budget_ = 0;
-  absl::btree_map<VolumeId, Entry> entries_;
+  boost::unordered_flat_map<VolumeId, Entry> entries_;  // Never iterated.
   std::map<FlowId, Flow> flows_;
   std::map<EndpointId, Endpoint> endpoints_;
   // Endpoints that may have room for a queued request, and those whose flows' weights changed.

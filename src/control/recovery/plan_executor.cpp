@@ -16,6 +16,8 @@ constexpr Duration kDirectiveTimeout = 6s;
 // fast, and so the pauses short. One that has been ignored for kRecentDirectiveAge is not counted.
 constexpr size_t kMaxRecentDirectives = 256;
 constexpr Duration kRecentDirectiveAge = 500ms;
+// A search for space that finds none has examined every disk; this many cost as much as one plan.
+constexpr size_t kSearchedDisksPerPlan = 32;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
 }
 
 void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
+  ++work_count_;
   const Volume* volume = context_.get_state().volumes.find(id);
   const VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
   if (plan.step == PlanStep::kNone) rebalancer_.end_move(id);
@@ -48,6 +51,9 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
     schedule_retry(id, now + kBusyRetryDelay);
   }
   const bool is_waiting = plan.step == PlanStep::kWait;
+  if (is_waiting && plan.wait_reason == WaitReason::kNoSpace) {
+    work_count_ += context_.get_state().disks.size() / kSearchedDisksPerPlan;
+  }
   set_wait_reason(task, is_waiting ? std::optional(plan.wait_reason) : std::nullopt);
   if (is_waiting || plan.step == PlanStep::kNone) {
     queue_.remove(id);
@@ -60,12 +66,13 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
 }
 
 void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
-  for (; limit > 0 && !retries_.empty() && retries_.begin()->first <= now; --limit) {
+  const uint64_t end = work_count_ + limit;
+  while (work_count_ < end && !retries_.empty() && retries_.begin()->first <= now) {
     advance_volume(retries_.extract(retries_.begin()).value().second, now);
   }
   std::erase_if(recent_directives_,
                 [&](const auto& entry) { return now >= entry.second + kRecentDirectiveAge; });
-  for (; limit > 0 && recent_directives_.size() < kMaxRecentDirectives; --limit) {
+  while (work_count_ < end && recent_directives_.size() < kMaxRecentDirectives) {
     const std::optional<VolumeId> volume = queue_.admit_next();
     if (!volume) return;
     advance_volume(*volume, now);
@@ -79,6 +86,7 @@ void PlanExecutor::erase_task(VolumeId volume, MonotonicTime now) {
   set_wait_reason(entry->second, std::nullopt);
   queue_.remove(volume);
   recent_directives_.erase(volume);
+  retries_.erase({entry->second.retry_time, volume});
   tasks_.erase(entry);
 }
 
@@ -106,9 +114,8 @@ void PlanExecutor::cancel_fill(VolumeId volume, VolumeTask& task, MonotonicTime 
 void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
                              MonotonicTime now) {
   if (task.directive_epoch != Epoch{} && plan.step == PlanStep::kReconfigure) {
-    // The planner's periodic sweep returns to the volume.
-    if (now >= task.directive_time + kDirectiveTimeout) back_off(volume.id, task, now);
-    return;
+    const MonotonicTime deadline = task.directive_time + kDirectiveTimeout;
+    return now < deadline ? schedule_retry(volume.id, deadline) : back_off(volume.id, task, now);
   }
   // A source refuses a fill whose number is below that of a grant that it has since accepted.
   if (context_.is_volume_busy(volume.id)) return schedule_retry(volume.id, now + kBusyRetryDelay);
@@ -152,6 +159,7 @@ bool PlanExecutor::send_directive(const Volume& volume, VolumeTask& task, const 
   task.directive_time = now;
   if (volume.is_member(plan.candidate)) task.renewal_epoch = volume.epoch;
   recent_directives_[volume.id] = now;
+  schedule_retry(volume.id, now + kDirectiveTimeout);
   ++counters_.directives;
   return true;
 }

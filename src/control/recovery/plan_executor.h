@@ -61,6 +61,8 @@ class PlanExecutor {
   VolumePlan get_plan(const Volume& volume) const;
   const std::map<VolumeId, VolumeTask>& get_tasks() const { return tasks_; }
   size_t get_waiting_count(WaitReason reason) const { return waiting_counts_[to_integer(reason)]; }
+  // The work done so far, in units of one plan. Callers bound their slices with it.
+  uint64_t get_work_count() const { return work_count_; }
   const RecoveryCounters& get_counters() const { return counters_; }
 
  private:
@@ -86,6 +88,7 @@ class PlanExecutor {
   std::map<VolumeId, MonotonicTime> recent_directives_;
   std::array<size_t, kWaitReasonCount> waiting_counts_{};
   RecoveryCounters counters_;
+  uint64_t work_count_ = 0;
 };
 
 }  // namespace buddy

@@ -13,9 +13,9 @@ namespace {
 constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kIdleTickInterval = 100ms;
 // Planning a volume takes a few microseconds, so these bound a tick to a few milliseconds.
-constexpr size_t kVolumesPerTick = 400;
-constexpr size_t kSweptTasksPerTick = 100;
-// Every task is planned again about this often, which picks up new space, estimates and timeouts.
+constexpr size_t kVolumesPerTick = 250;
+constexpr size_t kSweptTasksPerTick = 20;
+// The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
 
@@ -151,13 +151,15 @@ class Planner final : public RecoveryPlanner {
 
     is_busy_ = !changed_disks_.empty() || !changed_volumes_.empty() ||
                !changed_admitted_volumes_.empty() || !allocator_.is_idle() ||
-               queue_.get_waiting_count() > 0;
+               queue_.get_waiting_count() > 0 ||
+               executor_.get_waiting_count(WaitReason::kNoSpace) > 0;
     timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
   }
 
   void plan_changed_volumes(MonotonicTime now) {
     for (UniqueQueue<VolumeId>* volumes : {&changed_admitted_volumes_, &changed_volumes_}) {
-      for (size_t count = 0; count < kVolumesPerTick && !volumes->empty(); ++count) {
+      const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
+      while (executor_.get_work_count() < end && !volumes->empty()) {
         const VolumeId volume = volumes->pop();
         if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
         executor_.advance_volume(volume, now);
@@ -178,7 +180,8 @@ class Planner final : public RecoveryPlanner {
         executor_.abort_stalled_fill(volume, now);
       }
     }
-    for (size_t count = 0; count < kSweptTasksPerTick && now >= next_sweep_time_; ++count) {
+    const uint64_t end = executor_.get_work_count() + kSweptTasksPerTick;
+    while (executor_.get_work_count() < end && now >= next_sweep_time_) {
       const auto task = executor_.get_tasks().upper_bound(last_swept_volume_);
       if (task == executor_.get_tasks().end()) {
         last_swept_volume_ = {};

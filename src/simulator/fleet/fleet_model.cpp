@@ -106,7 +106,7 @@ void FleetModel::update_volumes_of(DiskId disk) {
 
 ModelCopy& FleetModel::add_copy(ModelVolume& volume, DiskId disk) {
   if (ModelCopy* copy = volume.find_copy(disk)) return *copy;
-  get_server(disk).get_volumes().insert(volume.id);
+  get_server(disk).add_volume(volume.id);
   return volume.copies.emplace_back(ModelCopy{.disk = disk});
 }
 
@@ -203,8 +203,8 @@ void FleetModel::handle_release(DiskId receiver, const proto::Release& release) 
   ModelVolume& volume = get_volume(release.volume());
   const auto copy = std::ranges::find(volume.copies, receiver, &ModelCopy::disk);
   if (copy == volume.copies.end() || release.number() <= copy->promise) return;
+  get_server(receiver).erase_volume(volume.id, copy->reported_bytes);
   volume.copies.erase(copy);
-  get_server(receiver).get_volumes().erase(volume.id);
 }
 
 void FleetModel::update_volume(ModelVolume& volume) {

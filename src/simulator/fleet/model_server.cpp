@@ -94,13 +94,13 @@ void ModelServer::report_copies() {
   next_report_time_ = now + kReportInterval;
   const bool is_full_report = now >= next_full_report_time_;
   if (is_full_report) next_full_report_time_ = now + kFullReportInterval;
-  used_bytes_ = 0;
-  for (const VolumeId id : volumes_) {
+  for (const VolumeId id : is_full_report ? volumes_ : std::exchange(growing_volumes_, {})) {
     ModelVolume& volume = model_.get_volume(to_integer(id));
     ModelCopy& copy = *volume.find_copy(disk_);
-    if (is_full_report || !copy.has_base_data) volume.advance_log(now);
+    if (!copy.has_base_data) growing_volumes_.insert(id);
+    volume.advance_log(now);
     const uint64_t stored_bytes = volume.get_stored_bytes(copy);
-    used_bytes_ += stored_bytes;
+    used_bytes_ += stored_bytes - copy.reported_bytes;
     if (std::exchange(copy.reported_bytes, stored_bytes) == stored_bytes && !is_full_report)
       continue;
     proto::CopyReport& report = *get_batch().add_copy_reports();
@@ -109,6 +109,17 @@ void ModelServer::report_copies() {
     report.set_promise(copy.promise);
     report.set_last_sequence(static_cast<Sequence>(volume.last_sequence));
   }
+}
+
+void ModelServer::add_volume(VolumeId volume) {
+  volumes_.insert(volume);
+  growing_volumes_.insert(volume);
+}
+
+void ModelServer::erase_volume(VolumeId volume, uint64_t reported_bytes) {
+  volumes_.erase(volume);
+  growing_volumes_.erase(volume);
+  used_bytes_ -= reported_bytes;
 }
 
 proto::ServerMessage& ModelServer::get_batch() {

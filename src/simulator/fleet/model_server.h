@@ -21,7 +21,9 @@ class ModelServer {
   SimulatedHost& get_host() { return host_; }
   const proto::ServerDescription& get_description() const { return description_; }
   // Those with a copy here.
-  absl::btree_set<VolumeId>& get_volumes() { return volumes_; }
+  const absl::btree_set<VolumeId>& get_volumes() const { return volumes_; }
+  void add_volume(VolumeId volume);
+  void erase_volume(VolumeId volume, uint64_t reported_bytes);
   uint64_t get_used_bytes() const { return used_bytes_; }
   bool is_accepted() const { return is_accepted_; }
 
@@ -68,6 +70,8 @@ class ModelServer {
   int fault_count_ = 0;
   bool is_suspected_ = false;
   absl::btree_set<VolumeId> volumes_;
+  // Those whose copy may have grown since its last report.
+  absl::btree_set<VolumeId> growing_volumes_;
   uint64_t used_bytes_ = 0;
 
   uint64_t incarnation_ = 0;
