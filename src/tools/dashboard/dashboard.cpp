@@ -10,6 +10,9 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kCacheDuration = 900ms;
+constexpr std::string_view kIcon =
+    R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 16 16" fill="#2b62c9">)"
+    R"(<path d="M1 3h6v10H1zM9 3h6v10H9z"/></svg>)";
 
 // Only what the fleet map shows, without reflection: this list has an entry per server.
 Json describe_servers(const proto::ServerList& list) {
@@ -56,6 +59,7 @@ HttpRoutes make_dashboard_routes(Runtime& runtime, QueryFunction query) {
   return {{"/", serve_asset("text/html", kDashboardPage)},
           {"/dashboard.css", serve_asset("text/css", kDashboardStyle)},
           {"/dashboard.js", serve_asset("text/javascript", kDashboardScript)},
+          {"/favicon.ico", serve_asset("image/svg+xml", kIcon)},
           {"/api/summary", std::move(serve_summary)}};
 }
 

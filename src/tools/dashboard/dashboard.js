@@ -95,7 +95,8 @@ function renderFigures(status) {
       traffic.writes_per_second > 0 ? formatDuration(traffic.write_p99_seconds) : "–",
       `${formatCount(traffic.writes_per_second)} writes/s`),
     createFigure("Time to heal", formatTimeToHeal(status),
-      `${formatSize(recopy.remaining_bytes)} to re-copy`));
+      recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
+        : "no re-copy is running"));
 }
 
 function createChart(title, key, formatValue) {
