@@ -4,6 +4,9 @@ namespace buddy {
 namespace {
 
 constexpr size_t kSampleCount = 32;
+// Partners whose loads differ by fewer copies are chosen at random. Always taking the least loaded
+// locks the disks into fixed pairs, so that all of a lost disk's copies have the same source.
+constexpr uint64_t kNoiseCopyCount = 3;
 
 // Penalties. Each outweighs the sum of those before it.
 constexpr int kLacksSpaceForFullCopy = 1;
@@ -108,7 +111,11 @@ const Disk* Placement::choose_reserved_partner(const Disk& member, uint64_t size
     if (volume != nullptr && volume->find_copy(disk.id) != nullptr) return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
     if (!load) return std::nullopt;
-    return Score{get_separation_penalty(*disk.server, *member.server), *load};
+    const uint64_t noise_bytes =
+        context_.runtime.generate_random() % (kNoiseCopyCount * size_bytes + 1);
+    return Score{
+        get_separation_penalty(*disk.server, *member.server),
+        *load + static_cast<double>(noise_bytes) / static_cast<double>(disk.capacity_bytes)};
   };
   const Disk* partner = choose_partner(member, get_score, 0);
   if (partner == nullptr || partner->server->zone_index != member.server->zone_index ||

@@ -1,0 +1,52 @@
+"""`buddy bench` and `buddy drill` on real processes."""
+
+import json
+import subprocess
+
+from harness import BUDDY, KIB, REPOSITORY, run_buddy, wait_until
+
+SHORT_SCENARIO = REPOSITORY / "scenarios/short.toml"
+
+
+def test_bench_uses_temporary_volumes_by_default(cluster):
+    result = cluster.run_json("bench", "--duration", "1s", "--rate", 200)
+    assert result["writes"]["count"] > 0 and result["verified_bytes"] > 0
+    assert cluster.run_json("volume", "list") == []
+
+
+def test_bench_detects_data_changed_by_another_client(cluster):
+    cluster.create_volume("disk", "1M")
+    arguments = ("bench", "--volume", "disk", "--duration", 0, "--verify", "all")
+    cluster.run(*arguments, "--prefill")
+    cluster.write_volume("disk", cluster.read_volume("disk", 4 * KIB), offset=4 * KIB)
+    result = cluster.run(*arguments, "--prefilled", "--force", check=False)
+    assert result.returncode == 1 and "1 lost writes" in result.stderr
+    assert "sector 8: expected" in result.stdout
+
+
+def test_short_drill_keeps_every_promise(scratch_directory):
+    output_directory = scratch_directory / "output"
+    run_buddy(
+        "drill", SHORT_SCENARIO, "--output", output_directory, "--work-directory", scratch_directory
+    )
+    report = json.loads((output_directory / "report.json").read_text())
+    values = {verdict["key"]: verdict["value"] for verdict in report["verdicts"]}
+    # The partition must have had an effect, and the counters must have seen the replay.
+    assert values["stall_p99_seconds"] > 0.5
+    assert values["replay_ratio"] > 0.5
+    assert values["budget_percent"] > 0
+    assert list(scratch_directory.iterdir()) == [output_directory]
+
+
+def test_killed_drill_leaves_no_process(scratch_directory):
+    command = [BUDDY, "drill", SHORT_SCENARIO, "--output", scratch_directory / "output"]
+    command += ["--work-directory", scratch_directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as drill:
+        assert any(line.startswith("Starting") for line in drill.stdout)
+        drill.kill()
+
+    def has_no_process():
+        command_lines = subprocess.check_output(["ps", "-e", "-ww", "-o", "args"], text=True)
+        return str(scratch_directory) not in command_lines
+
+    wait_until(has_no_process, "the drill's processes to exit")
