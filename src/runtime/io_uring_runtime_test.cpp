@@ -233,7 +233,7 @@ TEST_F(EventLoopTest, FileIsLockedUntilDestroyedAndThenCallsNothing) {
 
 TEST(SocketAddressTest, ParsesHostAndPort) {
   EXPECT_EQ(parse_host_and_port("[::1]:80").value().host, "::1");
-  EXPECT_EQ(parse_host_and_port("node1:65535").value().port, 65535);
+  EXPECT_EQ(parse_host_and_port("example.org:65535").value().port, 65535);
   for (const char* address : {"", "host", "host:", ":80", "host:65536", "host:8x", "::1:80"}) {
     EXPECT_FALSE(parse_host_and_port(address)) << address;
   }

@@ -16,6 +16,10 @@ constexpr unsigned kBufferCount = 32;
 constexpr size_t kBufferBytes = 32 * kKiB;
 constexpr int kBufferGroup = 0;
 
+// From Linux 6.15. Without the flag, an idle loop counts as waiting for disk I/O.
+constexpr unsigned kFeatureNoIoWait = 1U << 17;
+constexpr unsigned kEnterNoIoWait = 1U << 7;
+
 tl::unexpected<Error> make_setup_error(int error_number) {
   std::string_view advice = "Buddy needs Linux 6.1 or later with io_uring";
   if (error_number == EPERM || error_number == EACCES || error_number == ENOSYS) {
@@ -96,9 +100,15 @@ void Ring::submit() {
 void Ring::submit_and_wait(std::optional<Duration> timeout) {
   __kernel_timespec interval{};
   if (timeout) interval = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
-  io_uring_cqe* first = nullptr;
-  check_enter_result(
-      io_uring_submit_and_wait_timeout(&ring_, &first, 1, timeout ? &interval : nullptr, nullptr));
+  io_uring_getevents_arg arguments{.ts = timeout ? reinterpret_cast<uintptr_t>(&interval) : 0};
+  const unsigned flags = IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG |
+                         ((ring_.features & kFeatureNoIoWait) != 0 ? kEnterNoIoWait : 0);
+  // io_uring_submit_and_wait_timeout, which cannot pass kEnterNoIoWait in liburing 2.3.
+  ring_.sq.sqe_head = ring_.sq.sqe_tail;
+  io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
+  check_enter_result(io_uring_enter2(ring_.ring_fd, io_uring_sq_ready(&ring_), /*min_complete=*/1,
+                                     flags, reinterpret_cast<sigset_t*>(&arguments),
+                                     sizeof(arguments)));
 }
 
 void Ring::handle_completions() {
