@@ -17,8 +17,9 @@ from .isolation import fork_from_init, run_isolated
 from .samplers import LinkSampler, read_status, record_samples
 from .scenario import Scenario, load_scenario
 from .socket_counters import SocketCounters, load_fill_addresses
+from .topology import Process, TargetSelector
 
-COMMAND_NAMES = ("run", "report", "sample-status", "sample-links")
+COMMAND_NAMES = ("run", "report", "list-affected", "sample-status", "sample-links")
 BROKEN_PROMISE_STATUS = 1
 ERROR_STATUS = 2
 
@@ -70,11 +71,28 @@ def report_run(arguments: argparse.Namespace) -> bool:
         scenario = load_scenario(arguments.scenario, arguments.set)
     keys = ("fault_time", "heal_time", "environment")
     overrides = {key: value for key in keys if (value := getattr(arguments, key)) is not None}
-    if arguments.exempt:
-        overrides["exempt_volumes"] = arguments.exempt.read_text().split()
+    for key in ("affected", "exempt"):
+        if path := getattr(arguments, key):
+            overrides[f"{key}_volumes"] = path.read_text().split()
     output_directory = arguments.output or arguments.directories[0]
     output_directory.mkdir(parents=True, exist_ok=True)
     return report_directories(arguments.directories, scenario, overrides, output_directory)
+
+
+def list_affected(arguments: argparse.Namespace) -> bool:
+    admin = AdminClient()
+    servers = [
+        Process(entry["name"], "server", entry["zone"], entry["rack"])
+        for entry in admin.query_json("server-admin", "list")
+    ]
+    selector = TargetSelector(servers, leader_zone="", seed=1)
+    names = {
+        item.name for target in arguments.targets for item in selector.select_processes(target)
+    }
+    for volume in admin.query_json("volume", "list"):
+        if len(names & {volume["primary"], volume["buddy"]}) >= (2 if arguments.both else 1):
+            print(volume["name"])
+    return True
 
 
 def sample_until_stopped(arguments: argparse.Namespace, read: Callable[[], Document]) -> bool:
@@ -120,6 +138,7 @@ def create_parser() -> argparse.ArgumentParser:
     report.add_argument("--fault-time", type=float, help="seconds from the start of the load")
     report.add_argument("--heal-time", type=float, help="seconds from the start of the load")
     report.add_argument("--environment", help="the hardware, for the report's heading")
+    report.add_argument("--affected", type=Path, help="names the affected volumes")
     report.add_argument("--exempt", type=Path, help="names the volumes outside the stall bound")
 
     for command in (run, report):
@@ -131,6 +150,13 @@ def create_parser() -> argparse.ArgumentParser:
             metavar="KEY=VALUE",
             help="override a value of the scenario, such as load.rate=5000",
         )
+
+    lister = commands.add_parser("list-affected", help="print the volumes that a fault would hit")
+    lister.set_defaults(function=list_affected)
+    lister.add_argument("targets", nargs="+", help="servers, racks or zones")
+    lister.add_argument("--both", action="store_true", help="only volumes that lose both members")
+    lister.add_argument("--config", help="default: $BUDDY_CONFIG")
+
     for name, function, subject in (
         ("sample-status", sample_status, "the cluster's status in status*.jsonl"),
         ("sample-links", sample_links, "this machine's fill traffic in links*.jsonl"),

@@ -15,6 +15,8 @@ from .scenario import Scenario
 
 # Connections open and caches fill in the first seconds of a load.
 WARM_UP_SECONDS = 2
+# A fault may come early, and it also stalls the requests that were due just before it.
+FAULT_TIME_MARGIN_SECONDS = 3
 HEAL_TIME_FACTOR = 1.25
 
 
@@ -122,6 +124,7 @@ def find_worst_p99_ms(measurements: Measurements, group: int, start: float, end:
 def measure_latency(measurements: Measurements) -> Iterator[Figure]:
     run = measurements.run
     period = "after the heal" if run.heal_time is not None else "worst window"
+    baseline_end = (run.fault_time or 0) - FAULT_TIME_MARGIN_SECONDS
     for group, name in enumerate(GROUPS):
         start = run.heal_time if run.heal_time is not None else WARM_UP_SECONDS
         p99 = find_worst_p99_ms(measurements, group, start, math.inf)
@@ -130,7 +133,7 @@ def measure_latency(measurements: Measurements) -> Iterator[Figure]:
         yield Figure("write_p99_ms", f"Write p99 {period}, {name}", p99, "ms")
         # Without a list of affected volumes, all of them count as unaffected before the fault.
         baselines = (
-            find_worst_p99_ms(measurements, index, WARM_UP_SECONDS, run.fault_time or 0)
+            find_worst_p99_ms(measurements, index, WARM_UP_SECONDS, baseline_end)
             for index in (group, 0)
         )
         if baseline := next((value for value in baselines if value > 0), None):

@@ -2,7 +2,7 @@
 
 import gzip
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -51,7 +51,8 @@ class VolumeRecord:
 class BenchRecords:
     """The merged results of the bench processes of one load."""
 
-    def __init__(self, paths: list[Path]) -> None:
+    def __init__(self, paths: list[Path], affected_volumes: list[str] | None) -> None:
+        """affected_volumes replaces the benches' classification, except in the histograms."""
         self.results: list[Document] = []
         for path in paths:
             text = read_text(path)
@@ -73,6 +74,9 @@ class BenchRecords:
             for result in self.results
             for name, is_affected, stall_ms, start_ms, changed_bytes in result["volumes"]
         ]
+        if affected_volumes is not None:
+            names = set(affected_volumes)
+            self.volumes = [replace(item, is_affected=item.name in names) for item in self.volumes]
         self._bounds_ms = np.array(first["bucket_bounds_microseconds"]) / 1000
         sample_count = len(first["timeline"])
         self.times = np.arange(sample_count) * self.sample_seconds
@@ -196,6 +200,7 @@ class RunDescription:
     heal_time: float | None = None
     hold_down_seconds: float = 5
     events: list[Document] = field(default_factory=list)
+    affected_volumes: list[str] | None = None
     exempt_volumes: list[str] = field(default_factory=list)
     crashed_processes: list[str] | None = None
 
@@ -203,7 +208,7 @@ class RunDescription:
 class Measurements:
     def __init__(self, directories: list[Path], run: RunDescription) -> None:
         self.run = run
-        self.bench = BenchRecords(find_files(directories, "bench*.json"))
+        self.bench = BenchRecords(find_files(directories, "bench*.json"), run.affected_volumes)
         self.status = StatusRecords(find_files(directories, "status*.jsonl"), self.bench.start_time)
         self.end_seconds = max(self.bench.duration_seconds, float(self.status.times[-1]))
         self.links = LinkRecords(
