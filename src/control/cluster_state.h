@@ -65,19 +65,6 @@ struct Volume {
     const Copy* copy = find_copy(disk);
     return copy != nullptr && copy->coverage.is_complete();
   }
-
-  // Whether `disk` is a non-member whose every covered sequence is on two other copies.
-  bool is_releasable(DiskId disk) const {
-    SequenceRanges covered_once;
-    SequenceRanges covered_twice;
-    for (const Copy& other : copies) {
-      if (other.disk == disk) continue;
-      covered_twice.add(covered_once.intersect(other.coverage));
-      covered_once.add(other.coverage);
-    }
-    const Copy* copy = find_copy(disk);
-    return !is_member(disk) && (copy == nullptr || covered_twice.contains(copy->coverage));
-  }
 };
 
 // The unit of administration, budgets and placement separation. Entries are never erased.
@@ -157,6 +144,32 @@ struct ClusterState {
 
   // The latest administrative requests that changed the state, oldest first.
   std::deque<uint64_t> applied_request_ids;
+
+  bool is_same_server(DiskId first, DiskId second) const {
+    return disks.find(first)->server == disks.find(second)->server;
+  }
+
+  // The sequences that two servers cover without the copy on `ignored_disk`. The event loops of one
+  // server share a device, so their copies count as one.
+  SequenceRanges get_redundant_coverage(const Volume& volume, DiskId ignored_disk = {}) const {
+    SequenceRanges covered_twice;
+    for (const Copy& first : volume.copies) {
+      for (const Copy& second : volume.copies) {
+        if (first.disk < second.disk && first.disk != ignored_disk && second.disk != ignored_disk &&
+            !is_same_server(first.disk, second.disk)) {
+          covered_twice.add(first.coverage.intersect(second.coverage));
+        }
+      }
+    }
+    return covered_twice;
+  }
+
+  // Whether `disk` is a non-member whose every covered sequence stays on two servers without it.
+  bool is_releasable(const Volume& volume, DiskId disk) const {
+    const Copy* copy = volume.find_copy(disk);
+    return !volume.is_member(disk) &&
+           (copy == nullptr || get_redundant_coverage(volume, disk).contains(copy->coverage));
+  }
 };
 
 }  // namespace buddy

@@ -98,7 +98,8 @@ bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
   const auto is_changing = [this](const Copy& copy) {
     return context_.has_pending_change(context_.get_disk(copy.disk));
   };
-  if (!volume.is_releasable(disk_id) || std::ranges::any_of(volume.copies, is_changing)) {
+  if (!context_.state.is_releasable(volume, disk_id) ||
+      std::ranges::any_of(volume.copies, is_changing)) {
     return false;
   }
   context_.get_activity(id).grant.reset();

@@ -200,7 +200,8 @@ Reconfigurator::Decision Reconfigurator::choose_directed_candidate(const Proposa
 Reconfigurator::Decision Reconfigurator::choose_replacement(const Proposal& proposal) {
   const auto& [volume, proposer, other, request, message] = proposal;
   if (must_await_other_member(proposal)) return tl::unexpected(kNoCandidateRetryDelay);
-  if (const Disk* retained = choose_retained_copy(proposal)) return retained;
+  if (const Disk* retained = choose_retained_copy(proposal, /*is_last_resort=*/false))
+    return retained;
   // An empty buddy would not let an incomplete proposer serve, and would only delay the return of
   // the absent member.
   if (!volume.is_complete(proposer.id) && !other.is_lost &&
@@ -209,12 +210,13 @@ Reconfigurator::Decision Reconfigurator::choose_replacement(const Proposal& prop
   }
   const Disk* candidate = placement_.choose_empty_buddy(
       volume, proposer, [&proposal](const Disk& disk) { return !proposal.is_excluded(disk); });
+  if (candidate == nullptr) candidate = choose_retained_copy(proposal, /*is_last_resort=*/true);
   context_.get_activity(volume.id).lacks_candidate = candidate == nullptr;
   if (candidate == nullptr) return tl::unexpected(kNoCandidateRetryDelay);
   return candidate;
 }
 
-const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal) {
+const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool is_last_resort) {
   const Volume& volume = proposal.volume;
   if (volume.copies.size() <= 2 && !proposal.other.is_lost) return nullptr;
   const SequenceRanges& own_coverage = volume.find_copy(proposal.proposer.id)->coverage;
@@ -236,7 +238,7 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal) {
     const bool is_suitable = own_coverage.is_complete()
                                  ? is_well_placed || volume.copies.size() >= 2 + kMaxRetainedCount
                                  : count > 0;
-    if (is_suitable && (best == nullptr || count > best_count)) {
+    if ((is_suitable || is_last_resort) && (best == nullptr || count > best_count)) {
       best = &disk;
       best_count = count;
     }

@@ -55,7 +55,8 @@ class Reconfigurator {
   Decision choose_candidate(const Proposal& proposal);
   Decision choose_directed_candidate(const Proposal& proposal);
   Decision choose_replacement(const Proposal& proposal);
-  const Disk* choose_retained_copy(const Proposal& proposal);
+  // As a last resort, it accepts a copy wherever that is placed.
+  const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
   bool must_await_other_member(const Proposal& proposal) const;
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);

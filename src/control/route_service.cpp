@@ -18,19 +18,13 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
   for (const std::string& name : request.names()) {
-    const auto entry = state.volume_ids.find(name);
-    if (entry == state.volume_ids.end()) {
-      get_outbox(session).add_unknown_names(name);
-      continue;
-    }
-    subscribe(session, entry->second);
-    add_route(session, *state.volumes.find(entry->second), /*includes_name=*/true);
+    if (!answer_lookup(session, name)) confirm_unknown_name(connection, name);
   }
   for (const uint64_t id : request.volumes()) {
     if (const Volume* volume = state.volumes.find(VolumeId{id})) {
       subscribe(session, volume->id);
       add_route(session, *volume, /*includes_name=*/false);
-    } else if (!state.unrecorded_volume_ids.contains(id)) {
+    } else if (VolumeId{id} <= state.last_volume_id && !state.unrecorded_volume_ids.contains(id)) {
       get_outbox(session).add_deleted_volumes(id);
     }
   }
@@ -40,6 +34,23 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   if (request.has_list_names_after()) add_name_page(session, request.list_names_after());
   // Each reply is then bounded by its request, and holds at most one page of names.
   flush_outbox(session);
+}
+
+bool RouteService::answer_lookup(Session& session, const std::string& name) {
+  const auto entry = context_.state.volume_ids.find(name);
+  if (entry == context_.state.volume_ids.end()) return false;
+  subscribe(session, entry->second);
+  add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
+  return true;
+}
+
+// A successor may have created the volume. The next append proves that there is none.
+void RouteService::confirm_unknown_name(ConnectionId connection, const std::string& name) {
+  context_.queue.call_when_applied([this, connection, name] {
+    const auto entry = sessions_.find(connection);
+    if (entry == sessions_.end() || answer_lookup(entry->second, name)) return;
+    get_outbox(entry->second).add_unknown_names(name);
+  });
 }
 
 void RouteService::handle_closed_connection(ConnectionId connection) {

@@ -32,6 +32,9 @@ class RouteService {
     bool is_listed = false;  // In pending_connections_.
   };
 
+  // Returns false if there is no such volume.
+  bool answer_lookup(Session& session, const std::string& name);
+  void confirm_unknown_name(ConnectionId connection, const std::string& name);
   proto::RouteUpdate& get_outbox(Session& session);
   void subscribe(Session& session, VolumeId volume);
   void remove_subscriber(Session& session, VolumeId volume);

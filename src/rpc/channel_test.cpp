@@ -92,14 +92,15 @@ TEST_F(ChannelTest, ClientKeyDoesNotGiveClusterAccess) {
 
 TEST_F(ChannelTest, RefusesAReplayedSession) {
   std::vector<std::byte> recorded;
-  world_.get_network().set_traffic_observer([&](auto& source, auto&, auto&, ByteSpan bytes) {
-    if (&source == &client_host_) recorded.insert(recorded.end(), bytes.begin(), bytes.end());
+  world_.get_network().set_link_observer([&](const StreamIdentity& stream, ByteSpan bytes) {
+    if (&stream.source == &client_host_)
+      recorded.insert(recorded.end(), bytes.begin(), bytes.end());
   });
   connect(kCredential);
   client_.channel->send(NumberHeader{1});
   world_.run_for(1s);
   ASSERT_THAT(server_.numbers, ElementsAre(1));
-  world_.get_network().set_traffic_observer({});
+  world_.get_network().set_link_observer({});
   EXPECT_EQ(send_raw(recorded), ErrorCode::kUnauthenticated);
 }
 

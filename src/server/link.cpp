@@ -11,6 +11,8 @@ namespace {
 // A silent channel is reopened, because TCP's own retransmissions back off for minutes.
 constexpr Duration kSilentChannelTimeout = 2s;
 constexpr Duration kMaxConnectDelay = 2s;
+// With a round trip above kLeaseDuration, the peer is never silent and the lease is never valid.
+constexpr Duration kLeaseWaitTimeout = 2 * kFailureTimeout;
 constexpr Duration kUnusedTimeout = 10s;
 // A heartbeat joins other frames after this interval, which saves its own packet and keeps the
 // lease of a busy link fresh.
@@ -28,7 +30,10 @@ Link::Link(LinkContext& context, DiskId peer)
 
 bool Link::check_lease() {
   if (context_.runtime.get_time() < lease_end_) return true;
-  if (!std::exchange(is_lease_awaited_, true)) send_heartbeat(true);
+  if (!lease_deadline_) {
+    lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
+    send_heartbeat(true);
+  }
   return false;
 }
 
@@ -39,6 +44,7 @@ MonotonicTime Link::get_suspicion_time() const {
 }
 
 void Link::discount_pause(Duration pause) {
+  if (lease_deadline_) lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
   // Bytes that were read since the pause have already restarted the timeout.
   suspicion_time_ =
       std::min(get_suspicion_time() + pause, context_.runtime.get_time() + kFailureTimeout);
@@ -86,12 +92,13 @@ void Link::maintain(const std::string& address, bool is_needed) {
   // acknowledgement, which saves one packet in four.
   const bool is_initiator = context_.disk < peer_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
-    send_heartbeat(is_initiator || is_lease_awaited_);
+    send_heartbeat(is_initiator || lease_deadline_);
   }
 }
 
 void Link::update_reachability() {
-  const bool is_reachable = context_.runtime.get_time() < get_suspicion_time();
+  const MonotonicTime now = context_.runtime.get_time();
+  const bool is_reachable = now < get_suspicion_time() && !is_lease_overdue(now);
   // Only a received frame makes a peer reachable again.
   if (is_reachable || !is_reachable_) return;
   is_reachable_ = false;
@@ -148,6 +155,7 @@ void Link::handle_close(Connection& /*connection*/, const Error& error) {
 void Link::start_session() {
   session_ = ++session_count_;
   connect_delay_ = kHeartbeatInterval;
+  if (lease_deadline_) lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
   is_reachable_ = true;
   send_heartbeat(true);
   context_.on_change();
@@ -172,8 +180,9 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   if (heartbeat.requests_reply != 0) send_heartbeat(false);
 
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
-  const bool has_lease_arrived = is_lease_awaited_ && now < lease_end_;
-  if (has_lease_arrived) is_lease_awaited_ = false;
+  const bool has_lease_arrived = lease_deadline_ && now < lease_end_;
+  if (has_lease_arrived) lease_deadline_.reset();
+  if (is_lease_overdue(now)) return;
   if (has_lease_arrived || condition != peer_condition_ || !is_reachable_) {
     peer_condition_ = condition;
     is_reachable_ = true;

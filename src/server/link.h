@@ -25,7 +25,8 @@ struct LinkContext {
 };
 
 // The channel to one peer, its heartbeats, both leases and the failure detector. Any received byte
-// counts as a sign of life, so a slow link is not a dead one.
+// counts as a sign of life, so a slow link is not a dead one, unless it is too slow to
+// renew the lease.
 class Link final : public PeerLink,
                    public std::enable_shared_from_this<Link>,
                    private Connection::Handler {
@@ -57,6 +58,9 @@ class Link final : public PeerLink,
   void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
+  bool is_lease_overdue(MonotonicTime now) const {
+    return lease_deadline_ && now >= *lease_deadline_;
+  }
   void start_session();
   void close_connection();
   void handle_heartbeat(const PeerHeartbeat& heartbeat);
@@ -80,7 +84,8 @@ class Link final : public PeerLink,
   MonotonicTime last_heartbeat_time_{};
   std::optional<int64_t> time_to_echo_;
   MonotonicTime lease_end_ = MonotonicTime::min();
-  bool is_lease_awaited_ = false;
+  // Set while a reply waits for the lease: when the peer counts as unreachable without it.
+  std::optional<MonotonicTime> lease_deadline_;
   MonotonicTime granted_lease_end_ = MonotonicTime::min();
 };
 

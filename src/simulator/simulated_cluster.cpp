@@ -201,9 +201,9 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   }
   get_observations().record_result(check_convergence(*this));
   for (const auto& [name, volume] : std::map(get_state().volume_ids)) {
-    Result<> result = read_written_blocks(volume);
     // The client learns only from a request that an earlier attach has fenced it.
-    if (!result && result.error().code == ErrorCode::kFenced) result = read_written_blocks(volume);
+    Result<> result = execute_io(volume, VolumeHistory::Kind::kRead, 0, 1);
+    if (result || result.error().code == ErrorCode::kFenced) result = read_written_blocks(volume);
     if (result) result = write_blocks(volume, 0);
     if (result) continue;
     get_observations().record_result(

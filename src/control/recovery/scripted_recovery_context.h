@@ -142,7 +142,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
   }
 
   bool release_copy(VolumeId volume, DiskId disk) override {
-    if (!state.volumes[volume].is_releasable(disk)) return false;
+    if (!state.is_releasable(state.volumes[volume], disk)) return false;
     erase_copy(volume, disk);
     return true;
   }

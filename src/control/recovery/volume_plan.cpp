@@ -48,6 +48,20 @@ class VolumePlanner {
     return get_disk(disk).is_draining || (hints_.move && hints_.move->from == disk);
   }
 
+  // Two event loops of one server cannot form a pair.
+  bool can_pair(DiskId member, DiskId partner) const {
+    return !context_.get_state().is_same_server(member, partner);
+  }
+
+  // A reachable member that can pair with `target`, or 0.
+  DiskId choose_proposer(DiskId target) const {
+    for (const DiskId member : {volume_.primary, volume_.buddy}) {
+      if (get_disk(member).is_readable && (member == target || can_pair(member, target)))
+        return member;
+    }
+    return {};
+  }
+
   bool is_reserved(DiskId disk) const {
     const Copy* copy = volume_.find_copy(disk);
     return copy != nullptr && copy->is_reserved;
@@ -78,7 +92,7 @@ class VolumePlanner {
   }
 
   SequenceRanges get_single_copy_ranges(DiskId target) const {
-    return get_gap(target).subtract(get_redundant_ranges([](const Copy&) { return true; }));
+    return get_gap(target).subtract(context_.get_state().get_redundant_coverage(volume_));
   }
 
   // The complete, reachable member that is best placed to stay, or 0.
@@ -140,8 +154,9 @@ class VolumePlanner {
 
   // No complete member is reachable: completes the copy that lacks least. No hold-down applies.
   VolumePlan plan_service_restoration() const {
-    const DiskId proposer = get_disk(volume_.primary).is_readable ? volume_.primary : volume_.buddy;
-    if (!get_disk(proposer).is_readable) return make_wait(WaitReason::kNoMember);
+    if (!get_disk(volume_.primary).is_readable && !get_disk(volume_.buddy).is_readable) {
+      return make_wait(WaitReason::kNoMember);
+    }
 
     SequenceRanges reachable_coverage;
     std::optional<std::tuple<bool, bool, uint64_t, DiskId>> best;
@@ -149,13 +164,15 @@ class VolumePlanner {
       if (!get_disk(copy.disk).is_readable) continue;
       reachable_coverage.add(copy.coverage);
       if (!get_disk(copy.disk).is_writable || !has_space(copy.disk)) continue;
+      if (choose_proposer(copy.disk) == DiskId{}) continue;
       const std::tuple rank(!has_base_data(copy), !volume_.is_member(copy.disk),
                             get_missing_sequence_count(copy.disk), copy.disk);
       if (!best || rank < *best) best = rank;
     }
     if (!reachable_coverage.is_complete()) return make_wait(WaitReason::kMissingData);
     if (!best) return make_wait(WaitReason::kNoSpace);
-    return plan_completion(proposer, std::get<DiskId>(*best), FillPriority::kUnavailable);
+    const DiskId target = std::get<DiskId>(*best);
+    return plan_completion(choose_proposer(target), target, FillPriority::kUnavailable);
   }
 
   uint64_t get_missing_sequence_count(DiskId disk) const {
@@ -212,7 +229,8 @@ class VolumePlanner {
     uint64_t best_bytes = is_buddy_eligible ? sizes_.estimate_missing_bytes(volume_, buddy) / 5 * 4
                                             : std::numeric_limits<uint64_t>::max();
     for (const Copy& copy : volume_.copies) {
-      if (volume_.is_member(copy.disk) || !copy.is_reserved) continue;
+      if (volume_.is_member(copy.disk) || !copy.is_reserved || !can_pair(survivor, copy.disk))
+        continue;
       if (get_disk(copy.disk).availability != Availability::kStable) continue;
       if (has_base_data(copy) ? !is_replay_enabled : is_waiting) continue;
       if (is_leaving(copy.disk) && (is_buddy_eligible || !has_base_data(copy))) continue;
@@ -226,7 +244,7 @@ class VolumePlanner {
   DiskId find_awaited_copy(DiskId survivor) const {
     DiskId best{};
     for (const Copy& copy : volume_.copies) {
-      if (copy.disk == survivor || !has_base_data(copy)) continue;
+      if (!can_pair(survivor, copy.disk) || !has_base_data(copy)) continue;
       const Availability availability = get_disk(copy.disk).availability;
       if (availability == Availability::kHeldDown) return copy.disk;
       if (availability == Availability::kAwaited) best = copy.disk;
@@ -290,7 +308,8 @@ class VolumePlanner {
 
   DiskId choose_drain_target(DiskId survivor) const {
     for (const Copy& copy : volume_.copies) {
-      if (!volume_.is_member(copy.disk) && copy.is_reserved && can_continue_move(copy.disk)) {
+      if (!volume_.is_member(copy.disk) && copy.is_reserved && can_pair(survivor, copy.disk) &&
+          can_continue_move(copy.disk)) {
         return copy.disk;
       }
     }
@@ -302,7 +321,8 @@ class VolumePlanner {
     for (const Copy& copy : volume_.copies) {
       if (volume_.is_member(copy.disk) || copy.disk == plan.target) continue;
       if (is_pair_complete) return copy.disk;
-      if (has_too_many_copies() && volume_.is_releasable(copy.disk)) return copy.disk;
+      if (has_too_many_copies() && context_.get_state().is_releasable(volume_, copy.disk))
+        return copy.disk;
       const auto is_other_reachable_copy = [&](const Copy& other) {
         return other.disk != copy.disk && get_disk(other.disk).is_readable;
       };

@@ -11,16 +11,6 @@ namespace {
 
 constexpr Credential kClusterCredential{.key = {std::byte{1}}};
 
-bool is_covered_twice(const Volume& volume) {
-  SequenceRanges covered_once;
-  SequenceRanges covered_twice;
-  for (const Copy& copy : volume.copies) {
-    covered_twice.add(covered_once.intersect(copy.coverage));
-    covered_once.add(copy.coverage);
-  }
-  return covered_twice.is_complete();
-}
-
 }  // namespace
 
 std::string describe_volume(const ClusterState& state, const Volume& volume) {
@@ -154,8 +144,8 @@ bool Deployment::has_full_redundancy() const {
     const Disk* disk = state.disks.find(id);
     if (disk == nullptr || !disk->is_lost) return false;
   }
-  return std::ranges::all_of(state.volumes, [](const auto& entry) {
-    return !entry.second.has_started() || is_covered_twice(entry.second);
+  return std::ranges::all_of(state.volumes, [&](const auto& entry) {
+    return !entry.second.has_started() || state.get_redundant_coverage(entry.second).is_complete();
   });
 }
 

@@ -22,7 +22,7 @@ std::vector<bool> expand_block_status(const std::vector<BlockStatus>& runs) {
 
 std::optional<Duration> SimulatedClient::Attachment::get_stall_start_time() const {
   if (submission_times.empty()) return {};
-  const Duration oldest_time = submission_times.begin()->second;
+  const Duration oldest_time = std::max(submission_times.begin()->second, progress_time);
   return std::min(oldest_time, first_timeout_submission_time.value_or(oldest_time));
 }
 
@@ -143,7 +143,10 @@ void SimulatedClient::finish_request(const PendingRequest& pending, const Result
             result ? "" : result.error().message);
   ++observations_.counters[result ? "client.success" : "client.error"];
   Attachment& attachment = attachments_.at(volume);
-  const Duration submission_time = attachment.submission_times.extract(number).mapped();
+  if (result && number == attachment.submission_times.begin()->first)
+    attachment.progress_time = world_.get_time();
+  const Duration submission_time =
+      std::max(attachment.submission_times.extract(number).mapped(), attachment.progress_time);
   if (result || !is_retryable(result.error().code)) {
     attachment.first_timeout_submission_time.reset();
   } else if (!attachment.first_timeout_submission_time) {

@@ -24,6 +24,8 @@ class SimulatedClient final : public SimulatedProcess {
     std::shared_ptr<AttachedVolume> handle;  // Null until the attach succeeds.
     bool is_detaching = false;
     std::map<uint64_t, Duration> submission_times;  // Of the unfinished requests, by number.
+    // When the oldest request last succeeded. Later ones may have been queued behind it.
+    Duration progress_time{};
     // The submission of the first request that has timed out since the latest success.
     std::optional<Duration> first_timeout_submission_time;
   };

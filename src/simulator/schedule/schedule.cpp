@@ -8,6 +8,7 @@ namespace buddy {
 namespace {
 
 constexpr uint64_t kConvergenceBudget = kMiB;
+constexpr Duration kRemovalTimeout = 30s;
 
 template <typename Value>
 Value select_value(Random& random, std::initializer_list<Value> values) {
@@ -74,6 +75,19 @@ Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
   return {};
 }
 
+// A removal is refused until the servers with the other copies have returned.
+Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& server,
+                         proto::ServerMode mode) {
+  const Duration deadline = cluster.get_world().get_time() + kRemovalTimeout;
+  while (true) {
+    const auto reply = cluster.execute_request(make_mode_request(server.get_name(), mode));
+    if (reply) return {};
+    if (!cluster.get_verdict() || cluster.get_world().get_time() > deadline)
+      return tl::unexpected(reply.error());
+    cluster.run_for(1s);
+  }
+}
+
 // What an operator does after an incident: finishes the pending commands, removes the destroyed
 // servers, returns the others to service, and makes sure that re-copy is not paused.
 Result<> restore_service(SimulatedCluster& cluster) {
@@ -88,7 +102,7 @@ Result<> restore_service(SimulatedCluster& cluster) {
     const auto record = cluster.get_state().servers.find(server.get_name());
     const auto mode = server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE;
     if (record == cluster.get_state().servers.end() || record->second.mode == mode) continue;
-    RETURN_IF_ERROR(cluster.execute_request(make_mode_request(server.get_name(), mode)));
+    RETURN_IF_ERROR(set_server_mode(cluster, server, mode));
   }
   return {};
 }

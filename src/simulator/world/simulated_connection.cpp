@@ -194,6 +194,12 @@ void SimulatedConnection::handle_arrival(End& end) {
     fail(end, "connection reset by peer");
   } else {
     end.retransmission_timeout = 0s;
+    // Real TCP cannot deliver one direction while the other is in backoff, since acknowledgements
+    // share the path.
+    if (end.peer.retransmission_timeout > 0s && end.peer.link.block_count == 0 &&
+        end.peer.arrival_event.is_started()) {
+      end.peer.arrival_event.start(generate_delay(end.peer));
+    }
     while (end.arrived_count < end.segments.size() &&
            end.segments[end.arrived_count].arrival_time <= now) {
       ++end.arrived_count;
