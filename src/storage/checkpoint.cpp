@@ -142,8 +142,7 @@ Task<> write_checkpoint(Engine& engine) {
 
   engine.cleaner.begin_slice();
   manifest.roots = co_await rewrite_trees(engine);
-  co_await engine.index_writer.reclaim_dropped_subtrees(
-      engine.geometry.get_max_checkpoint_blocks() / 8);
+  co_await engine.index_writer.reclaim_dropped_subtrees(engine.geometry.get_max_reclaimed_pages());
   manifest.dropped_subtrees = dropped_subtrees;
   co_await write_table_pages(engine);
   manifest.table_pages = engine.table_pages;

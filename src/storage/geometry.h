@@ -60,6 +60,9 @@ class Geometry {
     return std::clamp(live_blocks / 4, get_floor_blocks(), get_max_checkpoint_blocks());
   }
 
+  // Bounds the pages of dropped subtrees that one checkpoint reads.
+  uint64_t get_max_reclaimed_pages() const { return get_max_checkpoint_blocks() / 8; }
+
   // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so stores that
   // are not tiny get an extra allowance.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {

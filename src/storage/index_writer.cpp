@@ -135,6 +135,7 @@ bool IndexWriter::merge_leaf(const Buffer& page, uint64_t first_block) {
   Lookup lookup{first_block, first_block + kLeafSlots, 1, kLeafSlots};
   bool is_changed = false;
   for (const Run& run : delta_->find_runs(lookup)) {
+    ++work_count_;
     for (size_t slot = run.first_block - first_block; slot < run.end_block - first_block; ++slot) {
       const auto stored = get_slot<BlockEntry>(page, slot);
       if (!run.entry.supersedes(stored)) continue;
@@ -156,11 +157,13 @@ Task<bool> IndexWriter::move_victim_blocks(Buffer page) {
     slots.push_back(slot);
     locations.push_back(entry.get_location());
   }
+  ++work_count_;
   if (slots.empty()) co_return false;
   cleaner_.record_moved_blocks(slots.size());
   const Buffer data = Buffer::allocate_aligned(slots.size() * kBlockBytes);
   co_await read_locations(device_, locations, data, IoPriority::kBackground);
   co_await writer_.wait_for_capacity();
+  work_count_ += slots.size();
   for (size_t index = 0; index < slots.size(); ++index) {
     // Keeping the old checksum keeps damaged data detectable.
     const auto entry = get_slot<BlockEntry>(page, slots[index]);
@@ -215,6 +218,7 @@ Task<> IndexWriter::reclaim_page(Subtree subtree) {
     }
   }
   release_page(subtree.node.page);
+  ++work_count_;
 }
 
 }  // namespace buddy::storage

@@ -22,6 +22,9 @@ class IndexWriter {
   std::vector<Subtree>& get_dropped_subtrees() { return dropped_subtrees_; }
   Task<> reclaim_dropped_subtrees(uint64_t max_page_count);
 
+  // Counts the entries merged, the leaves and blocks cleaned, and the pages reclaimed.
+  uint64_t get_work_count() const { return work_count_; }
+
  private:
   Task<Subtree> grow_tree(Subtree root, uint64_t end_block);
   Task<NodePointer> rewrite_subtree(Subtree subtree, uint64_t first_block);
@@ -43,6 +46,7 @@ class IndexWriter {
   VolumeId volume_{};
   const Delta* delta_ = nullptr;
   std::vector<Subtree> dropped_subtrees_;
+  uint64_t work_count_ = 0;
 };
 
 }  // namespace buddy::storage

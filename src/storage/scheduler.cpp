@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kTickInterval = 1s;
 constexpr int kTicksUntilIdle = 3;
+constexpr Duration kPacingInterval = 500us;
 
 // The log is written in order, so the data that is admitted ahead of a small write bounds its
 // delay. Bulk writes stop earlier, which leaves room for small ones.
@@ -20,6 +21,7 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
     : engine_(engine),
       on_progress_(std::move(on_progress)),
       tick_timer_(runtime.create_timer([this] { handle_tick(); })),
+      pacing_timer_(runtime.create_timer(on_progress_)),
       checkpoint_position_(engine.superblock.log_start.position),
       live_blocks_(engine.table.get_live_blocks()) {
   record_activity();
@@ -71,10 +73,24 @@ void Scheduler::start_checkpoint_if_needed() {
   if (!is_checkpoint_running_ && needs_checkpoint()) tasks_.adopt(run_checkpoints());
 }
 
+// An upper bound, in the units of IndexWriter::get_work_count.
+uint64_t Scheduler::estimate_checkpoint_work() const {
+  const bool will_clean =
+      engine_.cleaner.is_pass_running() || engine_.cleaner.needs_pass(engine_.log.get_position());
+  const bool will_reclaim = engine_.copies.get_deleted_blocks() > 0 ||
+                            !engine_.index_writer.get_dropped_subtrees().empty();
+  return 1 + engine_.copies.get_change_count() +
+         (will_clean ? engine_.geometry.get_checkpoint_blocks(live_blocks_) : 0) +
+         (will_reclaim ? engine_.geometry.get_max_reclaimed_pages() : 0);
+}
+
 Task<> Scheduler::run_checkpoints() {
   is_checkpoint_running_ = true;
   do {
     checkpoint_position_ = engine_.log.get_position();
+    start_log_blocks_ = engine_.log.get_length_blocks();
+    start_work_count_ = engine_.index_writer.get_work_count();
+    estimated_work_count_ = estimate_checkpoint_work();
     co_await write_checkpoint(engine_);
     live_blocks_ = engine_.table.get_live_blocks();
     ++checkpoint_count_;
@@ -101,14 +117,31 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
   return engine_.pool.get_ready_blocks() >= get_needed_ready_blocks(block_count);
 }
 
+// During a checkpoint the log may grow only in step with its progress, so that a slow checkpoint
+// causes many short delays instead of one stall at the log's limit.
+bool Scheduler::has_log_space() {
+  const uint64_t max_blocks = engine_.geometry.get_max_checkpoint_blocks();
+  const uint64_t log_blocks = engine_.log.get_length_blocks();
+  if (log_blocks >= 2 * max_blocks) return false;
+  if (!is_checkpoint_running_) return true;
+  const uint64_t work_count =
+      std::min(engine_.index_writer.get_work_count() - start_work_count_, estimated_work_count_);
+  const uint64_t growth_blocks =
+      max_blocks / 4 + max_blocks * 5 / 8 * work_count / estimated_work_count_;
+  if (log_blocks <= start_log_blocks_ + growth_blocks) return true;
+  if (!pacing_timer_->is_started())
+    pacing_timer_->start(std::max(kPacingInterval, engine_.device.get_oldest_io_age()));
+  return false;
+}
+
 bool Scheduler::admit_write(uint64_t data_bytes) {
   const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
   if (block_count == 0) return true;
   const uint64_t max_pending_blocks =
       block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
   if (engine_.log.get_pending_blocks() >= max_pending_blocks ||
-      engine_.log.get_length_blocks() >= 2 * engine_.geometry.get_max_checkpoint_blocks() ||
-      engine_.device.is_write_waiting_for_space()) {
+
+      engine_.device.is_write_waiting_for_space() || !has_log_space()) {
     return false;
   }
   if (has_free_blocks(block_count) && has_ready_blocks(block_count)) {

@@ -29,12 +29,21 @@ class Scheduler {
   bool has_free_blocks(uint64_t block_count) const;
   bool has_ready_blocks(uint64_t block_count) const;
 
+  uint64_t estimate_checkpoint_work() const;
+  bool has_log_space();
+
   Engine& engine_;
   std::function<void()> on_progress_;
   // Runs once a second while the store is active, and a few times afterwards.
   std::unique_ptr<Timer> tick_timer_;
   int idle_tick_count_ = 0;
+
+  std::unique_ptr<Timer> pacing_timer_;
   bool is_checkpoint_running_ = false;
+  // As of the start of the running checkpoint.
+  uint64_t start_log_blocks_ = 0;
+  uint64_t start_work_count_ = 0;
+  uint64_t estimated_work_count_ = 0;
   StorePosition checkpoint_position_ = 0;
   // As of the latest checkpoint, because the table's count is in flux during one.
   uint64_t live_blocks_ = 0;

@@ -188,6 +188,25 @@ TEST_F(StoreTest, SustainsOverwritesAtFullCapacity) {
   EXPECT_LT(offsets.back(), options.capacity_bytes);
 }
 
+TEST_F(StoreTest, SlowCheckpointPacesWritesInsteadOfStallingThem) {
+  options.cache_bytes = 2 * kMiB;
+  format_store(kGiB);
+  constexpr uint64_t kBlockCount = 16384;
+  for (uint64_t block = 0; block < kBlockCount; block += 64) write_blocks(kVolume, block, 64);
+  // Each operation takes equally long, so the cleaner's small reads fall behind the log.
+  constexpr Duration kLatency = 10ms;
+  get_disk().set_conditions({.minimum_latency = kLatency, .maximum_latency = kLatency});
+  Duration longest_delay{};
+  for (uint64_t index = 0; index < 2 * kBlockCount; ++index) {
+    const Duration start_time = world.get_time();
+    write_blocks(kVolume, world.get_random().generate_below(kBlockCount), 1);
+    longest_delay = std::max(longest_delay, world.get_time() - start_time);
+  }
+  EXPECT_GT(get_metric("cleaner_moved_bytes_total"), 0U);
+  // Simulated time, in device operations. A whole checkpoint takes about 100.
+  EXPECT_LT(longest_delay / kLatency, 30);
+}
+
 TEST_F(StoreTest, FullStoreServesReadsAndRecoversAfterZeroing) {
   const uint64_t block_count = write_until_full();
   EXPECT_GE(block_count * kBlockBytes, store->get_space_usage().capacity_bytes);

@@ -1,0 +1,76 @@
+# Storage engine: write each block once
+
+Figures come from one machine (32 virtual cores, one virtual disk, ext4) that ran builds and other
+tests at the same time, so they are noisy. Each is a single run.
+
+## Problem
+
+The goal is 35,000 durable random 4 KiB writes/s with two copies on one disk, with at most 16 MiB of
+memory per stored TB. The starting design was a write-ahead log with in-place checkpoints.
+
+## The two write patterns, with fio
+
+Direct I/O through io_uring, 2 s each, `O_DSYNC` except in the last row.
+
+| pattern | result | p50 |
+| --- | --- | --- |
+| 8 KiB append to a hole | 1,779/s | 456 us |
+| 8 KiB append to allocated, unwritten space | 2,492/s | 313 us |
+| 8 KiB append to written space | 2,654/s | 218 us |
+| 128 KiB append to unwritten space | 222 MiB/s | 436 us |
+| 128 KiB append to written space | 363 MiB/s | 261 us |
+| the same at depth 2 | 603 MiB/s | 350 us |
+| 1 MiB append to written space, depth 2 | 1,410 MiB/s | 1,171 us |
+| random 4 KiB in place, depth 64, no flush | 105,550/s | 577 us |
+
+At the goal, in-place checkpoints need 70,000 of the 105,550 random writes/s, on top of 273 MiB/s of
+log and the version pages, and they halve sequential throughput. The log alone carries 150,000
+blocks/s at depth 2. So data stays where the log put it. The in-place design was measured only as
+these patterns, and not built.
+
+The first three rows are why segments are allocated ahead of use, and written with zeros when
+batches are small. Zeroing doubles the bytes written while the file grows: at depth 1 the store
+writes 6 bytes per byte of data, 3 without it. Large batches skip it.
+
+## Decisions
+
+**Mutations never read the index.** The highest version wins in every layer, so a write or a filled
+block goes into a map in memory, and the comparison happens in reads and checkpoints. A release is
+one flag on that map.
+
+**The cleaner walks the index, not the victim.** A liveness bitmap costs 32 MiB per TB, twice the
+allowance. Segment summaries need one index lookup per block in the victim, and the index of a
+20 GiB volume (80 MiB) already exceeds the cache. Walking the index costs 0.4% of the data per pass,
+needs no summary that could be damaged, and writes the moved data in volume order. The costs are
+4 KiB reads of the live blocks, and that most victims are freed only at the end of a pass.
+
+**All metadata is stored twice.** A damaged leaf loses the versions of 256 blocks, which the repair
+protocol cannot restore, so the whole disk would be re-copied. The price is 12 KiB instead of 8 KiB
+for a lone write, and an index of 0.8% instead of 0.4%. The copies are adjacent, so that one write
+stores both; a fault that covers both still fails the store.
+
+**Sessions instead of a checksum chain.** Suppose recovery discards a torn batch whose header is
+intact, and the retry tears too but writes the same data. With a chain, the discarded batch becomes
+valid again. A session number, written to the superblock at each opening, excludes it.
+
+**Tails are references in the manifest.** Re-appending every tail at each checkpoint could put
+600 MiB ahead of foreground writes. A tail is re-appended only when it lies in a victim.
+
+**Coroutines inside, callbacks outside.** The tree merge is recursive with parallel reads. After a
+failure no operation resumes, so there are no error paths to get wrong.
+
+## What failed
+
+- The property test passed its first 25 seeds, and then hung on several percent of further ones.
+  On a full file system, `is_full` assumed a 260 KiB write, and ignored a checkpoint that waited for
+  space. After a restart, the pool also retried one hole for ever although other free segments were
+  allocated. No seed found wrong data.
+- A hard limit on the log's length stalled writes until the running checkpoint ended. With a 20 GiB
+  volume on the overloaded machine (load average above 100), a light volume fell 30 s behind. Pacing
+  by the remaining log space was written first and dropped unmeasured: it only postpones the stall
+  by a few seconds. Writes are now admitted in step with the checkpoint's progress. In the
+  simulator (`SlowCheckpointPacesWritesInsteadOfStallingThem`) the longest delay fell from 90 device
+  latencies to 28, and to 17 once moved blocks counted as progress after their read, not before.
+- The first garbage allowance (half the live data plus up to 4 GiB) let a 2 GiB volume occupy
+  6.2 GiB, for 1.28 bytes written per byte. Two copies of 20 GiB would not have fitted the test disk,
+  so it is now a third plus up to 2 GiB.
