@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import subprocess
+import time
 import tomllib
 
 import nbd
@@ -153,3 +154,21 @@ def test_timed_out_write_never_reverts_later_write(cluster):
         cluster.resume(volume["primary"])
         cluster.wait_until_healthy()
         assert second.pread(512, 0) == b"2" * 512
+
+
+def test_server_takes_over_soon_after_its_own_long_pause(cluster):
+    """A pause once suspended a server's failure detection for the length of that pause."""
+    cluster.create_volume("disk")
+    cluster.wait_until_healthy()
+    volume = cluster.get_volume("disk")
+    with start_second_gateway(cluster, io_timeout="5s") as socket:
+        handle = try_connect(socket, "disk")
+        handle.pwrite(bytes(MIB), 0)
+        cluster.pause(volume["buddy"])
+        resume_time = time.monotonic() + 14
+        while time.monotonic() < resume_time:
+            handle.pwrite(b"1" * 512, 0)
+        cluster.resume(volume["buddy"])
+        cluster.wait_until_healthy()
+        cluster.kill(volume["primary"])
+        assert handle.pread(512, 0) == b"1" * 512

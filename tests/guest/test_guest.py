@@ -1,5 +1,6 @@
 """Boots Linux from a volume, and runs a file-system workload through outages. See docs/nbd.md."""
 
+import itertools
 import os
 import subprocess
 import time
@@ -38,12 +39,18 @@ class Guest:
         return self.read_console().count("finished round")
 
     def wait_for_progress(self, description, minimum_seconds=0):
-        start_time = time.monotonic()
+        """Waits for ten more rounds, and prints the longest time without a finished round."""
         start_count = self.count_rounds()
-        wait_until(lambda: self.count_rounds() >= start_count + 10
-                   and time.monotonic() >= start_time + minimum_seconds, description, 300)
-        print(f"{description}: {self.count_rounds() - start_count} rounds in "
-              f"{time.monotonic() - start_time:.1f} s")
+        times = {start_count: time.monotonic()}
+
+        def has_progressed():
+            round_count = self.count_rounds()
+            elapsed_seconds = times.setdefault(round_count, time.monotonic()) - times[start_count]
+            return round_count >= start_count + 10 and elapsed_seconds >= minimum_seconds
+
+        wait_until(has_progressed, description, 300)
+        longest = max(later - earlier for earlier, later in itertools.pairwise(times.values()))
+        print(f"{description}: {max(times) - start_count} rounds, the longest {longest:.1f} s")
 
 
 def inject_faults(cluster, guest):
