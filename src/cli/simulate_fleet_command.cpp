@@ -5,8 +5,8 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "simulator/fleet/fleet_simulation.h"
-#include "tools/config/config_table.h"
 #include "tools/config/cluster_settings.h"
+#include "tools/config/config_table.h"
 
 namespace buddy {
 namespace {
@@ -57,6 +57,7 @@ Result<FleetScenario> load_scenario(const std::string& path) {
   table.read_count("zone_count", scenario.zone_count, 1, 64);
   table.read_count("servers_per_rack", scenario.servers_per_rack, 1, kMaxCount);
   table.read_count("controller_count", scenario.controller_count, 1, 3);
+  table.read_duration("heartbeat_interval", scenario.heartbeat_interval);
   table.read_count("volume_count", scenario.volume_count, 1, 10'000'000);
   table.read_size("min_volume_size", scenario.min_volume_bytes);
   table.read_size("max_volume_size", scenario.max_volume_bytes);
@@ -102,6 +103,7 @@ nlohmann::ordered_json summarize_report(const FleetReport& report) {
           {"final_unavailable_volumes", volumes.unavailable()},
           {"final_same_zone_pairs", report.same_zone_pair_count},
           {"final_remaining_bytes", report.final_status.recopy().remaining_bytes()},
+          {"final_estimated_heal_seconds", report.final_status.recopy().seconds_to_heal()},
           {"controller_cpu_seconds", report.controller_cpu_seconds},
           {"controller_peak_cpu_share", report.controller_peak_cpu_share},
           {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},

@@ -18,6 +18,9 @@ constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
+// While this many volumes fail over, planning leaves the processor to the core for this long.
+constexpr size_t kMassFailoverVolumeCount = 2000;
+constexpr Duration kMassFailoverDuration = 2s;
 
 Budgets get_budgets(const proto::ClusterSettings& settings) {
   if (settings.recovery_policy() == proto::POLICY_UNBUDGETED_FULL_COPY) {
@@ -44,6 +47,7 @@ class UniqueQueue {
     return value;
   }
   bool empty() const { return values_.empty(); }
+  size_t size() const { return values_.size(); }
 
  private:
   std::deque<Value> values_;
@@ -142,7 +146,13 @@ class Planner final : public RecoveryPlanner {
     const MonotonicTime now = get_time();
     disks_.update(now);
     rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
-    plan_changed_volumes(now);
+    if (!disks_.is_mass_outage()) failover_end_time_ = now + kMassFailoverDuration;
+    plan_volumes(changed_admitted_volumes_, now);
+    if (!disks_.is_mass_outage() || now >= failover_end_time_ ||
+        changed_volumes_.size() < kMassFailoverVolumeCount) {
+      plan_volumes(changed_volumes_, now);
+      expand_changed_disks();
+    }
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
@@ -156,15 +166,16 @@ class Planner final : public RecoveryPlanner {
     timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
   }
 
-  void plan_changed_volumes(MonotonicTime now) {
-    for (UniqueQueue<VolumeId>* volumes : {&changed_admitted_volumes_, &changed_volumes_}) {
-      const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
-      while (executor_.get_work_count() < end && !volumes->empty()) {
-        const VolumeId volume = volumes->pop();
-        if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
-        executor_.advance_volume(volume, now);
-      }
+  void plan_volumes(UniqueQueue<VolumeId>& volumes, MonotonicTime now) {
+    const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
+    while (executor_.get_work_count() < end && !volumes.empty()) {
+      const VolumeId volume = volumes.pop();
+      if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
+      executor_.advance_volume(volume, now);
     }
+  }
+
+  void expand_changed_disks() {
     for (size_t count = 0; count < 2 * kVolumesPerTick && !changed_disks_.empty(); ++count) {
       for (const VolumeId volume : state_.disks.find(changed_disks_.pop())->volumes) {
         on_volume_changed(volume);
@@ -208,6 +219,7 @@ class Planner final : public RecoveryPlanner {
   RecoveryReporter reporter_;
   VolumeId last_swept_volume_{};
   MonotonicTime next_sweep_time_;
+  MonotonicTime failover_end_time_ = get_time() + kMassFailoverDuration;
   MonotonicTime next_stall_check_time_;
   bool is_busy_ = false;
   std::unique_ptr<Timer> timer_;

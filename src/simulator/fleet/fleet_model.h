@@ -36,6 +36,7 @@ class FleetModel {
   ~FleetModel();
 
   SimulatedWorld& get_world() { return world_; }
+  const FleetScenario& get_scenario() const { return scenario_; }
   LoadModel& get_load() { return load_; }
   FleetCounters& get_counters() { return counters_; }
   std::vector<std::unique_ptr<ModelServer>>& get_servers() { return servers_; }

@@ -326,6 +326,10 @@ Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario) {
                 scenario.zone_bytes_per_second}) == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a disk or link capacity is 0");
   }
+  if (scenario.heartbeat_interval < 10ms || scenario.heartbeat_interval >= kFailureTimeout) {
+    return make_error(ErrorCode::kOutOfRange, "heartbeat_interval is {} ms, expected 10 to {}",
+                      scenario.heartbeat_interval / 1ms, kFailureTimeout / 1ms - 1);
+  }
   return FleetSimulation(scenario).run();
 }
 

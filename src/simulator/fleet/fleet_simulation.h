@@ -12,6 +12,7 @@
 #include "common/result.h"
 #include "common/units.h"
 #include "rpc/admin.pb.h"
+#include "rpc/timing.h"
 
 namespace buddy::fleet {
 
@@ -53,6 +54,9 @@ struct FleetScenario {
   uint32_t servers_per_rack = 20;
   // With 3 there is one in each zone. With 1 it is outside every cut, and runs are faster.
   uint32_t controller_count = 3;
+  // Of the heartbeats to the controllers, which dominate the cost of a long run. Below
+  // kFailureTimeout.
+  Duration heartbeat_interval = kHeartbeatInterval;
   // Pauses a controller for the processor time that it uses. Runs are then not reproducible.
   bool is_controller_time_charged = false;
 

@@ -62,7 +62,7 @@ void ModelServer::start_session() {
 }
 
 void ModelServer::run_tick() {
-  tick_timer_->start(kHeartbeatInterval);
+  tick_timer_->start(model_.get_scenario().heartbeat_interval);
   proto::ServerMessage message;
   fill_heartbeat(*message.mutable_heartbeat());
   connection_->send_to_leader(FrameType::kServerMessage, message);
