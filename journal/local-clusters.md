@@ -51,3 +51,22 @@ new key needs one line.
 
 CLI11 is header-only and slow to compile. Commands describe their options as data (`cli/options.h`),
 and only `main.cpp` includes it.
+
+## 2,000 servers
+
+One run on 32 cores that other builds and tests already saturated (load average 250 to 520), with
+`--servers 2000 --cache 4M --capacity 4G`:
+
+| step | time |
+| --- | --- |
+| `cluster up` | 25 s |
+| `volume create --count 150000 --size 1M` | 109 s, through 13 changes of leader, without an error |
+| `status`, `server-admin list`, `cluster ps` | 0.23 s, 0.30 s, 0.74 s |
+| `volume list --json` | 6.9 s |
+| The dashboard's summary (127 KB); redrawing its 2,000 servers in Chromium | 0.14 to 0.27 s; 0.12 s |
+| `cluster down` | 1.5 s |
+
+The likely cause of the leader changes is that each daemon is its own session, and with the kernel's
+automatic grouping each session has the same weight, so the leader had the share of one server.
+Controllers and etcd members now start at nice -10 where that is permitted. That change has not been
+measured by itself.

@@ -21,5 +21,6 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4), passwd")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
     "python3, python3-numpy, python3-matplotlib, nftables, iproute2, util-linux")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
-                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)
 include(CPack)

@@ -8,6 +8,9 @@
 namespace buddy {
 namespace {
 
+// A drain that makes no progress for this many polls reports what a volume waits for.
+constexpr uint64_t kPollsPerExplanation = 12;
+
 void print_servers(const proto::ServerList& list) {
   std::vector<TableRow> rows = {{"NAME", "ZONE", "RACK", "STATE", "MODE", "COPIES", "PRIMARIES",
                                  "USED", "RESERVED", "CAPACITY"}};
@@ -66,6 +69,9 @@ class ModeCommand : public AdminCommand {
   Result<proto::AdminReply> wait_until_drained() {
     proto::AdminRequest request;
     request.mutable_list_servers()->set_name(name_);
+    uint64_t copy_count = 0;
+    uint64_t unchanged_poll_count = 0;
+    std::string obstacle;
     for (;; get_client().pause(250ms)) {
       auto reply = call(request);
       if (!reply || reply->server_list().servers().empty()) return reply;
@@ -76,11 +82,31 @@ class ModeCommand : public AdminCommand {
                           "the drain of {} was cancelled with {} copies left", name_,
                           server.copy_count());
       }
-      report_progress(fmt::format(
-          "draining {} ({}): {} copies with {} remain; interrupting this "
-          "command does not stop the drain",
-          name_, server.state(), server.copy_count(), format_size(server.used_bytes())));
+      if (std::exchange(copy_count, server.copy_count()) != server.copy_count()) {
+        unchanged_poll_count = 0;
+        obstacle.clear();
+      } else if (++unchanged_poll_count % kPollsPerExplanation == 0) {
+        obstacle = explain_remaining_copy().value_or("");
+      }
+      report_progress(fmt::format("draining {} ({}): {} copies with {} remain{}", name_,
+                                  server.state(), copy_count, format_size(server.used_bytes()),
+                                  obstacle));
     }
+  }
+
+  Result<std::string> explain_remaining_copy() {
+    proto::AdminRequest request;
+    request.mutable_list_volumes()->set_server(name_);
+    request.mutable_list_volumes()->set_limit(1);
+    auto reply = call(request);
+    RETURN_IF_ERROR(reply);
+    if (reply->volume_page().volumes().empty()) return "";
+    request.mutable_show_volume()->set_name(reply->volume_page().volumes(0).name());
+    reply = call(request);
+    RETURN_IF_ERROR(reply);
+    const proto::VolumeDescription& volume = reply->volume();
+    if (volume.waiting_for().empty()) return "";
+    return fmt::format("; {} waits for {}", volume.name(), volume.waiting_for());
   }
 
   proto::ServerMode mode_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "runtime/file_descriptor.h"
@@ -47,9 +49,17 @@ Result<> acquire_lock(const std::filesystem::path& path) {
   return {};
 }
 
+void raise_priority() {
+  constexpr int kNiceValue = -10;
+  if (setpriority(PRIO_PROCESS, 0, kNiceValue) != 0) return;
+  // With automatic grouping, a process competes through its session's value instead of its own.
+  std::ofstream("/proc/self/autogroup") << kNiceValue;
+}
+
 // Detaches from the caller's terminal, signal settings and descriptors. Returns only on failure.
 Result<> execute_daemon(const std::string& program, const LaunchRequest& request, int ready_pipe) {
   setsid();
+  if (request.is_prioritized) raise_priority();
   sigset_t signals;
   sigemptyset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);

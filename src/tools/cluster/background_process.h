@@ -26,6 +26,8 @@ struct LaunchRequest {
   std::filesystem::path network_namespace_path;  // Optional.
   // Whether the daemon calls notify_ready.
   bool is_readiness_reported = true;
+  // Whether to raise its CPU priority, which takes effect only with CAP_SYS_NICE.
+  bool is_prioritized = false;
 };
 
 // Returns when each process is ready or has exited, or after a timeout.

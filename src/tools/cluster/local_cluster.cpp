@@ -172,6 +172,8 @@ Result<> LocalCluster::launch(const ProcessList& processes,
     request.log_path = get_log_path(*process);
     // An etcd member may have to wait for the others.
     request.is_readiness_reported = process->role != Role::kEtcd;
+    // The control plane would otherwise get the CPU share of one among thousands of servers.
+    request.is_prioritized = process->role == Role::kEtcd || process->role == Role::kController;
     if (!topology_.network_namespace_directory.empty()) {
       request.network_namespace_path =
           fs::path(topology_.network_namespace_directory) / process->host;

@@ -173,9 +173,9 @@ void ConfigTable::read_name(const std::string& key, std::string& name) {
     return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-';
   };
   if (name.size() > kMaxNameLength || !std::ranges::all_of(name, is_allowed) ||
-      name.find_first_of(".-") == 0) {
+      name.find_first_of("._-") == 0) {
     reject(key, fmt::format("invalid name '{}': expected at most {} letters, digits, '.', '_' and "
-                            "'-', not starting with '.' or '-'",
+                            "'-', starting with a letter or a digit",
                             name, kMaxNameLength));
   }
 }
