@@ -128,6 +128,9 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
 
 Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   const VolumeId id = proposal.volume.id;
+  // A leader that is cut off from its log could commit nothing, and its grants would only make the
+  // servers beside it prepare in vain.
+  if (!context_.log.is_leadership_confirmed()) return tl::unexpected(kHoldRetryDelay);
   if (context_.has_pending_change(id)) return tl::unexpected(kPendingChangeRetryDelay);
   IssuedGrant* grant = context_.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &proposal.other &&
