@@ -134,17 +134,17 @@ MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,
 MonotonicTime AvailabilityTracker::get_wait_end(const Disk& disk,
                                                 MonotonicTime absence_time) const {
   const proto::ClusterSettings& settings = context_.get_state().settings;
-  if (settings.recovery_policy() == proto::POLICY_WAIT_FOR_BUDDY) return MonotonicTime::max();
+  const seconds server_wait(settings.server_wait_seconds());
+  if (settings.recovery_policy() == proto::POLICY_WAIT_FOR_BUDDY) return absence_time + server_wait;
   if (settings.recovery_policy() != proto::POLICY_REPLAY) return absence_time;
   if (disk.server->mode == proto::MODE_MAINTENANCE) {
     return absence_time + seconds(settings.maintenance_wait_seconds());
   }
-  const seconds server_wait(settings.server_wait_seconds());
   if (!last_outage_time_) return absence_time + server_wait;
+  MonotonicTime outage_wait_end = absence_time + seconds(settings.outage_wait_seconds());
   // A server that is still absent when a mass outage ends is an isolated failure from then on.
-  const MonotonicTime outage_wait_end =
-      std::min(absence_time + seconds(settings.outage_wait_seconds()),
-               *last_outage_time_ + kUpdateInterval + server_wait);
+  if (!is_mass_outage_)
+    outage_wait_end = std::min(outage_wait_end, *last_outage_time_ + server_wait);
   return std::max(absence_time + server_wait, outage_wait_end);
 }
 

@@ -141,6 +141,7 @@ TEST_F(PlannerTest, MassOutageIsAwaitedForAnHour) {
   set_reachable(kE, false);
   replace_buddy();
   run_for(59min);
+  EXPECT_THAT(explain_volume(), HasSubstr("a full copy starts in 60 s"));
   EXPECT_TRUE(is_at_rest());
   run_for(1min + 1s);
   expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);

@@ -92,7 +92,6 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
 std::string RecoveryReporter::describe_absence(DiskId disk) const {
   const std::string& name = get_server_name(disk);
   const MonotonicTime deadline = inputs_.disks.get_deadline(disk);
-  if (deadline == MonotonicTime::max()) return name + " to return";
   const double seconds =
       std::max(0.0, to_seconds(deadline - inputs_.context.get_runtime().get_time()));
   if (inputs_.disks.get_availability(disk).is_writable) {

@@ -2,7 +2,7 @@
 
 // Runs the production controllers, and the production pacing and feedback code, against thousands
 // of modelled servers. Control messages are real; block data and guest requests are modelled as
-// flows over shared disks, rack uplinks and zone links. docs/fleet_simulator.md has the model.
+// flows over shared disks, rack uplinks and zone links. docs/fleet-simulator.md has the model.
 
 #include <array>
 #include <optional>
