@@ -43,6 +43,8 @@ def test_maintenance_waits_for_the_server_instead_of_copying(cluster):
         wait_until(lambda: cluster.get_servers()[name]["absent_seconds"] > 5, "the waits pass")
         assert name in cluster.run("volume", "show", "disk0").stdout
         cluster.start(name)
+        wait_until(lambda: cluster.get_servers()[name]["state"] == "up", "the server is back")
+        assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
         cluster.run("server-admin", "activate", name)
         cluster.wait_until_healthy()
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
