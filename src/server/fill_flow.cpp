@@ -7,6 +7,7 @@
 namespace buddy {
 namespace {
 
+constexpr uint32_t kUnavailableVolumePriority = 0;
 constexpr size_t kMaxOpenFills = 4;
 // The channel's framing, and the TCP/IP headers of the frame's first packet.
 constexpr uint64_t kFrameOverheadBytes = 96;
@@ -52,7 +53,10 @@ void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
 void FillFlow::maintain(bool is_feedback_enabled, bool is_source_congested) {
   const MonotonicTime now = runtime_.get_time();
   const bool is_congested = std::exchange(is_target_congested_, false) || is_source_congested;
-  pacer_.apply_feedback(is_feedback_enabled && is_congested, now);
+  // Backing off would prolong an outage to protect the latency of other volumes.
+  const bool is_restoring_service =
+      !fills_.empty() && fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
+  pacer_.apply_feedback(is_feedback_enabled && is_congested && !is_restoring_service, now);
   for (const auto& [key, fill] : fills_) {
     if (fill.is_opened) report_fill(fill, false);
   }

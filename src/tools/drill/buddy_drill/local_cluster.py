@@ -13,6 +13,7 @@ from .topology import Process
 
 OUTSIDE_CLIENT = Process("client", "client", zone="", host="10.0.0.10")
 EXIT_TIMEOUT_SECONDS = 30
+CONTROL_NICENESS = -10
 
 
 def is_running(pid: int) -> bool:
@@ -23,6 +24,7 @@ class LocalCluster:
     def __init__(self, directory: Path, table: ClusterTable) -> None:
         """Writes the configuration and creates the network, but starts no process."""
         self.directory = directory
+        self._should_prioritize_control = table.prioritize_control
         self._pids: dict[str, int] = {}
         # Administrators, like the clients, are outside every zone.
         self.admin = AdminClient(network.get_launcher(OUTSIDE_CLIENT.host))
@@ -55,6 +57,9 @@ class LocalCluster:
         self._update_pids(self.processes)
 
     def start_processes(self, processes: list[Process]) -> None:
+        # The niceness belongs to this thread, and the servers must not inherit a raised one.
+        if self._should_prioritize_control:
+            os.setpriority(os.PRIO_PROCESS, 0, 0)
         self._run_cluster_command("start", *(process.name for process in processes))
         self._update_pids(processes)
 
@@ -81,6 +86,13 @@ class LocalCluster:
         """Returns the processes that have exited although the drill did not stop them."""
         return sorted(name for name, pid in self._pids.items() if not is_running(pid))
 
+    def apply_control_priority(self, pid: int) -> None:
+        """Stands in for the dedicated cores of a control-plane or client machine."""
+        if self._should_prioritize_control:
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.setpriority(os.PRIO_PROCESS, int(thread.name), CONTROL_NICENESS)
+
     def find_leader(self) -> Process:
         name = self.admin.query_json("status")["control"]["leader"]
         return next(process for process in self.processes if process.name == name)
@@ -97,3 +109,5 @@ class LocalCluster:
             if pids[process.name] is None:
                 raise DrillError(f"{process.name} exited after its start; see its log")
             self._pids[process.name] = pids[process.name]
+            if process.role != "server":
+                self.apply_control_priority(pids[process.name])

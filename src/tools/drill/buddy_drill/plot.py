@@ -8,7 +8,7 @@ import numpy as np
 
 # Debian's matplotlib has no type annotations.
 from matplotlib.figure import Figure  # type: ignore[import]
-from matplotlib.ticker import FuncFormatter, NullFormatter  # type: ignore[import]
+from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter  # type: ignore[import]
 
 from .measurements import GRID_SECONDS, GROUPS, SCOPES, Measurements
 
@@ -39,6 +39,9 @@ def draw_latency(axes: Axes, measurements: Measurements) -> None:
         axes.plot(bench.times[: len(p99)] + seconds / 2, p99, color=color, label=name)
     axes.axhline(5, color=GREY, linestyle="--", linewidth=0.8, label="5 ms")
     axes.set_yscale("log")
+    low, high = axes.get_ylim()
+    axes.set_ylim(min(low, 1), max(high, 10))
+    axes.yaxis.set_major_locator(LogLocator(subs=(1, 3), numticks=20))
     axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:g}"))
     axes.yaxis.set_minor_formatter(NullFormatter())
 

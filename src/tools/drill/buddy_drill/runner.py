@@ -66,6 +66,8 @@ class DrillRunner:
         volumes = scenario.volumes
         with announce_phase(f"Starting {scenario.cluster.servers} servers"):
             self._cluster.start_all()
+        # The benches and the samplers inherit it.
+        self._cluster.apply_control_priority(os.getpid())
         # Rejects bad targets before the slow phases.
         self._plan_steps()
         with announce_phase(f"Creating {volumes.count} volumes of {volumes.size}"):

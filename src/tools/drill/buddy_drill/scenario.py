@@ -35,6 +35,7 @@ DEFAULT_GOALS: Thresholds = {
 class ClusterTable:
     servers: int = 9
     tmpfs: bool = False
+    prioritize_control: bool = False
     # Further arguments of `buddy cluster up`.
     arguments: list[str] = field(default_factory=list)
     # Administrative commands to run after the prefill.
