@@ -214,6 +214,7 @@ Reconfigurator::Decision Reconfigurator::choose_replacement(const Proposal& prop
   const Disk* candidate = placement_.choose_empty_buddy(
       volume, proposer, [&proposal](const Disk& disk) { return !proposal.is_excluded(disk); });
   if (candidate == nullptr) candidate = choose_retained_copy(proposal, /*is_last_resort=*/true);
+  if (candidate == nullptr) candidate = choose_slow_disk(proposal);
   context_.get_activity(volume.id).lacks_candidate = candidate == nullptr;
   if (candidate == nullptr) return tl::unexpected(kNoCandidateRetryDelay);
   return candidate;
@@ -247,6 +248,21 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
     }
   }
   return best;
+}
+
+// A slow buddy is better than none, and the condition outlasts the slowness by several seconds.
+const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
+  if (context_.monitor.is_alive(proposal.other) && !proposal.is_unreachable(proposal.other))
+    return nullptr;
+  for (const Disk* disk : context_.state.disks_by_index) {
+    const DiskStatus& status = context_.monitor.get_status(*disk);
+    if (status.is_reachable && status.condition == proto::CONDITION_SLOW_DISK &&
+        disk->server != proposal.proposer.server && !context_.has_pending_change(*disk) &&
+        !proposal.is_excluded(*disk)) {
+      return disk;
+    }
+  }
+  return nullptr;
 }
 
 bool Reconfigurator::must_await_other_member(const Proposal& proposal) const {

@@ -57,6 +57,7 @@ class Reconfigurator {
   Decision choose_replacement(const Proposal& proposal);
   // As a last resort, it accepts a copy wherever that is placed.
   const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
+  const Disk* choose_slow_disk(const Proposal& proposal);
   bool must_await_other_member(const Proposal& proposal) const;
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);

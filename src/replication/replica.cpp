@@ -323,8 +323,11 @@ void Replica::try_accept_prepare() {
     received->link->send_urgent(PrepareReply{volume_, prepare.epoch, outcome});
   };
   const proto::ServerCondition condition = host_.get_condition();
+  // The controller chooses a slow disk only if there is no other candidate.
+  const bool accepts_new_roles =
+      condition == proto::CONDITION_HEALTHY || condition == proto::CONDITION_SLOW_DISK;
   if (prepare.epoch <= get_promise() || condition == proto::CONDITION_FAILED_DISK ||
-      (condition != proto::CONDITION_HEALTHY && prepare.is_other_member == 0)) {
+      (!accepts_new_roles && prepare.is_other_member == 0)) {
     return refuse(PrepareOutcome::kRefused);
   }
 

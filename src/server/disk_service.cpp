@@ -53,6 +53,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
     log_event(LogLevel::kError, "disk_failed", "error=\"{}\"", error.message);
     disk_monitor_.record_failure();
     update_condition();
+    // A restart clears an I/O error, but would meet the same damaged metadata again.
+    if (error.code == ErrorCode::kDamaged) retire_disk(error.message);
   };
   store_.set_handlers({on_progress, on_failed});
   tick_timer_->start(add_jitter(runtime, kHeartbeatInterval));
