@@ -170,6 +170,12 @@ struct ClusterState {
     return !volume.is_member(disk) &&
            (copy == nullptr || get_redundant_coverage(volume, disk).contains(copy->coverage));
   }
+
+  // False also for an identifier that this history has not assigned.
+  bool is_deleted(VolumeId id) const {
+    return id <= last_volume_id && volumes.find(id) == nullptr &&
+           !unrecorded_volume_ids.contains(to_integer(id));
+  }
 };
 
 }  // namespace buddy

@@ -2,6 +2,7 @@
 
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
+#include "control/restore/backup_receiver.h"
 #include "control/settings.h"
 
 namespace buddy {
@@ -45,7 +46,10 @@ class ControllerProcess final : public Controller {
  private:
   void handle_leadership_change() {
     leader_.reset();
-    if (log_.is_leader()) {
+    backup_receiver_.reset();
+    if (log_.is_leader() && get_state().cluster_id == 0) {
+      backup_receiver_.emplace(log_, connections_, queries_);
+    } else if (log_.is_leader()) {
       leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, queries_);
     }
     connections_.set_leadership(log_.is_leader(), get_state().term);
@@ -71,23 +75,23 @@ class ControllerProcess final : public Controller {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
       }
       if (leader_) leader_->handle_server_message(connection, server_message_);
+      // A restore continues above every term that the servers report meanwhile.
+      if (backup_receiver_) log_.check_position(server_message_.registration().seen_position());
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
       if (leader_) leader_->handle_route_request(connection, route_request);
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
-      if (!has_cluster_key) return refuse_admin_request(connection, admin_request);
+      if (!has_cluster_key) {
+        return send_admin_result(connections_, connection, admin_request.request_id(),
+                                 make_error(ErrorCode::kUnauthenticated,
+                                            "administrative commands need the cluster key"));
+      }
+      if (backup_receiver_)
+        return backup_receiver_->handle_admin_request(connection, admin_request);
       if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
     } else {
       connections_.close(connection,
                          fmt::format("frame type {} is malformed or not allowed", frame.type));
     }
-  }
-
-  void refuse_admin_request(ConnectionId connection, const proto::AdminRequest& request) {
-    proto::AdminReply reply;
-    reply.set_request_id(request.request_id());
-    set_reply_error(reply, {ErrorCode::kUnauthenticated,
-                            "administrative commands need the cluster key, not the client key"});
-    connections_.send_message(connection, FrameType::kAdminReply, reply);
   }
 
   Runtime& runtime_;
@@ -97,6 +101,7 @@ class ControllerProcess final : public Controller {
   HeartbeatMonitor monitor_;
   QueryService queries_;
   std::unique_ptr<Leader> leader_;
+  std::optional<BackupReceiver> backup_receiver_;
   // Reused, so that parsing allocates little.
   proto::ServerMessage server_message_;
 };

@@ -263,9 +263,11 @@ void CopyOperations::send_release(VolumeId volume, const Disk& disk, Epoch numbe
 void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   const ClusterState& state = context_.state;
   const Volume* volume = state.volumes.find(id);
-  if (disk.volumes.contains(id) || id > state.last_volume_id) return;
-  if (volume == nullptr ? state.unrecorded_volume_ids.contains(to_integer(id))
-                        : volume->is_unconfirmed) {
+  if (disk.volumes.contains(id)) return;
+  if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
+  // After a restore, an unrecorded copy may be the second copy of a member's gap.
+  if (volume != nullptr && state.restored_term != 0 &&
+      !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy))) {
     return;
   }
   const IssuedGrant* outstanding_grant = context_.find_outstanding_grant(id);

@@ -20,6 +20,7 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       reconfigurator_(context_, sessions_, placement_),
       copies_(context_, sessions_, placement_, reconfigurator_),
       routes_(context_),
+      confirmer_(context_),
       creator_(context_, placement_),
       admin_(context_, placement_, registrar_, creator_, queries),
       traffic_(runtime.get_time()),
@@ -47,6 +48,9 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   const Disk* sender = sessions_.find_disk(connection);
   if (sender == nullptr) return;
   reconfigurator_.handle_message(*sender, message);
+  for (const proto::CopyReport& report : message.copy_reports()) {
+    confirmer_.handle_copy_report(*sender, report);
+  }
   copies_.handle_message(*sender, message);
   if (message.has_statistics()) {
     traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());
@@ -54,8 +58,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
 }
 
 void Leader::handle_route_request(ConnectionId connection, const proto::RouteRequest& request) {
-  // Before a restore, every volume would look deleted. Its end starts a new session.
-  if (context_.state.cluster_id != 0) routes_.handle_request(connection, request);
+  routes_.handle_request(connection, request);
 }
 
 void Leader::handle_admin_request(ConnectionId connection, proto::AdminRequest request) {

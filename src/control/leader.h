@@ -4,6 +4,7 @@
 
 #include "control/admin/admin_service.h"
 #include "control/copy_operations.h"
+#include "control/restore/volume_confirmer.h"
 #include "control/route_service.h"
 
 namespace buddy {
@@ -41,6 +42,7 @@ class Leader {
   Reconfigurator reconfigurator_;
   CopyOperations copies_;
   RouteService routes_;
+  VolumeConfirmer confirmer_;
   VolumeCreator creator_;
   AdminService admin_;
   FleetStatistics traffic_;

@@ -32,8 +32,11 @@ std::vector<Ring> build_rings(const ClusterState& state) {
 // Links each disk of `smaller` to the `link_count` nearest disks of `larger`.
 void link_rings(const Ring& smaller, const Ring& larger, size_t link_count, PartnerGraph& graph) {
   link_count = std::min(link_count, larger.size());
+  // An even window is off-centre, to the same side whichever of the two rings is the smaller.
+  const bool is_first_zone = smaller[0]->server->zone < larger[0]->server->zone;
+  const size_t preceding_count = (link_count - (is_first_zone ? 0 : 1)) / 2;
   for (size_t index = 0; index < smaller.size(); ++index) {
-    const size_t first = index * larger.size() / smaller.size() + larger.size() - link_count / 2;
+    const size_t first = index * larger.size() / smaller.size() + larger.size() - preceding_count;
     for (size_t offset = 0; offset < link_count; ++offset) {
       const Disk& disk = *smaller[index];
       const Disk& partner = *larger[(first + offset) % larger.size()];

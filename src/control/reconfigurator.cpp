@@ -75,7 +75,7 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   const VolumeId id{request.volume()};
   const Epoch epoch{request.epoch()};
   const Volume* volume = context_.state.volumes.find(id);
-  if (volume == nullptr ? id <= context_.state.last_volume_id : volume->epoch >= epoch) {
+  if (volume == nullptr ? context_.state.is_deleted(id) : volume->epoch >= epoch) {
     return sessions_.send_view(sender, id, volume);
   }
   IssuedGrant* grant = context_.find_valid_grant(id);
@@ -104,10 +104,8 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
   const VolumeId id{request.volume()};
   const Epoch known_epoch{request.known_epoch()};
   const Volume* volume = state.volumes.find(id);
-  const bool is_unknown =
-      volume == nullptr
-          ? id > state.last_volume_id || state.unrecorded_volume_ids.contains(to_integer(id))
-          : volume->is_unconfirmed || known_epoch > volume->epoch;
+  const bool is_unknown = volume == nullptr ? !state.is_deleted(id)
+                                            : volume->is_unconfirmed || known_epoch > volume->epoch;
   if (is_unknown) {
     return send_refusal(sender, request.volume(), request.attempt(), kPolicyRetryDelay);
   }
@@ -356,7 +354,8 @@ bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
     return false;
   }
   // An unavailable volume's reconfiguration is not optional.
-  const bool is_optional = volume.is_complete(volume.primary);
+  const bool is_optional = volume.is_complete(volume.primary) &&
+                           context_.monitor.is_alive(context_.get_disk(volume.primary));
   if (is_optional && !context_.take_token(volume.id)) return false;
   const Directive& directive =
       directives_[volume.id] = {volume.epoch, &proposer, &candidate, context_.runtime.get_time()};

@@ -32,16 +32,15 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
     if (copy.heartbeat().disk() == 0 || copy.heartbeat().incarnation() == 0) {
       return make_error(ErrorCode::kInvalidArgument, "the disk or the incarnation is 0");
     }
-    if (state.cluster_id != 0 && registration.cluster_id() != 0 &&
-        registration.cluster_id() != state.cluster_id) {
+    if (registration.cluster_id() != 0 && registration.cluster_id() != state.cluster_id) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the disk belongs to cluster {:016x}, but this is cluster {:016x}",
                         registration.cluster_id(), state.cluster_id);
     }
-    if (!context_.log.check_position(registration.seen_position()) || state.cluster_id == 0) {
+    if (!context_.log.check_position(registration.seen_position())) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the control log, at term {} index {}, lacks term {} index {} that this "
-                        "server has seen, or awaits a restore",
+                        "server has seen",
                         state.term, state.log_index, registration.seen_position().term(),
                         registration.seen_position().index());
     }

@@ -100,7 +100,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
                                            : make_error(ErrorCode::kDamaged, "malformed record");
     if (!result) break;
     bytes_since_snapshot_ += bytes.size();
-    takeover_policy_.record_progress(runtime_.get_time());
+    takeover_policy_.record_progress(runtime_.get_time(), !record.has_takeover());
   }
   if (result && page.head.last_index <= state.log_index &&
       page.head != LogHead{state.term, state.log_index}) {
@@ -137,7 +137,7 @@ void ReplicatedLog::read_snapshot() {
 void ReplicatedLog::replace_state(StateMachine machine) {
   machine_ = std::move(machine);
   bytes_since_snapshot_ = 0;
-  takeover_policy_.record_progress(runtime_.get_time());
+  takeover_policy_.record_progress(runtime_.get_time(), false);
   handlers_.on_state_changed(nullptr);
 }
 
@@ -191,6 +191,8 @@ void ReplicatedLog::take_over() {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
     *cluster.mutable_settings() = options_.initial_settings;
+  } else if (state.cluster_id == 0) {
+    queued.record.add_entries()->mutable_clear_cluster();
   }
   success_time_ = runtime_.get_time();
   begin_append(std::move(queued),
@@ -270,7 +272,7 @@ void ReplicatedLog::step_down(std::string_view reason) {
   snapshot_callbacks_.clear();
   snapshot_timer_->stop();
   step_down_timer_->stop();
-  takeover_policy_.record_progress(runtime_.get_time());
+  takeover_policy_.record_progress(runtime_.get_time(), false);
   timer_->start(0s);
   if (!std::exchange(is_leader_, false)) return;
   log_event(LogLevel::kWarning, "leadership_lost", "term={} reason=\"{}\"", get_state().term,

@@ -1,6 +1,7 @@
 #include "control/takeover_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace buddy {
 namespace {
@@ -12,8 +13,21 @@ constexpr Duration kIsolationDelay = 1s;
 constexpr Duration kContentionWindow = 20s;
 // The timeout doubles with each contention in the window after the first two, up to this many.
 constexpr size_t kMaxContentionCount = 4;
+constexpr Duration kSilenceWindow = 30s;
+constexpr int kSilenceFactor = 3;
+// Leaves room for a reconfiguration within the stall bound.
+constexpr Duration kMaxTimeout = 3s;
 
 }  // namespace
+
+void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
+  const Duration silence = std::exchange(silence_, {});
+  progress_time_ = now;
+  if (is_same_leader && (silence >= longest_silence_ || now >= longest_silence_expiry_time_)) {
+    longest_silence_ = silence;
+    longest_silence_expiry_time_ = now + kSilenceWindow;
+  }
+}
 
 void TakeoverPolicy::record_contention(MonotonicTime now) {
   contention_times_.push_back(now);
@@ -22,8 +36,9 @@ void TakeoverPolicy::record_contention(MonotonicTime now) {
 }
 
 bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTime now) {
+  silence_ = read_start_time - progress_time_;
   // A log that reads slowly also delays the leader's appends.
-  return read_start_time - progress_time_ >= get_timeout(now) + 2 * (now - read_start_time);
+  return silence_ >= get_timeout(now) + 2 * (now - read_start_time);
 }
 
 bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count,
@@ -41,7 +56,9 @@ Duration TakeoverPolicy::get_timeout(MonotonicTime now) {
     contention_times_.pop_front();
   }
   const size_t doubling_count = std::max<size_t>(contention_times_.size(), 2) - 2;
-  return kSilenceTimeout * (1 << doubling_count) + kStaggerInterval * controller_index_;
+  const Duration timeout =
+      std::max(kSilenceTimeout * (1 << doubling_count), kSilenceFactor * longest_silence_);
+  return std::min(timeout, kMaxTimeout) + kStaggerInterval * controller_index_;
 }
 
 }  // namespace buddy

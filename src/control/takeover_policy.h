@@ -15,8 +15,9 @@ class TakeoverPolicy {
   TakeoverPolicy(uint32_t controller_index, MonotonicTime now)
       : controller_index_(controller_index), progress_time_(now) {}
 
-  // The log's head has moved.
-  void record_progress(MonotonicTime now) { progress_time_ = now; }
+  // Restarts the timeout. `is_same_leader` says that the leader has ended its own silence. Such
+  // silences lengthen the timeout for a while, because that leader is slow and not dead.
+  void record_progress(MonotonicTime now, bool is_same_leader);
   // The term has changed, or a takeover has failed. Repeated ones lengthen the timeout, so that a
   // slow log or an overloaded leader does not cause endless takeovers.
   void record_contention(MonotonicTime now);
@@ -31,6 +32,10 @@ class TakeoverPolicy {
 
   uint32_t controller_index_;
   MonotonicTime progress_time_;
+  Duration silence_{};
+  // The longest recent silence of a live leader, and when it is forgotten.
+  Duration longest_silence_{};
+  MonotonicTime longest_silence_expiry_time_{};
   std::deque<MonotonicTime> contention_times_;
   std::optional<MonotonicTime> isolation_start_time_;
 };

@@ -7,6 +7,15 @@ constexpr Duration kFirstReportDelay = 3s;
 constexpr Duration kReportInterval = 4s;
 constexpr Duration kFullReportInterval = 1min;
 
+void encode_view(const VolumeView& view, proto::VolumeView& message) {
+  message.set_epoch(to_integer(view.epoch));
+  message.set_primary(to_integer(view.primary));
+  message.set_buddy(to_integer(view.buddy));
+  message.set_is_primary_complete(view.is_primary_complete);
+  message.set_is_buddy_complete(view.is_buddy_complete);
+  message.set_size_bytes(view.size_bytes);
+}
+
 }  // namespace
 
 void CopyReporter::maintain() {
@@ -35,6 +44,7 @@ void CopyReporter::maintain() {
     report.set_stored_bytes(copy.stored_bytes);
     report.set_promise(to_integer(copy.promise));
     report.set_last_sequence(copy.get_last_sequence());
+    if (const VolumeView* view = find_view_(volume)) encode_view(*view, *report.mutable_view());
   }
   reported_bytes_ = std::move(current_bytes);
 }

@@ -48,8 +48,8 @@ AdminService::AdminService(LeaderContext& context, Placement& placement, Registr
 void AdminService::handle_request(ConnectionId connection, Request request) {
   const size_t size_bytes = request.ByteSizeLong() + kCallOverheadBytes;
   if (waiting_bytes_ + size_bytes > kMaxWaitingBytes) {
-    return send_result(
-        connection, request.request_id(),
+    return send_admin_result(
+        context_.connections, connection, request.request_id(),
         make_error(ErrorCode::kUnavailable, "the controller is busy with {} waiting requests",
                    waiting_calls_.size()));
   }
@@ -67,7 +67,7 @@ void AdminService::execute_waiting_calls() {
     waiting_calls_.remove_if([this](const Call& call) {
       if (must_wait(call.request)) return false;
       if (const Result<> result = execute_call(call); !result) {
-        send_result(call.connection, call.request.request_id(), result);
+        send_admin_result(context_.connections, call.connection, call.request.request_id(), result);
       }
       waiting_bytes_ -= call.size_bytes;
       return true;
@@ -91,24 +91,26 @@ Result<> AdminService::execute_call(const Call& call) {
   const Request& request = call.request;
   const ClusterState& state = context_.state;
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
-  if (state.cluster_id == 0 && !request.has_get_status()) {
+  const bool is_applied = std::ranges::count(state.applied_request_ids, request.request_id()) != 0;
+  if (request.has_restore_backup() && !is_applied) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the controllers await the restore of a backup");
+                      "the control log already holds cluster {:016x}: a restore needs an empty log",
+                      state.cluster_id);
   }
   if (request.has_create_volumes()) {
     return creator_.create_volumes(
         request.request_id(), request.create_volumes(),
         [this, connection = call.connection, id = request.request_id()](const Result<>& result) {
-          send_result(connection, id, result);
+          send_admin_result(context_.connections, connection, id, result);
         });
   }
   if (request.has_read_backup()) {
     read_backup(call);
+  } else if (is_applied) {
+    send_change_reply(call);
   } else if (get_changed_volume_name(request) == nullptr && !is_cluster_change(request)) {
     context_.connections.send_message(call.connection, FrameType::kAdminReply,
                                       queries_.execute(request));
-  } else if (std::ranges::count(state.applied_request_ids, request.request_id()) != 0) {
-    send_change_reply(call);
   } else {
     RETURN_IF_ERROR(queue_change(request));
     if (is_cluster_change(request)) has_pending_cluster_change_ = true;
@@ -268,8 +270,8 @@ void AdminService::send_backup_chunk(const Call& call) {
   const uint64_t offset_bytes = call.request.read_backup().offset_bytes();
   const auto backup = backups_.find(call.connection);
   if (backup == backups_.end() || offset_bytes >= backup->second.size()) {
-    return send_result(
-        call.connection, call.request.request_id(),
+    return send_admin_result(
+        context_.connections, call.connection, call.request.request_id(),
         make_error(ErrorCode::kFailedPrecondition,
                    "this session has no backup with offset {}: start again at 0", offset_bytes));
   }
@@ -285,7 +287,8 @@ void AdminService::send_backup_chunk(const Call& call) {
 
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
-  if (request.has_delete_volume()) return send_result(call.connection, request.request_id(), {});
+  if (request.has_delete_volume() || request.has_restore_backup())
+    return send_admin_result(context_.connections, call.connection, request.request_id(), {});
   Request query;
   query.set_request_id(request.request_id());
   if (const std::string* name = get_changed_volume_name(request)) {
@@ -297,14 +300,6 @@ void AdminService::send_change_reply(const Call& call) {
   }
   context_.connections.send_message(call.connection, FrameType::kAdminReply,
                                     queries_.execute(query));
-}
-
-void AdminService::send_result(ConnectionId connection, uint64_t request_id,
-                               const Result<>& result) {
-  proto::AdminReply reply;
-  reply.set_request_id(request_id);
-  if (!result) set_reply_error(reply, result.error());
-  context_.connections.send_message(connection, FrameType::kAdminReply, reply);
 }
 
 }  // namespace buddy

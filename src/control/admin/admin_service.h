@@ -47,7 +47,6 @@ class AdminService {
   void send_backup_chunk(const Call& call);
   // Replies with the current state of the object that the request changed.
   void send_change_reply(const Call& call);
-  void send_result(ConnectionId connection, uint64_t request_id, const Result<>& result);
 
   LeaderContext& context_;
   Placement& placement_;

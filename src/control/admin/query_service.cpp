@@ -45,12 +45,20 @@ void add_group(const proto::GroupSummary& part, proto::GroupSummary& total) {
   total.set_free_bytes(total.free_bytes() + part.free_bytes());
 }
 
-}  // namespace
-
 void set_reply_error(proto::AdminReply& reply, const Error& error) {
   reply.clear_result();
   reply.set_error_code(to_integer(error.code));
   reply.set_error_message(error.message);
+}
+
+}  // namespace
+
+void send_admin_result(ConnectionTable& connections, ConnectionId connection, uint64_t request_id,
+                       const Result<>& result) {
+  proto::AdminReply reply;
+  reply.set_request_id(request_id);
+  if (!result) set_reply_error(reply, result.error());
+  connections.send_message(connection, FrameType::kAdminReply, reply);
 }
 
 Result<const Volume*> find_volume(const ClusterState& state, const std::string& name) {

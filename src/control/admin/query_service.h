@@ -8,7 +8,9 @@
 
 namespace buddy {
 
-void set_reply_error(proto::AdminReply& reply, const Error& error);
+// Sends a reply that has no content.
+void send_admin_result(ConnectionTable& connections, ConnectionId connection, uint64_t request_id,
+                       const Result<>& result);
 Result<const Volume*> find_volume(const ClusterState& state, const std::string& name);
 Result<const ServerRecord*> find_server(const ClusterState& state, const std::string& name);
 

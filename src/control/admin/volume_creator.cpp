@@ -11,6 +11,7 @@ constexpr int kMaxVolumesPerRequest = 10'000;
 constexpr size_t kMaxVolumeCount = 2'000'000;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kCheckInterval = 1s;
+constexpr Duration kAbsenceTimeout = 3s;
 constexpr size_t kScannedVolumesPerCheck = 100'000;
 constexpr size_t kMovedVolumesPerCheck = 5000;
 
@@ -175,10 +176,13 @@ void VolumeCreator::move_stranded_volumes() {
   size_t moved_count = 0;
   for (const VolumeId id : unstarted_volumes_) {
     const Volume& volume = *context_.state.volumes.find(id);
-    if (placement_.is_usable(context_.get_disk(volume.primary)) || volume.is_unconfirmed ||
-        context_.has_pending_change(id)) {
-      continue;
-    }
+    const Disk& primary = context_.get_disk(volume.primary);
+    const DiskStatus& status = context_.monitor.get_status(primary);
+    const bool is_stranded =
+        status.is_reachable ? status.condition == proto::CONDITION_FAILED_DISK ||
+                                  status.condition == proto::CONDITION_FULL_DISK
+                            : context_.runtime.get_time() - status.change_time >= kAbsenceTimeout;
+    if (!is_stranded || volume.is_unconfirmed || context_.has_pending_change(id)) continue;
     const auto pair = placement_.reserve_pair(volume.size_bytes, volume.preferred_zone);
     if (!pair) return;
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,

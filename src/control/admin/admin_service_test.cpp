@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+using testing::HasSubstr;
+
+class AdminTest : public testing::Test, public SingleVolumeCluster {};
+
+TEST_F(AdminTest, RejectsInvalidInput) {
+  for (const auto& [request, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"create_volumes <>", "0 volumes"},
+           {"create_volumes <volumes <name: '../x' size_bytes: 512>>", "volume name '../x'"},
+           {"create_volumes <volumes <name: 'x' size_bytes: 513>>", "size 513"},
+           {"create_volumes <volumes <name: 'v0' size_bytes: 512>>", "already exists"},
+           {"create_volumes <volumes <name: 'x' size_bytes: 512 preferred_zone: 'y'>>", "zone 'y'"},
+           {"resize_volume <name: 'v0' size_bytes: 512>", "cannot shrink"},
+           {"set_volume_limits <name: 'v0' max_bytes_per_second: 1>", "max_bytes_per_second is 1"},
+           {"delete_volume <name: 'x'>", "volume 'x' does not exist"},
+           {"set_server_mode <name: 'x'>", "server 'x' does not exist"},
+           {"update_settings <partner_count: 0>", "partner_count is 0"},
+           {"read_backup <offset_bytes: 5>", "offset 5"},
+           {"", "unknown"}}) {
+    EXPECT_THAT(call("{}", request).error_message(), HasSubstr(expected));
+  }
+}
+
+TEST_F(AdminTest, RepeatedRequestsApplyOnceAcrossLeaders) {
+  constexpr auto kCreate = "request_id: {} create_volumes <volumes <name: 'x' size_bytes: 512>>";
+  constexpr auto kDelete = "request_id: 2 delete_volume <name: 'x'>";
+  call(kCreate, 1);
+  replace_leader();
+  EXPECT_EQ(call(kCreate, 1).error_message(), "");
+  call(kDelete);
+  call(kCreate, 3);
+  replace_leader();
+  EXPECT_EQ(call(kDelete).error_message(), "");
+  EXPECT_EQ(get_volume("x").id, VolumeId{3});
+}
+
+TEST_F(AdminTest, ClientKeyGetsRoutesAndTheirChangesButNoAdministration) {
+  FakeClient client(world.add_host("gateway"), addresses, derive_client_credential({}));
+  client.send(parse_message<proto::RouteRequest>("names: ['v0', 'x'] list_names_after: ''"));
+  client.send(parse_message<proto::AdminRequest>("request_id: 1 delete_volume <name: 'v0'>"));
+  world.run_for(100ms);
+  EXPECT_EQ(ErrorCode{client.reply.value_or(proto::AdminReply()).error_code()},
+            ErrorCode::kUnauthenticated);
+  EXPECT_EQ(client.updates.unknown_names(0), "x");
+  EXPECT_EQ(client.updates.name_page().names(0), "v0");
+  EXPECT_EQ(client.updates.addresses_size(), 2);
+
+  const DiskId new_buddy = replace_buddy(900).get_disk();
+  call("set_volume_limits <name: 'v0' max_operations_per_second: 100>");
+  call("delete_volume <name: 'v0'>");
+  world.run_for(10ms);
+  ASSERT_EQ(client.updates.routes_size(), 3);
+  EXPECT_EQ(DiskId{client.updates.routes(1).buddy()}, new_buddy);
+  EXPECT_EQ(client.updates.routes(2).max_operations_per_second(), 100U);
+  EXPECT_EQ(client.updates.deleted_volumes(0), 1U);
+}
+
+TEST_F(AdminTest, DeletionReleasesCopiesAndSpace) {
+  call("delete_volume <name: 'v0'>");
+  world.run_for(10ms);
+  EXPECT_EQ(buddy.views.at(1).primary(), 0U);
+  EXPECT_EQ(buddy.received.releases_size(), 1);
+  EXPECT_EQ(call("get_status <>").status().fleet().reserved_bytes(), 0U);
+}
+
+TEST_F(AdminTest, RefusesToRemoveLastCopyUnlessForced) {
+  constexpr auto kRemove = "set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: {}>";
+  replace_buddy(900);
+  EXPECT_THAT(call(kRemove, primary.host.get_name(), false).error_message(), HasSubstr(": v0;"));
+  primary.stop();
+  world.run_for(10ms);
+  EXPECT_EQ(call(kRemove, primary.host.get_name(), false).error_message(), "");
+  EXPECT_THAT(call(kRemove, buddy.host.get_name(), false).error_message(), HasSubstr(": v0;"));
+  EXPECT_EQ(call(kRemove, buddy.host.get_name(), true).error_message(), "");
+  EXPECT_THAT(call("show_volume <name: 'v0'>").volume().reason(), HasSubstr("data lost"));
+}
+
+TEST_F(AdminTest, ListsVolumesInPagesWithFilters) {
+  create_volumes("w", 4);
+  const proto::VolumePage first = call("list_volumes <limit: 3>").volume_page();
+  ASSERT_EQ(first.next_after_name(), "w1");
+  const proto::VolumePage second = call("list_volumes <limit: 3 after_name: 'w1'>").volume_page();
+  EXPECT_EQ(second.volumes_size(), 2);
+  EXPECT_EQ(second.next_after_name(), "");
+  replace_buddy(900);
+  const proto::VolumePage degraded = call("list_volumes <state: VOLUME_DEGRADED>").volume_page();
+  ASSERT_EQ(degraded.volumes_size(), 1);
+  EXPECT_EQ(degraded.volumes(0).retained(0), buddy.host.get_name());
+}
+
+TEST_F(AdminTest, RecopyCountersSurviveLeaderChange) {
+  send(primary, "statistics <replay_bytes: 5 full_copy_bytes: 7>");
+  world.run_for(300ms);
+  replace_leader();
+  send(primary, "statistics <replay_bytes: 1>");
+  world.run_for(300ms);
+  const proto::RecopyStatus recopy = call("get_status <>").status().recopy();
+  EXPECT_EQ(recopy.replay_bytes(), 6U);
+  EXPECT_EQ(recopy.full_copy_bytes(), 7U);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing

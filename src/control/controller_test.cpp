@@ -1,0 +1,92 @@
+#include <ctime>
+
+#include <gtest/gtest.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+double get_cpu_seconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+// Stops a zone together with the leader, and lets the survivors replace their partners. Returns the
+// number of records that the new leader needed. The printed times include the scripted servers, the
+// simulated network and one standby.
+uint64_t run_zone_outage(size_t server_count, size_t volume_count) {
+  FakeCluster cluster(server_count);
+  double start_seconds = get_cpu_seconds();
+  const auto print_time = [&](std::string_view phase) {
+    fmt::print("{}: {:.3f} s of CPU\n", phase, get_cpu_seconds() - start_seconds);
+    start_seconds = get_cpu_seconds();
+  };
+  for (size_t created_count = 0; created_count < volume_count; created_count += 10'000) {
+    const size_t count = std::min<size_t>(10'000, volume_count - created_count);
+    EXPECT_EQ(cluster.create_volumes(fmt::format("v{}-", created_count), count).error_message(),
+              "");
+  }
+  print_time("creation");
+  cluster.world.run_for(1s);
+
+  const ClusterState& old_state = cluster.get_state();
+  proto::RouteRequest subscription;
+  std::map<DiskId, proto::ServerMessage> requests;
+  uint64_t affected_count = 0;
+  for (const auto& [id, volume] : old_state.volumes) {
+    subscription.add_volumes(to_integer(id));
+    for (const DiskId member : {volume.primary, volume.buddy}) {
+      if (old_state.disks.find(member)->server->zone != "zone-0") continue;
+      proto::PartnerRequest& request =
+          *requests[volume.get_other_member(member)].add_partner_requests();
+      request.set_volume(to_integer(id));
+      request.set_known_epoch(to_integer(volume.epoch));
+      ++affected_count;
+    }
+  }
+  cluster.admin->send(subscription);
+  cluster.world.run_for(100ms);
+  for (FakeServer& server : cluster.servers) {
+    if (server.description.zone() == "zone-0") server.stop();
+    server.automatic_start_sequence = 900;
+    server.on_accepted = [&] { server.send(requests[server.get_disk()]); };
+  }
+  cluster.controllers[cluster.get_leader()].reset();
+  cluster.wait_until([&] { return cluster.find_leader().has_value(); });
+  const uint64_t first_index = cluster.get_state().log_index;
+  const auto count_copies = [&] {
+    uint64_t count = 0;
+    for (const Disk* disk : cluster.get_state().disks_by_index) count += disk->volumes.size();
+    return count;
+  };
+  print_time("preparation");
+  for (int step = 0; step < 100 && count_copies() < 2 * volume_count + affected_count; ++step) {
+    cluster.world.run_for(10ms);
+  }
+  print_time(fmt::format("failover of {} volumes", affected_count));
+  const uint64_t record_count = cluster.get_state().log_index - first_index;
+  const auto request = parse_message<proto::AdminRequest>("get_status <>");
+  const proto::ClusterStatus status =
+      cluster.controllers[cluster.get_leader()]->query(request).status();
+  print_time("status");
+  EXPECT_EQ(status.volumes().degraded(), affected_count);
+  EXPECT_EQ(status.volumes().unavailable(), 0U);
+  EXPECT_EQ(status.control().refusal_count(), 0U);
+  return record_count;
+}
+
+TEST(ControllerTest, ZoneOutageWithLeaderCommitsInFewRecords) {
+  EXPECT_LE(run_zone_outage(90, 3000), 10U);
+}
+
+// Measurements, to run in a release build with --gtest_also_run_disabled_tests.
+TEST(ControllerTest, DISABLED_ZoneOutageAtFullScale) {
+  fmt::print("{} records\n", run_zone_outage(2000, 150'000));
+}
+
+TEST(ControllerTest, DISABLED_ZoneOutageAtFiveTimesFullScale) {
+  fmt::print("{} records\n", run_zone_outage(10'000, 750'000));
+}
+
+}  // namespace
+}  // namespace buddy::control_testing

@@ -1,0 +1,95 @@
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+TEST(PlacementTest, PartnersAreSymmetricInOtherZonesAndStableWhenServerJoins) {
+  FakeCluster cluster(60);
+  std::map<DiskId, std::set<uint64_t>> old_partners;
+  for (FakeServer& server : cluster.servers) {
+    EXPECT_EQ(server.settings.partners_size(), 16);
+    for (const uint64_t disk : server.settings.partners()) {
+      const FakeServer& partner = cluster.get_server(DiskId{disk});
+      EXPECT_NE(partner.description.zone(), server.description.zone());
+      EXPECT_EQ(std::ranges::count(partner.settings.partners(), server.heartbeat.disk()), 1);
+      old_partners[server.get_disk()].insert(disk);
+    }
+  }
+  cluster.add_server("zone-0");
+  cluster.world.run_for(1s);
+  EXPECT_GE(cluster.servers.back().settings.partners_size(), 14);
+  for (const auto& [disk, partners] : old_partners) {
+    EXPECT_GE(std::ranges::count_if(cluster.get_server(disk).settings.partners(),
+                                    [&set = partners](uint64_t id) { return set.contains(id); }),
+              13);
+  }
+}
+
+TEST(PlacementTest, BalancesCopiesAndPrimariesOverPartnersInDifferentZones) {
+  FakeCluster cluster(90);
+  ASSERT_EQ(cluster.create_volumes("v", 1800).error_message(), "");
+  for (const auto& [id, volume] : cluster.get_state().volumes) {
+    const auto& partners = cluster.get_server(volume.primary).settings.partners();
+    EXPECT_EQ(std::ranges::count(partners, to_integer(volume.buddy)), 1);
+  }
+  for (const auto& [id, disk] : cluster.get_state().disks) {
+    EXPECT_NEAR(disk.volumes.size(), 40, 2);
+    EXPECT_NEAR(disk.primary_count, 20, 4);
+  }
+}
+
+TEST(PlacementTest, SpreadsEachServersVolumesOverManyPartners) {
+  FakeCluster cluster(30);
+  ASSERT_EQ(cluster.create_volumes("v", 2000).error_message(), "");
+  for (const auto& [id, disk] : cluster.get_state().disks) {
+    std::set<DiskId> partners;
+    for (const VolumeId volume : disk.volumes) {
+      partners.insert(cluster.get_state().volumes.find(volume)->get_other_member(id));
+    }
+    EXPECT_GE(partners.size(), 12U);
+  }
+}
+
+TEST(PlacementTest, WorksWithTwoServersInOneZone) {
+  FakeCluster cluster(2, 1);
+  ASSERT_EQ(cluster.create_volumes("v", 1).error_message(), "");
+  FakeServer& primary = cluster.get_server(cluster.get_volume().primary);
+  cluster.get_server(cluster.get_volume().buddy).stop();
+  cluster.world.run_for(10ms);
+  EXPECT_EQ(cluster.request_grant(primary).epoch(), 0U);
+  EXPECT_EQ(cluster.call("show_volume <name: 'v0'>").volume().reason(),
+            "no reachable server has space for a new buddy");
+  const DiskId added = cluster.add_server("zone-0").get_disk();
+  cluster.world.run_for(100ms);
+  EXPECT_EQ(DiskId{cluster.request_grant(primary).candidate()}, added);
+}
+
+TEST(PlacementTest, CreationLeavesFloorAndReserveToEmptyBuddies) {
+  FakeCluster cluster(3);
+  EXPECT_EQ(ErrorCode{cluster.create_volumes("v", 4, 45 * kTiB).error_code()}, ErrorCode::kNoSpace);
+  EXPECT_EQ(cluster.get_state().volumes.size(), 0U);
+  ASSERT_EQ(cluster.create_volumes("v", 3, 45 * kTiB).error_message(), "");
+  EXPECT_EQ(ErrorCode{cluster.create_volumes("w", 1).error_code()}, ErrorCode::kNoSpace);
+  EXPECT_EQ(
+      ErrorCode{cluster.call("resize_volume <name: 'v0' size_bytes: {}>", 46 * kTiB).error_code()},
+      ErrorCode::kNoSpace);
+  EXPECT_NE(cluster.request_grant(cluster.get_server(cluster.get_volume().primary)).epoch(), 0U);
+}
+
+TEST(PlacementTest, MovesUnstartedVolumeAwayFromDeadServers) {
+  FakeCluster cluster(3);
+  for (FakeServer& server : cluster.servers) cluster.world.get_network().isolate_host(server.host);
+  for (const char* zone : {"zone-0", "zone-1"}) {
+    cluster.world.schedule(100ms, [&cluster, zone] { cluster.add_server(zone); });
+  }
+  ASSERT_EQ(cluster.create_volumes("v", 1).error_message(), "");
+  EXPECT_TRUE(cluster.get_volume().is_member(cluster.servers.back().get_disk()));
+  EXPECT_EQ(cluster.get_volume().copies.size(), 2U);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing

@@ -1,0 +1,203 @@
+#include <gtest/gtest.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+class ReconfigurationTest : public testing::Test, public SingleVolumeCluster {};
+
+TEST_F(ReconfigurationTest, ReplacedMemberIsRetainedAndNewBuddyJoinsEmptyInThirdZone) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const Copy& retained = *get_volume().find_copy(buddy.get_disk());
+  EXPECT_EQ(retained.coverage, (SequenceRanges{{0, 900}}));
+  EXPECT_EQ(retained.keep_through, 900U);
+  const Copy& joined = *get_volume().find_copy(new_buddy.get_disk());
+  EXPECT_EQ(joined.coverage, (SequenceRanges{{900, kMaxSequence}}));
+  EXPECT_FALSE(joined.is_reserved);
+  EXPECT_NE(new_buddy.description.zone(), primary.description.zone());
+  EXPECT_NE(new_buddy.description.zone(), buddy.description.zone());
+  EXPECT_FALSE(new_buddy.views.at(1).is_buddy_complete());
+  EXPECT_EQ(primary.views.at(1).retained(0), to_integer(buddy.get_disk()));
+}
+
+TEST_F(ReconfigurationTest, RepeatedAttemptGetsSameGrantAndNewAttemptVoidsIt) {
+  const proto::Grant first = request_grant(primary);
+  send(primary, "partner_requests <volume: 1 known_epoch: {} attempt: {}>", get_volume().epoch,
+       first.attempt());
+  EXPECT_EQ(primary.received.grants(0).epoch(), first.epoch());
+  const proto::Grant second = request_grant(primary);
+  EXPECT_FALSE(commit(primary, first, 5));
+  EXPECT_EQ(primary.received.refusals_size(), 1);
+  EXPECT_TRUE(commit(primary, second, 5));
+  EXPECT_TRUE(commit(primary, second, 5));
+  EXPECT_EQ(primary.received.refusals_size(), 0);
+}
+
+TEST_F(ReconfigurationTest, NonMemberGetsViewInsteadOfGrant) {
+  replace_buddy(900);
+  buddy.start();
+  world.run_for(100ms);
+  EXPECT_EQ(request_grant(buddy).epoch(), 0U);
+  EXPECT_EQ(buddy.views.at(1).epoch(), to_integer(get_volume().epoch));
+}
+
+TEST_F(ReconfigurationTest, HoldExcludesOtherMemberUntilAbandoned) {
+  const proto::Grant grant = request_grant(primary);
+  EXPECT_EQ(request_grant(buddy, "reason: REASON_RENEW_PAIR").epoch(), 0U);
+  send(primary, "abandoned_grants <volume: 1 epoch: {}>", grant.epoch());
+  EXPECT_TRUE(request_grant(buddy, "reason: REASON_RENEW_PAIR").is_other_member());
+}
+
+TEST_F(ReconfigurationTest, FailingProposerDoesNotStarveOtherMember) {
+  int round_count = 0;
+  do {
+    ASSERT_LT(++round_count, 50);
+    request_grant(primary);
+  } while (request_grant(buddy, "reason: REASON_RENEW_PAIR").epoch() == 0);
+}
+
+TEST_F(ReconfigurationTest, IssuesNoEpochWhileCommitIsInFlight) {
+  const proto::Grant grant = request_grant(primary);
+  log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
+  EXPECT_FALSE(commit(primary, grant, 5));
+  EXPECT_EQ(request_grant(primary).epoch(), 0U);
+  wait_until([&] { return get_volume().epoch == Epoch{grant.epoch()}; });
+}
+
+TEST_F(ReconfigurationTest, NewLeaderRefusesEarlierLeadersGrant) {
+  const proto::Grant grant = request_grant(primary);
+  replace_leader();
+  EXPECT_FALSE(commit(primary, grant, 5));
+  EXPECT_EQ(primary.received.refusals_size(), 1);
+}
+
+TEST_F(ReconfigurationTest, RestartOfCandidateVoidsGrant) {
+  const proto::Grant grant = request_grant(primary);
+  FakeServer& candidate = get_server(DiskId{grant.candidate()});
+  candidate.stop();
+  candidate.start();
+  world.run_for(100ms);
+  EXPECT_FALSE(commit(primary, grant, 5));
+}
+
+TEST_F(ReconfigurationTest, BuddyYieldsToLivePrimaryButNotToDeadOne) {
+  EXPECT_EQ(request_grant(buddy).epoch(), 0U);
+  world.run_for(5s);
+  world.get_network().isolate_host(primary.host);
+  world.run_for(500ms);
+  EXPECT_NE(request_grant(buddy).epoch(), 0U);
+}
+
+TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLost) {
+  buddy.stop();
+  EXPECT_TRUE(request_grant(primary, "is_restarted: true").is_other_member());
+  ASSERT_EQ(
+      call("set_server_mode <name: '{}' mode: MODE_REMOVED>", buddy.host.get_name()).error_code(),
+      0U);
+  EXPECT_TRUE(primary.views.at(1).is_partner_lost());
+  const proto::Grant grant = request_grant(primary, "is_restarted: true");
+  EXPECT_FALSE(grant.is_other_member());
+  EXPECT_TRUE(commit(primary, grant, 5));
+}
+
+TEST_F(ReconfigurationTest, RenewalFallsBackWhenOtherMemberIsDead) {
+  buddy.stop();
+  world.run_for(10ms);
+  const proto::Grant grant = request_grant(primary, "reason: REASON_RENEW_PAIR");
+  EXPECT_NE(grant.epoch(), 0U);
+  EXPECT_FALSE(grant.is_other_member());
+}
+
+TEST_F(ReconfigurationTest, IncompleteMemberDeposesLivePrimaryOnlyAfterTimeout) {
+  FakeServer& incomplete = replace_buddy(900);
+  const Duration start_time = world.get_time();
+  while (request_grant(incomplete).epoch() == 0) ASSERT_LT(world.get_time() - start_time, 5s);
+  EXPECT_GT(world.get_time() - start_time, 2 * kFailureTimeout);
+}
+
+TEST_F(ReconfigurationTest, IncompleteMemberNeverDeposesSlowPrimary) {
+  FakeServer& incomplete = replace_buddy(900);
+  primary.heartbeat.set_condition(proto::CONDITION_SLOW_DISK);
+  for (int second = 0; second < 10; ++second) {
+    world.run_for(1s);
+    EXPECT_EQ(request_grant(incomplete).epoch(), 0U);
+  }
+}
+
+TEST_F(ReconfigurationTest, IncompleteSurvivorWaitsForRetainedCopyThatCoversItsGap) {
+  FakeServer& incomplete = replace_buddy(900);
+  primary.stop();
+  EXPECT_EQ(request_grant(incomplete).epoch(), 0U);
+  EXPECT_EQ(call("get_status <>").status().volumes().unavailable(), 1U);
+  buddy.start();
+  world.run_for(100ms);
+  const proto::Grant grant = request_grant(incomplete);
+  EXPECT_EQ(DiskId{grant.candidate()}, buddy.get_disk());
+  EXPECT_EQ(grant.keep_through(), 900U);
+  ASSERT_TRUE(commit(incomplete, grant, 1500));
+  EXPECT_EQ(get_volume().find_copy(buddy.get_disk())->coverage,
+            (SequenceRanges{{0, 900}, {1500, kMaxSequence}}));
+}
+
+TEST_F(ReconfigurationTest, FlappingReusesRetainedCopies) {
+  for (Sequence sequence = 100; sequence <= 1000; sequence += 100) {
+    FakeServer& old_buddy = get_server(get_volume().buddy);
+    replace_buddy(sequence);
+    old_buddy.start();
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(get_volume().copies.size(), 3U);
+}
+
+TEST_F(ReconfigurationTest, TokenBucketLimitsReplacementsOfSlowMember) {
+  buddy.heartbeat.set_condition(proto::CONDITION_SLOW_DISK);
+  world.run_for(300ms);
+  for (int count = 0; count < 10; ++count) EXPECT_NE(request_grant(primary).epoch(), 0U);
+  EXPECT_EQ(request_grant(primary).epoch(), 0U);
+  buddy.stop();
+  world.run_for(10ms);
+  EXPECT_NE(request_grant(primary).epoch(), 0U);
+}
+
+TEST_F(ReconfigurationTest, WaitPolicyRefusesReplacement) {
+  call("update_settings <recovery_policy: POLICY_WAIT_FOR_BUDDY server_wait_seconds: 3>");
+  buddy.stop();
+  EXPECT_EQ(request_grant(primary).epoch(), 0U);
+  world.run_for(3s);
+  EXPECT_NE(request_grant(primary).epoch(), 0U);
+}
+
+TEST_F(ReconfigurationTest, UnrecordedCopyIsReleasedOnlyAfterItsGrantIsVoid) {
+  const proto::Grant grant = request_grant(primary);
+  FakeServer& candidate = get_server(DiskId{grant.candidate()});
+  send(candidate, "copy_reports <volume: 1> copy_reports <volume: 99>");
+  EXPECT_EQ(candidate.received.releases_size(), 0);
+  wait_until([&] { return !candidate.received.releases().empty(); });
+  ASSERT_EQ(candidate.received.releases_size(), 1);
+  EXPECT_GT(candidate.received.releases(0).number(), grant.epoch());
+  EXPECT_FALSE(commit(primary, grant, 5));
+}
+
+TEST_F(ReconfigurationTest, FillResultCountsOnlyUnderItsOwnLeaderAndThenReleasesRetainedCopy) {
+  call("update_settings <server_wait_seconds: 0 outage_wait_seconds: 0>");
+  FakeServer& target = replace_buddy(900);
+  const auto await_fill_number = [&] {
+    wait_until([&] { return !primary.received.fill_orders().empty(); });
+    return primary.received.fill_orders(0).number();
+  };
+  const uint64_t old_number = await_fill_number();
+  primary.received.Clear();
+  replace_leader();
+  send(target, "fill_results <volume: 1 number: {}>", old_number);
+  EXPECT_FALSE(get_volume().is_complete(target.get_disk()));
+
+  send(target, "fill_results <volume: 1 number: {} durable_position: 77>", await_fill_number());
+  EXPECT_TRUE(primary.views.at(1).is_buddy_complete());
+  EXPECT_EQ(get_state().disks.find(target.get_disk())->position, 77U);
+  wait_until([&] { return get_volume().copies.size() == 2; });
+  EXPECT_EQ(get_state().disks.find(buddy.get_disk())->reserved_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing
