@@ -44,7 +44,9 @@ void CopyReporter::maintain() {
     report.set_stored_bytes(copy.stored_bytes);
     report.set_promise(to_integer(copy.promise));
     report.set_last_sequence(copy.get_last_sequence());
-    if (const VolumeView* view = find_view_(volume)) encode_view(*view, *report.mutable_view());
+    const auto replica = replicas_.get_replicas().find(volume);
+    if (replica == replicas_.get_replicas().end()) continue;
+    encode_view(replica->second.get_view(), *report.mutable_view());
   }
   reported_bytes_ = std::move(current_bytes);
 }

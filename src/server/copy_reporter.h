@@ -1,10 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "replication/replica_host.h"
-#include "replication/volume_view.h"
+#include "replication/replica_table.h"
 
 namespace buddy {
 
@@ -12,18 +11,15 @@ namespace buddy {
 // failover.
 class CopyReporter {
  public:
-  // Returns null for a volume without a replica.
-  using ViewFinder = std::function<const VolumeView*(VolumeId)>;
-
-  CopyReporter(ReplicaHost& host, ViewFinder find_view)
-      : host_(host), find_view_(std::move(find_view)) {}
+  CopyReporter(ReplicaHost& host, const ReplicaTable& replicas)
+      : host_(host), replicas_(replicas) {}
 
   // Call every kHeartbeatInterval.
   void maintain();
 
  private:
   ReplicaHost& host_;
-  ViewFinder find_view_;
+  const ReplicaTable& replicas_;
   uint64_t session_ = 0;
   MonotonicTime next_report_time_{};
   MonotonicTime next_full_report_time_{};

@@ -34,11 +34,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       fill_sender_({*this, options.credential, addresses_, statistics_}),
       fill_receiver_(*this, congestion_),
       scrubber_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
-      copy_reporter_(*this,
-                     [this](VolumeId volume) {
-                       const Replica* replica = replicas_.find_replica(volume);
-                       return replica != nullptr ? &replica->get_view() : nullptr;
-                     }),
+      copy_reporter_(*this, replicas_),
       acceptor_(runtime, options.credential,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
                   route_connection(std::move(connection), frame);
