@@ -1,0 +1,251 @@
+// Failures reported for similar systems: storms, needless full copies and recovery that never ends.
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+using RecoveryLoadTest = ScenarioTest;
+
+constexpr std::array kCatchUpSteps = {ProtocolStep::kDirective,     ProtocolStep::kGrant,
+                                      ProtocolStep::kPrepare,       ProtocolStep::kPrepareReply,
+                                      ProtocolStep::kCommitRequest, ProtocolStep::kView,
+                                      ProtocolStep::kFillOrder,     ProtocolStep::kFillData,
+                                      ProtocolStep::kFillResult,    ProtocolStep::kRelease};
+
+TEST_F(RecoveryLoadTest, CrashLoopKeepsCopyProgressAndRecoveryCanBePaused) {
+  start_cluster(make_options(kShortWaitSeconds));
+  SimulatedServer& target = replace_buddy();
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+  for (SimulatedServer* server : {old_primary, &target, old_primary, &target}) {
+    cluster->crash_server(*server);
+    server->start();
+    cluster->run_for(1s);
+  }
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->run_for(5s);
+  const uint64_t paused_bytes = cluster->get_fill_bytes();
+  cluster->run_for(20s);
+  EXPECT_EQ(cluster->get_fill_bytes(), paused_bytes);
+
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
+  ASSERT_TRUE(wait_until_synchronized());
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes * 5 / 4);
+}
+
+TEST_F(RecoveryLoadTest, SaturatedLinkCausesBackPressureAndNoReconfiguration) {
+  start_cluster();
+  const Epoch epoch = get_epoch();
+  get_network().get_link(old_primary->get_host(), old_buddy->get_host()).conditions = {
+      .bytes_per_second = 50'000'000 / 8};
+  for (uint64_t index = 0; index < 16; ++index) {
+    get_client().submit_request(volume, VolumeHistory::Kind::kWrite, index * kMiB / kSectorBytes,
+                                kMiB / kSectorBytes);
+  }
+  ASSERT_TRUE(cluster->write_blocks(volume, 16 * kMiB / kBlockBytes - 1));
+  EXPECT_EQ(get_counter("client.error"), 0U);
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(RecoveryLoadTest, RepeatedlyPausedServerDoesNotEvictItsPeer) {
+  start_cluster();
+  const uint64_t initial_count = get_counter("control.configuration");
+  for (int round = 0; round < 20; ++round) {
+    cluster->record_fault("pause", old_buddy->get_name());
+    old_buddy->get_host().pause();
+    ASSERT_TRUE(cluster->write_blocks(volume, round));
+    cluster->run_for(900ms);
+    old_buddy->get_host().resume();
+    cluster->run_for(300ms);
+    ASSERT_TRUE(is_member(*old_primary));
+  }
+  EXPECT_LE(get_counter("control.configuration") - initial_count, 12U);
+  expect_convergence();
+}
+
+TEST_F(RecoveryLoadTest, CatchUpConvergesAfterCrashAtEveryStep) {
+  for (const ProtocolStep step : kCatchUpSteps) {
+    for (const bool is_source : {true, false}) {
+      SCOPED_TRACE(fmt::format("step {}, source {}", step, is_source));
+      start_cluster();
+      replace_buddy();
+      get_network().heal_partitions();
+      ASSERT_TRUE(cluster->run_until_step(step));
+      cluster->crash_server(is_source ? *old_primary : *old_buddy);
+      cluster->run_for(1s);
+      expect_convergence();
+      EXPECT_LE(get_counter("control.configuration"), 8U);
+    }
+  }
+}
+
+TEST_F(RecoveryLoadTest, FailingDiskIsNoTargetAndVolumeHealsElsewhere) {
+  start_cluster(make_options(kShortWaitSeconds));
+  set_disk_conditions(*old_buddy, {.error_probability = 1});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  ASSERT_TRUE(wait_until_synchronized());
+  const Epoch epoch = get_epoch();
+  cluster->run_for(2min);
+  EXPECT_FALSE(is_member(*old_buddy));
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(RecoveryLoadTest, RepairDrainAndRebalanceTogetherComeToRest) {
+  ClusterOptions options = make_options(kShortWaitSeconds, /*server_count=*/6);
+  options.settings.set_is_rebalance_enabled(true);
+  start_cluster(options);
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(cluster->write_blocks(cluster->create_volume(500 * kGiB), 0, 4));
+  }
+  replace_buddy();
+  ASSERT_TRUE(set_mode(*old_primary, proto::MODE_DRAINING));
+  cluster->add_server();
+  cluster->run_for(20s);
+  expect_convergence();
+  cluster->run_for(4min);
+  const uint64_t change_count = get_counter("control.volume_change");
+  cluster->run_for(2min);
+  EXPECT_EQ(get_counter("control.volume_change"), change_count);
+  EXPECT_EQ(find_copy(*old_primary), nullptr);
+}
+
+TEST_F(RecoveryLoadTest, BuddyThatReturnsMidCopyIsUsedIfCheaper) {
+  for (const uint64_t percent : {1, 50, 99}) {
+    SCOPED_TRACE(percent);
+    start_cluster(make_options(kShortWaitSeconds));
+    replace_buddy();
+    ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes * percent / 100));
+    expect_convergence();
+    // The copy continues through the reconnection and the hold-down.
+    EXPECT_LE(cluster->get_fill_bytes(), std::min(kPrefilledBytes * percent / 100 + 4 * kSlowBudget,
+                                                  kPrefilledBytes * 11 / 10));
+  }
+}
+
+TEST_F(RecoveryLoadTest, OutageJustOverTheWaitCausesNoCliff) {
+  constexpr uint32_t kWaitSeconds = 20;
+  const auto measure_outage = [&](Duration duration, bool is_announced) {
+    start_cluster(make_options(kWaitSeconds));
+    EXPECT_TRUE(!is_announced || set_mode(*old_buddy, proto::MODE_MAINTENANCE));
+    cluster->isolate_process(*old_buddy);
+    submit_write(3);
+    cluster->run_for(duration);
+    get_network().heal_partitions();
+    cluster->run_for(5s);
+    EXPECT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+    expect_convergence();
+    return cluster->get_fill_bytes();
+  };
+  EXPECT_LT(measure_outage(18s, /*is_announced=*/false), kPrefilledBytes / 4);
+  EXPECT_LT(measure_outage(22s, /*is_announced=*/false), kPrefilledBytes * 3 / 4);
+  EXPECT_LT(measure_outage(60s, /*is_announced=*/false), kPrefilledBytes * 11 / 10);
+  EXPECT_LT(measure_outage(60s, /*is_announced=*/true), kPrefilledBytes / 4);
+}
+
+TEST_F(RecoveryLoadTest, CatchUpResumesAfterPowerLossOfSourceAndTarget) {
+  constexpr uint64_t kChangedBytes = kPrefilledBytes / 2;
+  start_cluster();
+  replace_buddy();
+  ASSERT_TRUE(cluster->write_blocks(volume, 0, kChangedBytes / kBlockBytes));
+  get_network().heal_partitions();
+  for (SimulatedServer* server : {old_primary, old_buddy}) {
+    ASSERT_TRUE(wait_for_fill_bytes(cluster->get_fill_bytes() + kChangedBytes / 3));
+    cluster->crash_server(*server);
+    server->start();
+  }
+  expect_convergence();
+  EXPECT_LT(cluster->get_fill_bytes(), kChangedBytes * 5 / 4);
+}
+
+TEST_F(RecoveryLoadTest, ReturningBuddyRestoresTwoCopiesBeforeDrainFinishes) {
+  start_cluster(make_options(900, /*server_count=*/5));
+  replace_buddy();
+  ASSERT_TRUE(set_mode(*old_primary, proto::MODE_DRAINING));
+  cluster->run_for(1s);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] {
+    const Copy* copy = find_copy(*old_buddy);
+    return copy != nullptr && copy->coverage.is_complete();
+  }));
+  EXPECT_NE(find_copy(*old_primary), nullptr);
+  EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_primary) == nullptr; }));
+  expect_convergence();
+}
+
+TEST_F(RecoveryLoadTest, CopyFinishesDespiteConnectionResets) {
+  start_cluster(make_options(kShortWaitSeconds));
+  const SimulatedServer& target = replace_buddy();
+  for (int round = 0; round < 30 && !cluster->is_synchronized(volume); ++round) {
+    get_network().reset_connections(old_primary->get_host(), &target.get_host());
+    cluster->run_for(2s);
+  }
+  EXPECT_TRUE(cluster->is_synchronized(volume));
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes * 5 / 4);
+}
+
+TEST_F(RecoveryLoadTest, BudgetIsNotGrantedTwiceAcrossLeaderChanges) {
+  start_cluster(make_options(kShortWaitSeconds));
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(cluster->write_blocks(cluster->create_volume(), 0, kPrefilledBlocks));
+  }
+  replace_buddy();
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(wait_for_fill_bytes(cluster->get_fill_bytes() + kPrefilledBytes / 4));
+    SimulatedController* leader = cluster->find_leader();
+    ASSERT_NE(leader, nullptr);
+    leader->kill();
+    cluster->run_for(1s);
+    leader->start();
+  }
+  EXPECT_TRUE(wait_until_synchronized());
+  expect_convergence();
+}
+
+TEST_F(RecoveryLoadTest, CopyFinishesAfterItsFinalMessagesAreLost) {
+  start_cluster(make_options(kShortWaitSeconds));
+  const SimulatedServer& target = replace_buddy();
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillResult));
+    get_network().reset_connections(target.get_host());
+  }
+  EXPECT_TRUE(wait_until_synchronized());
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes * 11 / 10);
+  expect_convergence();
+}
+
+TEST_F(RecoveryLoadTest, QueuedCopyIsPlannedAgainWhenItsTargetDies) {
+  start_cluster(make_options(kShortWaitSeconds));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  SimulatedServer& target = replace_buddy();
+  cluster->run_for(10s);
+  cluster->crash_server(target);
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
+  EXPECT_TRUE(wait_until_synchronized());
+  EXPECT_FALSE(is_member(target));
+}
+
+TEST_F(RecoveryLoadTest, RepeatedDrainRequestsSelectOneTarget) {
+  start_cluster(make_options(900, /*server_count=*/6));
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+    if (round == 3) cluster->find_leader()->kill();
+    cluster->run_for(500ms);
+    EXPECT_LE(cluster->get_volume(volume).copies.size(), 3U);
+  }
+  EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes * 5 / 4);
+}
+
+TEST_F(RecoveryLoadTest, RepairStartsWhenCapacityIsAddedLater) {
+  start_cluster(make_options(kShortWaitSeconds, /*server_count=*/2));
+  cluster->crash_server(*old_buddy);
+  EXPECT_FALSE(cluster->write_blocks(volume, 3));
+  cluster->run_for(2min);
+  const SimulatedServer& added = cluster->add_server();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_TRUE(wait_until_synchronized());
+  EXPECT_TRUE(is_member(added));
+}
+
+}  // namespace
+}  // namespace buddy

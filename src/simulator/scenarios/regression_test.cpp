@@ -1,0 +1,93 @@
+// Bugs that random schedules found. journal/simulator.md explains each.
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+using RegressionTest = ScenarioTest;
+
+TEST_F(RegressionTest, BlockStatusCoversPartialLastBlock) {
+  start_cluster(make_options(), kGiB + kSectorBytes);
+  EXPECT_TRUE(
+      cluster->execute_io(volume, VolumeHistory::Kind::kBlockStatus, kGiB / kSectorBytes, 1));
+}
+
+TEST_F(RegressionTest, RetainedCopyInMaintenanceIsCandidateOfLastResort) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  SimulatedServer& new_buddy = replace_buddy();
+  get_network().heal_partitions();
+  cluster->crash_server(new_buddy);
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskIsCandidateOfLastResort) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  cluster->crash_server(get_buddy());
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
+  start_cluster();
+  LinkConditions& conditions =
+      get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions;
+  // The delay grows gradually, so the buddy is never silent for a failure timeout.
+  for (Duration delay = 100ms; delay <= 900ms; delay += 100ms) {
+    conditions = {.minimum_delay = delay, .maximum_delay = delay};
+    cluster->run_for(1s);
+  }
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_FALSE(is_member(*old_buddy));
+}
+
+TEST_F(RegressionTest, CopiesOnTwoLoopsOfOneServerCountAsOne) {
+  ClusterOptions options = make_options();
+  options.loop_count = 2;
+  start_cluster(options);
+  const ClusterState& state = cluster->get_state();
+  Volume record = cluster->get_volume(volume);
+  for (const DiskId disk : state.disks.find(record.primary)->server->disks) {
+    if (disk != record.primary) record.copies.push_back({disk, SequenceRanges::make_complete()});
+  }
+  const DiskId retained = std::exchange(record.buddy, record.copies.back().disk);
+  EXPECT_FALSE(state.is_releasable(record, retained));
+}
+
+TEST_F(RegressionTest, DeposedLeaderDoesNotDenyNewVolume) {
+  start_cluster();
+  const SimulatedController& deposed = *cluster->find_leader();
+  for (const SimulatedController& controller : cluster->get_controllers()) {
+    if (&controller != &deposed) partition_processes(get_client(), controller);
+  }
+  cluster->get_log().set_reachable(deposed.get_host(), false);
+  cluster->run_for(2s);
+  const Result<> result = cluster->attach_volume(cluster->create_volume());
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(is_retryable(result.error().code)) << result.error().message;
+}
+
+TEST_F(RegressionTest, StoreWithDamagedMetadataIsReplacedWithoutRestart) {
+  ClusterOptions options = make_options();
+  options.capacity_bytes = 32 * kMiB;
+  options.cache_bytes = 256 * kKiB;
+  start_cluster(options, kPrefilledBytes);
+  const DiskId disk = cluster->get_volume(volume).primary;
+  cluster->run_for(10s);
+  // The restart empties the cache of index pages.
+  cluster->crash_server(*old_primary);
+  old_primary->start();
+  cluster->run_for(100ms);
+  cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  cluster->corrupt_disk(*old_primary, /*block_count=*/10'000, /*is_client_data_only=*/false);
+  EXPECT_TRUE(
+      cluster->run_until([&] { return cluster->get_state().disks.find(disk)->is_lost; }, 5min));
+  expect_convergence();
+}
+
+}  // namespace
+}  // namespace buddy

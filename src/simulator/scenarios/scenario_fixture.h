@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdlib>
+#include <optional>
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulated_cluster.h"
+
+namespace buddy {
+
+// A cluster with one prefilled volume. Every checker runs throughout, so a scenario needs to assert
+// only what is specific to it. Set BUDDY_SIMULATOR_VERBOSE to print the trace.
+class ScenarioTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kPrefilledBlocks = 256;
+  static constexpr uint64_t kPrefilledBytes = kPrefilledBlocks * kBlockBytes;
+  // A full copy takes a little over 8 s at this rate.
+  static constexpr uint64_t kSlowBudget = kPrefilledBytes / 8;
+  static constexpr uint32_t kShortWaitSeconds = 5;
+
+  void TearDown() override { expect_no_violation(); }
+
+  // With `wait_seconds`, an absent copy is replaced by a full copy after that time.
+  static ClusterOptions make_options(uint32_t wait_seconds = 900, uint32_t server_count = 4) {
+    ClusterOptions options{.server_count = server_count};
+    options.settings.set_server_bytes_per_second(kSlowBudget);
+    options.settings.set_server_wait_seconds(wait_seconds);
+    options.settings.set_outage_wait_seconds(wait_seconds);
+    options.settings.set_hold_down_seconds(1);
+    options.settings.set_max_hold_down_seconds(2);
+    options.settings.set_is_rebalance_enabled(false);
+    return options;
+  }
+
+  // Replaces the previous cluster, if any.
+  void start_cluster(ClusterOptions options = make_options(), uint64_t size_bytes = kGiB) {
+    expect_no_violation();
+    options.is_verbose = std::getenv("BUDDY_SIMULATOR_VERBOSE") != nullptr;
+    cluster.emplace(std::move(options));
+    volume = cluster->create_volume(size_bytes);
+    EXPECT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+    old_primary = &get_primary();
+    old_buddy = &get_buddy();
+  }
+
+  SimulatedServer& get_primary() { return cluster->get_pair(volume).primary; }
+  SimulatedServer& get_buddy() { return cluster->get_pair(volume).buddy; }
+  Epoch get_epoch() { return cluster->get_volume(volume).epoch; }
+  SimulatedClient& get_client(size_t index = 0) { return cluster->get_clients()[index]; }
+  SimulatedNetwork& get_network() { return cluster->get_network(); }
+  uint64_t get_counter(const std::string& name) {
+    return cluster->get_observations().counters[name];
+  }
+
+  bool is_member(const SimulatedServer& server) {
+    return &get_primary() == &server || &get_buddy() == &server;
+  }
+  const Copy* find_copy(const SimulatedServer& server) {
+    for (const Copy& copy : cluster->get_volume(volume).copies) {
+      if (&cluster->get_server(copy.disk) == &server) return &copy;
+    }
+    return nullptr;
+  }
+
+  // Cuts off the buddy, writes block 3 through its replacement, and returns that one.
+  SimulatedServer& replace_buddy() {
+    SimulatedServer& absent = get_buddy();
+    cluster->isolate_process(absent);
+    EXPECT_TRUE(cluster->write_blocks(volume, 3));
+    EXPECT_FALSE(is_member(absent));
+    return get_buddy();
+  }
+
+  void partition_processes(const SimulatedProcess& first, const SimulatedProcess& second) {
+    cluster->record_fault("partition", first.get_name());
+    get_network().partition_hosts(first.get_host(), second.get_host());
+  }
+
+  void isolate_from_controllers(const SimulatedProcess& process) {
+    for (const auto& controller : cluster->get_controllers()) {
+      partition_processes(process, controller);
+    }
+  }
+
+  void set_disk_conditions(const SimulatedServer& server, const DiskConditions& conditions) {
+    cluster->record_fault("disk_conditions", server.get_name());
+    server.get_host().get_disk().set_conditions(conditions);
+  }
+
+  // Submits a request for one block without waiting for it.
+  void submit_request(VolumeHistory::Kind kind, uint64_t block) {
+    get_client().submit_request(volume, kind, block * kSectorsPerBlock, kSectorsPerBlock);
+  }
+  void submit_write(uint64_t block) { submit_request(VolumeHistory::Kind::kWrite, block); }
+
+  [[nodiscard]] bool wait_for_fill_bytes(uint64_t total_bytes) {
+    return cluster->run_until([&] { return cluster->get_fill_bytes() >= total_bytes; });
+  }
+  [[nodiscard]] bool wait_until_synchronized(Duration timeout = 60s) {
+    return cluster->run_until([&] { return cluster->is_synchronized(volume); }, timeout);
+  }
+  [[nodiscard]] bool set_mode(const SimulatedServer& server, proto::ServerMode mode) {
+    return cluster->execute_request(make_mode_request(server.get_name(), mode)).has_value();
+  }
+
+  // Ends every partition, starts every process, and requires two complete and correct copies.
+  void expect_convergence() {
+    get_network().heal_partitions();
+    for (SimulatedProcess* process : cluster->list_processes()) process->start();
+    static_cast<void>(cluster->verify_convergence());
+    expect_no_violation();
+  }
+
+  void expect_no_violation() {
+    if (cluster && !cluster->get_verdict()) ADD_FAILURE() << cluster->get_verdict().error().message;
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  VolumeId volume{};
+  SimulatedServer* old_primary = nullptr;
+  SimulatedServer* old_buddy = nullptr;
+};
+
+}  // namespace buddy
