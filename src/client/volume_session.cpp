@@ -93,9 +93,11 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   if (!route_ || queue_.is_empty()) return false;
   start_ready_parts();
 
-  // Without a controller, only the buddy can tell where a deposed primary's volume is now.
-  const bool is_route_lost = last_refusal_ == ReplyStatus::kNotPrimary &&
-                             retry_delay_ == kMaxRetryDelay && !context_.directory.has_session();
+  // A primary that is cut off from the controllers may not know that it is deposed, that its
+  // configuration is committed, or that the volume has grown. The buddy can then take over.
+  const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
+                          (last_refusal_ == ReplyStatus::kUnavailable && is_attached_);
+  const bool is_route_lost = is_refused && retry_delay_ == kMaxRetryDelay;
   const ServerLink* primary = route_->get_primary();
   if (primary != nullptr && (primary->is_unreachable() || is_route_lost)) {
     route_->request_handover(now, generation_, connection_number_);

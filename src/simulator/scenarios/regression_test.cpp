@@ -45,6 +45,16 @@ TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
   EXPECT_FALSE(is_member(*old_buddy));
 }
 
+TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
+  start_cluster();
+  cluster->crash_server(*old_buddy);
+  old_buddy->start();
+  const Epoch epoch = get_epoch();
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
+  isolate_from_controllers(get_primary());
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+}
+
 TEST_F(RegressionTest, CopiesOnTwoLoopsOfOneServerCountAsOne) {
   ClusterOptions options = make_options();
   options.loop_count = 2;
