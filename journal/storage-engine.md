@@ -74,3 +74,27 @@ failure no operation resumes, so there are no error paths to get wrong.
 - The first garbage allowance (half the live data plus up to 4 GiB) let a 2 GiB volume occupy
   6.2 GiB, for 1.28 bytes written per byte. Two copies of 20 GiB would not have fitted the test disk,
   so it is now a third plus up to 2 GiB.
+
+## First figures
+
+`store_benchmark --seconds 3`, one store, a 2 GiB volume and 150 copies, with the first garbage
+allowance, at a load average of about 6. The probe is a second volume that writes 4 KiB every 2 ms.
+CPU is user plus system time per request.
+
+| workload | rate | p99 | probe p99 | CPU |
+| --- | --- | --- | --- | --- |
+| 4 KiB random write, depth 1 | 4,949/s, p50 0.17 ms | 1.2 ms | | 170 us (polling) |
+| 4 KiB random write, depth 128, while cleaning | 100,061/s | 4.0 ms | 6.4 ms | 3.8 + 2.4 us |
+| 256 KiB sequential write, depth 16, new file | 953 MiB/s | 5.4 ms | 6.9 ms | 158 us |
+| the same over used segments | 1,281 MiB/s | 4.6 ms | 7.2 ms | 116 us |
+| 4 KiB random read, depth 128 | 108,933/s | 2.6 ms | 5.4 ms | 3.8 + 5.0 us |
+| 256 KiB sequential read, depth 16 | 1,484 MiB/s | 4.0 ms | 82 ms | 81 us |
+| the same after random overwrites | 394 MiB/s | 19 ms | 28 ms | 633 us |
+
+A restart with 144 MiB of log took 0.10 s, and peak memory was 29 MiB. At a load average above 140,
+the random writes reached 44,267/s, and a restart with 266 MiB of log took 0.76 s.
+
+The only 20 GiB run was at a load average of 100 to 600, before pacing: 15,837 and then 7,538
+writes/s, 1.9 bytes written per byte, and a file of 32.8 GiB. It says nothing about the rate on a
+quiet machine. The probe misses 5 ms beside every saturating load, and the 82 ms beside sequential
+reads is unexplained.

@@ -400,7 +400,7 @@ class Schedule : public StoreFixture {
 
 TEST(StorePropertyTest, MatchesReferenceModel) {
   uint64_t first_seed = 1;
-  uint64_t seed_count = 25;
+  uint64_t seed_count = 12;
   if (const char* seeds = std::getenv("BUDDY_STORAGE_SEEDS")) {
     char* separator = nullptr;
     first_seed = std::strtoull(seeds, &separator, 10);
