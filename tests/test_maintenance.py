@@ -34,17 +34,16 @@ def test_drained_server_can_be_destroyed(cluster):
 
 
 def test_maintenance_waits_for_the_server_instead_of_copying(cluster):
-    cluster.run("settings", "set", "server_wait_seconds=1", "outage_wait_seconds=1")
+    cluster.run("settings", "set", "server_wait_seconds=8", "outage_wait_seconds=8",
+                "hold_down_seconds=2")
     with VerifiedLoad(cluster, create_volumes(cluster, 6)) as load:
         name = cluster.get_volume("disk0")["primary"]
         cluster.run("server-admin", "maintenance", name)
         cluster.stop(name)
         load.wait_for_progress()
-        wait_until(lambda: cluster.get_servers()[name]["absent_seconds"] > 5, "the waits pass")
+        wait_until(lambda: cluster.get_servers()[name]["absent_seconds"] > 11, "the waits pass")
         assert name in cluster.run("volume", "show", "disk0").stdout
         cluster.start(name)
-        wait_until(lambda: cluster.get_servers()[name]["state"] == "up", "the server is back")
-        assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
         cluster.run("server-admin", "activate", name)
         cluster.wait_until_healthy()
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0

@@ -96,6 +96,12 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   if (previous.availability == Availability::kStable) {
     entry.absence_time = status.is_reachable ? now : status.change_time;
   }
+  // The ordinary wait starts when maintenance ends, or the hold-down would already be past it.
+  const bool is_in_maintenance = disk.server->mode == proto::MODE_MAINTENANCE;
+  if (std::exchange(entry.is_in_maintenance, is_in_maintenance) && !is_in_maintenance &&
+      previous.availability != Availability::kExpired) {
+    entry.absence_time = now;
+  }
 
   DiskAvailability& result = entry.availability;
   result.is_readable = status.is_reachable && status.has_session && !is_failed;

@@ -61,6 +61,7 @@ class AvailabilityTracker {
     MonotonicTime deadline;
     // The last update that found the disk reachable but in a bad condition.
     std::optional<MonotonicTime> bad_condition_time;
+    bool is_in_maintenance = false;
   };
 
   const Entry& get_entry(DiskId disk) const;
