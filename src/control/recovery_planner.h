@@ -82,8 +82,8 @@ class RecoveryContext {
   // The space counts at once, and on_volume_changed follows. False if busy or out of space.
   virtual bool reserve_copy(VolumeId volume, DiskId disk) = 0;
   // Durably clears the copy's record, voids the fills and the grant that name it, then sends the
-  // Release. False if busy or not ClusterState::is_releasable. The disk need not be reachable: the core
-  // releases every reported copy that has no record.
+  // Release. False if busy or not ClusterState::is_releasable. The disk need not be reachable: the
+  // core releases every reported copy that has no record.
   virtual bool release_copy(VolumeId volume, DiskId disk) = 0;
 
   // Numbers and sends a FillOrder, completing keep_through, is_sole_source and repair_sources. It

@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kDamageRetryInterval = 1s;
 constexpr Duration kAppendTimeout = 5s;
+constexpr Duration kRepeatWindow = 30s;
 constexpr Duration kSnapshotSliceInterval = 2ms;
 constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
 
@@ -149,6 +150,7 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   // Takeovers that are replayed from the past say nothing about the present.
   if (record.has_takeover() && state.term > get_highest_seen_term()) {
     takeover_policy_.record_contention(runtime_.get_time());
+    if (record.takeover().is_repeated()) takeover_policy_.record_return(runtime_.get_time());
   }
   if (contains_position(state, position_file_.get_position())) {
     position_file_.set_position(get_log_position(state));
@@ -187,6 +189,8 @@ void ReplicatedLog::take_over() {
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());
+  queued.record.mutable_takeover()->set_is_repeated(
+      append_count_ > 0 && runtime_.get_time() - confirmation_time_ < kRepeatWindow);
   if (state.log_index == 0 && !options_.is_restore_mode) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);

@@ -52,6 +52,18 @@ TEST_F(ReplicatedLogTest, SlowLogCausesFewTakeovers) {
   EXPECT_LE(log.get_state().head.term, 5U);
 }
 
+TEST_F(ReplicatedLogTest, TakeoversEndWhenEveryNewLeaderStallsAtFirst) {
+  for (bool has_changed = true; has_changed;) {
+    const uint64_t term = get_state().term;
+    ASSERT_LT(term, 20U);
+    SimulatedHost& host = *controller_hosts[get_leader()];
+    host.pause();
+    world.schedule(4s, [&host] { host.resume(); });
+    const auto has_new_leader = [&] { return find_leader() && get_state().term > term; };
+    has_changed = world.run_until(has_new_leader, 10s);
+  }
+}
+
 TEST_F(ReplicatedLogTest, AppendsOfUnknownOutcomeApplyOnce) {
   log.set_conditions({.error_probability = 0.2});
   for (int index = 0; index < 20; ++index) {

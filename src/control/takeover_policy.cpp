@@ -17,6 +17,20 @@ constexpr Duration kSilenceWindow = 30s;
 constexpr int kSilenceFactor = 3;
 // Leaves room for a reconfiguration within the stall bound.
 constexpr Duration kMaxTimeout = 3s;
+// The timeout doubles with each return in the window after the first, up to this many.
+constexpr Duration kReturnWindow = 2min;
+constexpr size_t kMaxReturnCount = 6;
+
+// Drops the events before `start_time`. Returns kSilenceTimeout, doubled for each remaining event
+// after the first `free_count`.
+Duration get_doubled_timeout(std::deque<MonotonicTime>& event_times, MonotonicTime start_time,
+                             size_t free_count, size_t max_count) {
+  while (!event_times.empty() &&
+         (event_times.front() < start_time || event_times.size() > max_count)) {
+    event_times.pop_front();
+  }
+  return kSilenceTimeout * (1 << (std::max(event_times.size(), free_count) - free_count));
+}
 
 }  // namespace
 
@@ -31,7 +45,6 @@ void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
 
 void TakeoverPolicy::record_contention(MonotonicTime now) {
   contention_times_.push_back(now);
-  if (contention_times_.size() > kMaxContentionCount) contention_times_.pop_front();
   isolation_start_time_.reset();
 }
 
@@ -52,13 +65,13 @@ bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own
 }
 
 Duration TakeoverPolicy::get_timeout(MonotonicTime now) {
-  while (!contention_times_.empty() && now - contention_times_.front() > kContentionWindow) {
-    contention_times_.pop_front();
-  }
-  const size_t doubling_count = std::max<size_t>(contention_times_.size(), 2) - 2;
-  const Duration timeout =
-      std::max(kSilenceTimeout * (1 << doubling_count), kSilenceFactor * longest_silence_);
-  return std::min(timeout, kMaxTimeout) + kStaggerInterval * controller_index_;
+  const Duration timeout = std::max(
+      get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
+      kSilenceFactor * longest_silence_);
+  const Duration overload_timeout =
+      get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);
+  return std::max(std::min(timeout, kMaxTimeout), overload_timeout) +
+         kStaggerInterval * controller_index_;
 }
 
 }  // namespace buddy

@@ -21,6 +21,9 @@ class TakeoverPolicy {
   // The term has changed, or a takeover has failed. Repeated ones lengthen the timeout, so that a
   // slow log or an overloaded leader does not cause endless takeovers.
   void record_contention(MonotonicTime now);
+  // A deposed leader has taken over again. Many such returns mean that every leader is overloaded,
+  // and lengthen the timeout beyond its usual maximum until one has time to catch up.
+  void record_return(MonotonicTime now) { return_times_.push_back(now); }
 
   // A read between the two times has found the head unchanged.
   bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now);
@@ -37,6 +40,7 @@ class TakeoverPolicy {
   Duration longest_silence_{};
   MonotonicTime longest_silence_expiry_time_{};
   std::deque<MonotonicTime> contention_times_;
+  std::deque<MonotonicTime> return_times_;
   std::optional<MonotonicTime> isolation_start_time_;
 };
 
