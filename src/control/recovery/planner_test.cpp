@@ -324,6 +324,18 @@ TEST_F(PlannerTest, AdmitsAFewFullCopiesAtATime) {
   EXPECT_NEAR(status.recopy().seconds_to_heal(), 21.0 * kVolumeBytes / (92 * kMiB), 1);
 }
 
+TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
+  state.disks[kB].reserved_bytes = 50 * kTiB;
+  run_for(31s);
+  commit_directive(kA, kB, 100);
+  finish_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  state.disks[kB].reserved_bytes = 0;
+  reconfigure(volume_, kB, kC, 100);
+  run_for(1min);
+  EXPECT_TRUE(is_at_rest());
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
+}
+
 TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
   volume_.preferred_zone = state.disks[kB].server->zone;
   run_for(31s);
