@@ -132,6 +132,8 @@ class SimulateFleetCommand : public Command {
     options.add("--set", settings_, "A cluster setting as KEY=VALUE, over the scenario's");
     options.add_duration("--outage", outage_, "Replaces the duration of the first event");
     options.add_duration("--run-time", run_time_, "Replaces the scenario's run_time");
+    options.add("--scale-percent", scale_percent_,
+                "Shrinks the fleet, its load, and its zone links with their budgets");
     options.add_flag("--charge-controller-time", is_time_charged_,
                      "Delay each controller by the processor time that it uses on this machine");
   }
@@ -150,6 +152,11 @@ class SimulateFleetCommand : public Command {
       RETURN_IF_ERROR(parse_setting(setting.substr(0, separator), setting.substr(separator + 1),
                                     scenario.settings));
     }
+    if (scale_percent_ == 0 || scale_percent_ > 100) {
+      return make_error(ErrorCode::kOutOfRange, "--scale-percent is {}, expected 1 to 100",
+                        scale_percent_);
+    }
+    fleet::scale_scenario(scenario, scale_percent_);
     return {};
   }
 
@@ -180,6 +187,7 @@ class SimulateFleetCommand : public Command {
 
   std::string path_;
   uint64_t seed_ = 1;
+  uint32_t scale_percent_ = 100;
   std::vector<std::string> settings_;
   std::optional<Duration> outage_;
   std::optional<Duration> run_time_;

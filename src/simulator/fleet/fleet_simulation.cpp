@@ -315,6 +315,26 @@ class FleetSimulation {
 
 }  // namespace
 
+void scale_scenario(FleetScenario& scenario, uint32_t percent) {
+  const auto scale = [percent](uint64_t value) { return divide_rounding_up(value * percent, 100); };
+  const auto scale_budget = [&](proto::ClusterSettings& settings) {
+    if (!settings.has_zone_bytes_per_second()) return;
+    settings.set_zone_bytes_per_second(scale(settings.zone_bytes_per_second()));
+  };
+  scenario.server_count = std::max<uint64_t>(scale(scenario.server_count), 3);
+  scenario.volume_count = scale(scenario.volume_count);
+  scenario.writes_per_second = scale(scenario.writes_per_second);
+  scenario.zone_bytes_per_second = scale(scenario.zone_bytes_per_second);
+  if (!scenario.settings.has_zone_bytes_per_second()) {
+    scenario.settings.set_zone_bytes_per_second(make_default_settings().zone_bytes_per_second());
+  }
+  scale_budget(scenario.settings);
+  for (FleetEvent& event : scenario.events) {
+    event.rack_count = scale(event.rack_count);
+    scale_budget(event.settings);
+  }
+}
+
 Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario) {
   RETURN_IF_ERROR(merge_settings(make_default_settings(), scenario.settings));
   if (scenario.min_volume_bytes < kMiB || scenario.min_volume_bytes > scenario.max_volume_bytes) {

@@ -140,6 +140,10 @@ struct FleetReport {
   std::vector<FleetSample> timeline;
 };
 
+// Scales the numbers of servers, volumes and failed racks, the load, and the zone links' capacity
+// and budget. Servers and racks stay as they are.
+void scale_scenario(FleetScenario& scenario, uint32_t percent);
+
 // Fails if the scenario is invalid or its volumes cannot be created.
 Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario);
 
