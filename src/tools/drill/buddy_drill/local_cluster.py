@@ -92,6 +92,9 @@ class LocalCluster:
             for thread in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(ProcessLookupError):
                     os.setpriority(os.PRIO_PROCESS, int(thread.name), CONTROL_NICENESS)
+            # Where the scheduler groups by session, only the group's niceness counts.
+            with contextlib.suppress(FileNotFoundError):
+                Path(f"/proc/{pid}/autogroup").write_text(str(CONTROL_NICENESS))
 
     def find_leader(self) -> Process:
         name = self.admin.query_json("status")["control"]["leader"]
