@@ -28,7 +28,7 @@ Buffer Buffer::allocate_zeroed(size_t size) {
 
 Buffer Buffer::copy_from(ByteSpan bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  copy_bytes(bytes, buffer.data());
   return buffer;
 }
 

@@ -10,6 +10,13 @@ namespace buddy {
 
 using ByteSpan = std::span<const std::byte>;
 
+// Returns the end of the copy. Use it for data: GCC 12's std::ranges::copy moves one byte at a time
+// if the source is const.
+inline std::byte* copy_bytes(ByteSpan bytes, std::byte* destination) {
+  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
+  return destination + bytes.size();
+}
+
 // A reference-counted byte range. Copies and slices share the memory, so write to a buffer only
 // before passing it on.
 class Buffer {

@@ -70,7 +70,7 @@ void NbdSocket::handle_drained() {
 
 bool PartialRead::fill(std::span<std::byte> destination, ByteSpan& input) {
   const size_t copied_bytes = std::min(destination.size() - filled_bytes_, input.size());
-  std::ranges::copy(input.first(copied_bytes), destination.data() + filled_bytes_);
+  copy_bytes(input.first(copied_bytes), destination.data() + filled_bytes_);
   input = input.subspan(copied_bytes);
   filled_bytes_ += copied_bytes;
   if (filled_bytes_ < destination.size()) return false;

@@ -46,10 +46,10 @@ Buffer MergeCache::merge(const ClientRequest& write, Buffer data) const {
   const BlockRange range = get_block_range(write);
   Buffer merged = Buffer::allocate(range.block_count * kBlockBytes);
   for (const uint64_t block : partial_blocks) {
-    std::ranges::copy(bases_.at(block).content.span(),
-                      merged.data() + (block - range.first_block) * kBlockBytes);
+    copy_bytes(bases_.at(block).content.span(),
+               merged.data() + (block - range.first_block) * kBlockBytes);
   }
-  std::ranges::copy(data.span(), merged.data() + write.offset_bytes % kBlockBytes);
+  copy_bytes(data.span(), merged.data() + write.offset_bytes % kBlockBytes);
   return merged;
 }
 

@@ -10,10 +10,6 @@ bool is_valid_block_range(uint64_t first_block, uint64_t block_count, uint64_t m
          first_block <= kMaxVolumeBlocks - block_count;
 }
 
-std::byte* copy_bytes(ByteSpan bytes, std::byte* destination) {
-  return std::ranges::copy(bytes, destination).out;
-}
-
 // Takes block_count blocks from the front of `remainder`, which is a suffix of `payload`.
 std::optional<Buffer> consume_blocks(const Buffer& payload, ByteSpan& remainder,
                                      uint64_t block_count) {

@@ -31,9 +31,9 @@ EncodedFrameHead::EncodedFrameHead(FrameType type, ByteSpan header, ByteSpan pay
                            .payload_bytes = static_cast<uint32_t>(payload.size()),
                            .header_bytes = static_cast<uint16_t>(header.size()),
                            .type = type};
-  std::ranges::copy(header, std::ranges::copy(encode_struct(prefix), bytes_.begin()).out);
+  copy_bytes(header, copy_bytes(encode_struct(prefix), bytes_.data()));
   const uint64_t header_checksum = compute_header_checksum(get_bytes());
-  std::ranges::copy(encode_struct(header_checksum), bytes_.begin());
+  copy_bytes(encode_struct(header_checksum), bytes_.data());
 }
 
 Result<std::optional<Frame>> FrameDecoder::decode_frame(ByteSpan& input) {
@@ -44,7 +44,7 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(ByteSpan& input) {
   }
 
   const ByteSpan bytes = consume_bytes(input, payload_.size() - received_payload_bytes_);
-  std::ranges::copy(bytes, payload_.data() + received_payload_bytes_);
+  copy_bytes(bytes, payload_.data() + received_payload_bytes_);
   received_payload_bytes_ += bytes.size();
   if (received_payload_bytes_ < payload_.size()) {
     if (saved_head_.empty()) {

@@ -33,7 +33,7 @@ class Encoder {
 
   void append_bytes(ByteSpan bytes) {
     CHECK_LE(size_ + bytes.size(), output_.size());
-    std::ranges::copy(bytes, output_.data() + size_);
+    copy_bytes(bytes, output_.data() + size_);
     size_ += bytes.size();
   }
 
@@ -45,9 +45,9 @@ class Encoder {
 
   void write_envelope(Magic magic, uint64_t seed) {
     Envelope envelope{.magic = magic, .payload_bytes = size_ - sizeof(Envelope)};
-    std::ranges::copy(encode_struct(envelope), output_.data());
+    copy_bytes(encode_struct(envelope), output_.data());
     envelope.checksum = compute_envelope_checksum(output_.first(size_), seed);
-    std::ranges::copy(encode_struct(envelope), output_.data());
+    copy_bytes(encode_struct(envelope), output_.data());
   }
 
  private:
