@@ -61,10 +61,11 @@ std::optional<Volume> VolumeConfirmer::confirm_backup(const Volume* restored,
   }
   Volume volume = *restored;
   // A release since the backup has left a higher promise, or no copy.
-  const auto removed = std::ranges::remove_if(volume.copies, [&](const Copy& copy) {
+  const auto is_released = [&](const Copy& copy) {
     return !reports.contains(copy.disk) || Epoch{reports.at(copy.disk).promise()} > volume.epoch;
-  });
-  volume.copies.erase(removed.begin(), removed.end());
+  };
+  auto& copies = volume.copies;
+  copies.erase(std::remove_if(copies.begin(), copies.end(), is_released), copies.end());
   return volume;
 }
 
