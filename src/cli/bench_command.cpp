@@ -123,6 +123,8 @@ class BenchCommand : public Command {
                          "Write to each volume that had no write for this long; 0 is never");
     options.add_duration("--probe-at", probes.fault_times,
                          "Fault times, from the start, after which every volume is probed once");
+    options.add("--probe-fraction", probes.volume_fraction,
+                "Share of volumes that --probe-at probes");
     options.add_duration("--probe-delay", probes.delay, "From a fault time to its first probe");
     options.add_duration("--probe-spread", probes.spread, "From a fault's first probe to its last");
     options.add_duration("--changes-from", bench_.changes_start,

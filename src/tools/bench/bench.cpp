@@ -53,6 +53,9 @@ Result<> validate_options(const BenchOptions& options) {
   if (!is_fraction(traffic.unaligned_fraction)) {
     return reject("the unaligned fraction", traffic.unaligned_fraction, "0 to 1");
   }
+  if (!is_fraction(options.probes.volume_fraction)) {
+    return reject("the probe fraction", options.probes.volume_fraction, "0 to 1");
+  }
   if (traffic.request_bytes == 0 || traffic.request_bytes % kBenchSectorBytes != 0 ||
       traffic.request_bytes > 32 * kMiB) {
     return reject("the block size", traffic.request_bytes, "a multiple of 512 up to 32 MiB");

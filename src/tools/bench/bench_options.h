@@ -37,6 +37,8 @@ struct ProbeOptions {
   // After each of these times, every volume gets one write at a random instant in
   // [delay, delay + spread]. If it is slow, the stall counts from the fault time.
   std::vector<Duration> fault_times;
+  // The share of the volumes that get those writes.
+  double volume_fraction = 1;
   Duration delay = 150ms;
   Duration spread = 400ms;
 };

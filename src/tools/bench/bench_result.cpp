@@ -64,7 +64,7 @@ Json encode_volumes(const BenchResult& result) {
   for (const VolumeResult& volume : result.volumes) {
     volumes.push_back({volume.name, volume.is_affected ? 1 : 0,
                        std::chrono::ceil<std::chrono::milliseconds>(volume.longest_stall).count(),
-                       volume.stall_start / 1ms, volume.changed_bytes});
+                       volume.stall_start / 1ms, volume.changed_bytes, volume.is_probed ? 1 : 0});
   }
   return volumes;
 }

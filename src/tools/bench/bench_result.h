@@ -31,6 +31,8 @@ struct VolumeResult {
   Duration longest_stall{};
   Duration stall_start{};
   uint64_t changed_bytes = 0;
+  // It is among the volumes that are probed after each fault time.
+  bool is_probed = false;
 };
 
 // The requests whose intended send time lies in one sample interval.

@@ -33,9 +33,10 @@ struct FaultPlan {
   // Requests that are submitted in this period complete at its end.
   MonotonicTime stall_start;
   MonotonicTime stall_end;
+  Duration latency = 1ms;
 };
 
-// A volume in memory that completes each request after 1 ms.
+// A volume in memory that serves the requests for each block one after another.
 class FakeVolume : public AttachedVolume {
  public:
   FakeVolume(Runtime& runtime, const FaultPlan& faults, VolumeId id)
@@ -49,11 +50,13 @@ class FakeVolume : public AttachedVolume {
     const Buffer data = Buffer::copy_from(ByteSpan(source).subspan(offset, length));
     if (defect == Defect::kFlippedBit) data.data()[length - 1] ^= std::byte{1};
     if (defect == Defect::kZeroedRead) std::memset(data.data(), 0, length);
-    schedule_completion([callback, data] { callback(data); });
+    schedule_completion(offset, length, [callback, data] { callback(data); });
   }
 
   void write(uint64_t offset, Buffer data, Callback<void> callback) override {
     const Defect defect = select_defect();
+    const uint64_t requested_offset = offset;
+    const uint64_t requested_length = data.size();
     if (defect == Defect::kMisplacedWrite) offset = (offset + kBlockBytes) % (kVolumeBytes / 2);
     if (defect == Defect::kTornWrite) data = data.slice(0, data.size() - kBenchSectorBytes);
     if (defect != Defect::kLostWrite && defect != Defect::kFailedDroppedWrite) {
@@ -64,13 +67,14 @@ class FakeVolume : public AttachedVolume {
     if (defect == Defect::kFailedAppliedWrite || defect == Defect::kFailedDroppedWrite) {
       outcome = make_error(ErrorCode::kTimeout, "injected timeout");
     }
-    schedule_completion([callback, outcome] { callback(outcome); });
+    schedule_completion(requested_offset, requested_length,
+                        [callback, outcome] { callback(outcome); });
   }
 
   void write_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
   void get_block_status(uint64_t, uint64_t, Callback<std::vector<BlockStatus>>) override { FAIL(); }
   void detach(Callback<void> callback) override {
-    schedule_completion([callback] { callback({}); });
+    schedule_completion(0, kVolumeBytes, [callback] { callback({}); });
   }
 
  private:
@@ -80,19 +84,24 @@ class FakeVolume : public AttachedVolume {
     return is_selected ? faults_.defect : Defect::kNone;
   }
 
-  void schedule_completion(std::function<void()> callback) {
+  void schedule_completion(uint64_t offset, uint64_t length, std::function<void()> callback) {
     const MonotonicTime now = runtime_.get_time();
     const bool is_stalled = now >= faults_.stall_start && now < faults_.stall_end;
-    last_completion_ = std::max(last_completion_ + 1ns, is_stalled ? faults_.stall_end : now + 1ms);
+    const auto blocks = std::span(idle_times_)
+                            .first(divide_rounding_up(offset + length, kBlockBytes))
+                            .subspan(offset / kBlockBytes);
+    const MonotonicTime start =
+        std::max(std::ranges::max(blocks), is_stalled ? faults_.stall_end - faults_.latency : now);
+    std::ranges::fill(blocks, start + faults_.latency);
     timers_.push_back(runtime_.create_timer(std::move(callback)));
-    timers_.back()->start(last_completion_ - now);
+    timers_.back()->start(start + faults_.latency - now);
   }
 
   Runtime& runtime_;
   const FaultPlan& faults_;
   VolumeId id_;
   uint64_t request_count_ = 0;
-  MonotonicTime last_completion_;
+  std::array<MonotonicTime, kVolumeBytes / kBlockBytes> idle_times_{};
   std::vector<std::byte> content_{kVolumeBytes};
   std::vector<std::byte> previous_content_{kVolumeBytes};
   std::list<std::unique_ptr<Timer>> timers_;
@@ -199,12 +208,19 @@ INSTANTIATE_TEST_SUITE_P(Outcomes, BenchFailedWriteTest,
 
 TEST_F(BenchWorkerTest, CapsBacklogAndMeasuresStallFromIntendedTime) {
   run_worker(1000, 1s, 3s);
-  EXPECT_NEAR(to_seconds(get_longest_stall()), 2, 0.02);
+  EXPECT_NEAR(to_seconds(get_longest_stall()), 2, 0.05);
   EXPECT_NEAR(result_.skipped_count, 2000 - kMaxVolumeBacklog, 200);
   EXPECT_TRUE(result_.volumes[0].is_affected);
   EXPECT_EQ(result_.timeline[0].stalled_volume_count, 0);
   EXPECT_EQ(result_.timeline[2].stalled_volume_count, 1);
   EXPECT_EQ(result_.timeline[4].stalled_volume_count, 0);
+}
+
+TEST_F(BenchWorkerTest, HotBlockDoesNotStallSmallVolume) {
+  faults_.latency = 6ms;
+  run_worker(kMaxVolumeRequestsPerSecond);
+  EXPECT_EQ(result_.skipped_count, 0);
+  EXPECT_LT(get_longest_stall(), 100ms);
 }
 
 TEST_F(BenchWorkerTest, AimedProbeMeasuresIdleVolumeFromFaultTime) {

@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kMinSlowProbeLatency = 100ms;
 // Lets the event loop handle completions while the generator catches up.
 constexpr size_t kMaxEventsPerIteration = 256;
+// A guest's page cache sends no request for a block that has a write in flight. Without that rule,
+// the hottest block of a small volume gets more requests than it can serve one after another. This
+// share of the requests ignores the rule, so that the ordering of overlaps is still verified.
+constexpr double kConflictingFraction = 0.02;
+constexpr size_t kMaxRedrawCount = 16;
 
 Duration generate_duration(Duration limit, TrafficRandom& random) {
   return from_seconds(to_seconds(limit) * generate_fraction(random));
@@ -60,6 +65,8 @@ void LoadGenerator::schedule_first_events(uint32_t volume_index) {
                     .volume_index = volume_index,
                     .kind = EventKind::kIdleProbe});
   }
+  if (generate_fraction(random_) >= probes.volume_fraction) return;
+  loads_[volume_index].result.is_probed = true;
   for (size_t index = 0; index < probes.fault_times.size(); ++index) {
     const Duration delay = probes.delay + generate_duration(probes.spread, random_);
     schedule_event({.time = start_time_ + probes.fault_times[index] + delay,
@@ -118,10 +125,17 @@ void LoadGenerator::handle_event(const Event& event, MonotonicTime now) {
 
 void LoadGenerator::submit_load(VolumeLoad& load, MonotonicTime intended_time) {
   const bool is_write = generate_fraction(random_) < options_.traffic.write_fraction;
-  submit_request(load, {.kind = is_write ? RequestKind::kWrite : RequestKind::kRead,
-                        .range = load.accesses.generate_range(random_),
-                        .intended_time = intended_time,
-                        .stall_origin = intended_time});
+  BenchRequest request{.kind = is_write ? RequestKind::kWrite : RequestKind::kRead,
+                       .range = load.accesses.generate_range(random_),
+                       .intended_time = intended_time,
+                       .stall_origin = intended_time};
+  if (options_.traffic.pattern == AccessPattern::kRealistic &&
+      generate_fraction(random_) >= kConflictingFraction) {
+    for (size_t count = 0; count < kMaxRedrawCount && load.volume->has_conflict(request); ++count) {
+      request.range = load.accesses.generate_range(random_);
+    }
+  }
+  submit_request(load, request);
 }
 
 void LoadGenerator::submit_probe(VolumeLoad& load, MonotonicTime intended_time,

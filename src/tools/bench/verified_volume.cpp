@@ -1,5 +1,7 @@
 #include "tools/bench/verified_volume.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 namespace buddy {
@@ -33,6 +35,15 @@ void VerifiedVolume::submit(const BenchRequest& request) {
   } else {
     send_write(handle);
   }
+}
+
+bool VerifiedVolume::has_conflict(const BenchRequest& request) const {
+  return std::ranges::any_of(outstanding_, [&](const Outstanding& operation) {
+    const BenchRequest& other = operation.request;
+    return other.range.first < request.range.first + request.range.count &&
+           request.range.first < other.range.first + other.range.count &&
+           !(other.is_read() && request.is_read());
+  });
 }
 
 std::vector<BenchRequest> VerifiedVolume::abandon_requests() {

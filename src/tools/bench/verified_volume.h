@@ -56,6 +56,8 @@ class VerifiedVolume {
   // Runs for each later completion, successful or not.
   void set_completion_handler(CompletionHandler handler) { on_completed_ = std::move(handler); }
   void submit(const BenchRequest& request);
+  // Whether `request` would have to wait for an outstanding one that it overlaps.
+  bool has_conflict(const BenchRequest& request) const;
   // Cancels and returns the outstanding requests. If there were any, the volume is closed.
   std::vector<BenchRequest> abandon_requests();
   bool is_closed() const { return volume_ == nullptr; }

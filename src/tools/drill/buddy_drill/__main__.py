@@ -11,8 +11,9 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
-from .commands import AdminClient, Document, DrillError
+from .commands import AdminClient, Document, DrillError, read_text
 from .isolation import fork_from_init, run_isolated
 from .samplers import LinkSampler, read_status, record_samples
 from .scenario import Scenario, load_scenario
@@ -56,7 +57,7 @@ def run_drill(arguments: argparse.Namespace) -> bool:
 def report_directories(
     directories: list[Path], scenario: Scenario, overrides: Document, output_directory: Path
 ) -> bool:
-    from .measurements import Measurements, RunDescription, find_files, read_text
+    from .measurements import Measurements, RunDescription, find_files
     from .report import write_report
 
     paths = find_files(directories, "run.json")
@@ -80,16 +81,18 @@ def report_run(arguments: argparse.Namespace) -> bool:
 
 
 def list_affected(arguments: argparse.Namespace) -> bool:
-    admin = AdminClient()
+    def load_listing(path: Path | None, group: str) -> Any:
+        return json.loads(read_text(path)) if path else AdminClient().query_json(group, "list")
+
     servers = [
         Process(entry["name"], "server", entry["zone"], entry["rack"])
-        for entry in admin.query_json("server-admin", "list")
+        for entry in load_listing(arguments.servers, "server-admin")
     ]
     selector = TargetSelector(servers, leader_zone="", seed=1)
     names = {
         item.name for target in arguments.targets for item in selector.select_processes(target)
     }
-    for volume in admin.query_json("volume", "list"):
+    for volume in load_listing(arguments.volumes, "volume"):
         if len(names & {volume["primary"], volume["buddy"]}) >= (2 if arguments.both else 1):
             print(volume["name"])
     return True
@@ -155,6 +158,8 @@ def create_parser() -> argparse.ArgumentParser:
     lister.set_defaults(function=list_affected)
     lister.add_argument("targets", nargs="+", help="servers, racks or zones")
     lister.add_argument("--both", action="store_true", help="only volumes that lose both members")
+    lister.add_argument("--volumes", type=Path, help="saved `volume list --json` output")
+    lister.add_argument("--servers", type=Path, help="saved `server-admin list --json` output")
     lister.add_argument("--config", help="default: $BUDDY_CONFIG")
 
     for name, function, subject in (

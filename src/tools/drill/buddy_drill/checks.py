@@ -99,7 +99,9 @@ def measure_stalls(measurements: Measurements) -> Iterator[Figure]:
             f"{len(volumes) - len(covered):,} of {len(volumes):,} volumes outside the conditions",
         ]
         yield Figure("stall_seconds", "Longest stall", worst.stall_seconds, "s", notes)
-    if stalls := sorted(volume.stall_seconds for volume in covered if volume.is_affected):
+    # A quiet volume without a probe may have stalled unseen, and would flatter the percentile.
+    sampled = [volume for volume in covered if volume.is_affected and volume.is_probed]
+    if stalls := sorted(volume.stall_seconds for volume in sampled):
         p99 = stalls[math.ceil(0.99 * len(stalls)) - 1]
         notes = [f"median {stalls[len(stalls) // 2]:.2f} s over {len(stalls):,} volumes"]
         yield Figure("stall_p99_seconds", "Stall of 99% of affected volumes", p99, "s", notes)

@@ -1,11 +1,13 @@
-"""Runs external programs, and the `buddy` binary in particular."""
+"""Reads record files, and runs external programs, the `buddy` binary in particular."""
 
+import gzip
 import json
 import os
 import shlex
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 # Parsed JSON or TOML.
@@ -35,6 +37,10 @@ def run_program(
             f"`{description}` exited with status {process.returncode}: {process.stderr.strip()}"
         )
     return process.stdout
+
+
+def read_text(path: Path) -> str:
+    return gzip.decompress(path.read_bytes()).decode() if path.suffix == ".gz" else path.read_text()
 
 
 def get_buddy_path() -> str:

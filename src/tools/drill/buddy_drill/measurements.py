@@ -1,6 +1,5 @@
 """Loads and merges the records of a run. Times become seconds from the start of the load."""
 
-import gzip
 import json
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -8,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from .commands import Document, DrillError
+from .commands import Document, DrillError, read_text
 
 Array = npt.NDArray[np.float64]
 
@@ -19,10 +18,6 @@ GRID_SECONDS = 0.5
 # A lowered budget takes effect when the leases of the old one expire.
 BUDGET_CHANGE_SECONDS = 3
 BENCH_FORMAT_VERSION = 1
-
-
-def read_text(path: Path) -> str:
-    return gzip.decompress(path.read_bytes()).decode() if path.suffix == ".gz" else path.read_text()
 
 
 def read_samples(path: Path) -> list[Document]:
@@ -46,6 +41,7 @@ class VolumeRecord:
     stall_seconds: float
     stall_start: float
     changed_bytes: int
+    is_probed: bool
 
 
 class BenchRecords:
@@ -70,9 +66,11 @@ class BenchRecords:
         self.duration_seconds: float = first["duration_seconds"]
         self.sample_seconds: float = first["sample_seconds"]
         self.volumes = [
-            VolumeRecord(name, bool(is_affected), stall_ms / 1000, start_ms / 1000, changed_bytes)
+            VolumeRecord(
+                name, bool(is_affected), stall_ms / 1000, start_ms / 1000, changed_bytes, all(flags)
+            )
             for result in self.results
-            for name, is_affected, stall_ms, start_ms, changed_bytes in result["volumes"]
+            for name, is_affected, stall_ms, start_ms, changed_bytes, *flags in result["volumes"]
         ]
         if affected_volumes is not None:
             names = set(affected_volumes)
