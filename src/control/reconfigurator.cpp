@@ -179,7 +179,8 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
   }
   const Decision replacement = choose_replacement(proposal);
   // A pair that only has a member in a bad condition keeps serving without a new epoch.
-  const bool has_epoch_ended = request.reason() != proto::REASON_REPLACE_PARTNER ||
+  const bool has_epoch_ended = request.has_epoch_ended() ||
+                               request.reason() != proto::REASON_REPLACE_PARTNER ||
                                proposal.is_excluded(other) || placement_.is_usable(other);
   if (!replacement && is_other_alive && has_epoch_ended) return &other;
   return replacement;

@@ -11,7 +11,8 @@ constexpr Duration kExclusionDuration = 5s;
 }  // namespace
 
 std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reason,
-                                                     Epoch known_epoch, bool is_restarted) {
+                                                     Epoch known_epoch, bool is_restarted,
+                                                     bool has_epoch_ended) {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
   if (now < next_attempt_time_) return next_attempt_time_;
@@ -31,6 +32,7 @@ std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reaso
   request.set_known_epoch(to_integer(known_epoch));
   request.set_reason(reason);
   request.set_is_restarted(is_restarted);
+  request.set_has_epoch_ended(has_epoch_ended);
   std::erase_if(exclusion_ends_, [now](const auto& exclusion) { return exclusion.second <= now; });
   for (const auto& [disk, end] : exclusion_ends_) request.add_excluded_disks(to_integer(disk));
   return std::nullopt;

@@ -16,7 +16,7 @@ class GrantRequester {
   // Sends or repeats a request if one is due. Returns when the next attempt may start, if that is
   // in the future.
   std::optional<MonotonicTime> request(proto::ProposalReason reason, Epoch known_epoch,
-                                       bool is_restarted);
+                                       bool is_restarted, bool has_epoch_ended);
   void cancel_request() { attempt_ = 0; }
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 

@@ -78,7 +78,9 @@ void Replica::poll() {
   if (!reason) return requester_.cancel_request();
   // A new volume has no data that a rollback could have lost.
   const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
-  if (const auto retry_time = requester_.request(*reason, view_.epoch, is_restarted)) {
+  const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
+  if (const auto retry_time =
+          requester_.request(*reason, view_.epoch, is_restarted, has_epoch_ended)) {
     schedule_poll(*retry_time);
   }
 }

@@ -32,6 +32,18 @@ TEST_F(RegressionTest, RecentlySlowDiskIsCandidateOfLastResort) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  submit_write(3);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  set_disk_conditions(*old_buddy, {});
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server)) cluster->crash_server(server);
+  }
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
 TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
   start_cluster();
   LinkConditions& conditions =
