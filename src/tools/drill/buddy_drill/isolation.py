@@ -17,7 +17,11 @@ def run_isolated(arguments: list[str]) -> int:
     if os.geteuid() != 0:
         command += ["--user", "--map-root-user"]
     command += [sys.executable, "-B", "-P", "-u", "-m", __package__, *arguments]
-    process = subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True)
+    # Debian keeps nft and tc outside an ordinary user's search path.
+    environment = os.environ | {"PATH": os.environ.get("PATH", os.defpath) + ":/usr/sbin:/sbin"}
+    process = subprocess.Popen(
+        command, stdin=subprocess.PIPE, env=environment, start_new_session=True
+    )
     try:
         return process.wait()
     finally:

@@ -1,0 +1,78 @@
+# The drill and the load generator
+
+All figures come from one 32-core virtual machine that was also compiling and testing, at load
+averages of 40 to 470. Counts and stalls were stable under that; latencies were not, and none of the
+p99 figures from this period says anything about the product.
+
+## One network namespace per host
+
+A partition needs the sender of each packet.
+
+| option | result |
+| --- | --- |
+| One namespace, a loopback address per process | etcd cannot bind a source address, so its outgoing connections all come from 127.0.0.1, and a member that is cut off still receives messages on them. Not built |
+| Match on the socket's user or group | A user namespace without a subordinate range has one of each. Not built |
+| A namespace per host behind a router | Chosen. The daemons need no change. 300 hosts take 1.7 s to create and 2,000 take 12-15 s |
+
+The kernel had `tbf` and `htb` but no `netem`, so links have a rate and no delay. Hosts have separate
+interfaces, so a zone link needs a device of its own: policy routing sends whatever enters a zone
+through a shaped veth pair whose two ends are in the router. 100 MB through a link of 400 Mbit/s took
+2.05 s. On an unshaped link the counters showed 1.5% more than was sent, probably retransmissions; they
+count against the budget.
+
+A private process namespace replaced all clean-up code: when its first process exits, the kernel ends
+the rest.
+
+## Measuring a quiet volume's stall
+
+Probing each of 150,000 volumes every 100 ms would be 1.5 million writes/s. One probe per volume just
+after the known fault time gives the same figure, if a slow probe is counted from the fault.
+
+That is still a burst. With 2,000 servers on one machine, the longest stall was 7.55 s, unaffected
+volumes stalled as well, and the bench itself ran 2 s late. The likely cause is the 150,000 probes in
+0.4 s, so the scenario now probes a sample of 5%.
+
+## A stall that the bench caused
+
+On separate machines, the hottest small volumes stalled for 2-3 s with no fault. The hottest 1% of a
+512 KiB volume is one block, overlapping requests run one after another, and 750 requests/s at 6 ms each
+cannot finish. In a model of that (256 KiB, 3,000 requests/s) the stall was 4.9 s with 6,752 skipped
+requests. Drawing another offset on a conflict, as a page cache would hold the request back, brought it
+under 100 ms with none skipped. 2% of the requests still overlap, so that ordering stays verified.
+
+## What the drills found
+
+- **Fixed pairs.** Cutting 5 of 15 racks took both copies from no volume, where about 200 were expected.
+  Choosing the least loaded partner had locked 30 servers into 15 pairs, so a lost server's copies all
+  had one source. With noise of three copies in the score there are 240 pairs, and each server still has
+  133 or 134 copies. The full copies after `server-admin remove` on 9 servers went from 46 s to 27 s.
+- **Feedback against availability.** With a second zone cut during the replay, the last unavailable
+  volumes waited 34 s while all fills together ran at about 1 MiB/s of a 9 MiB/s budget. With the pairs
+  spread, the wait was 11 s. The slow rate matched the floor of the latency feedback, so fills that
+  restore service are now exempt from it. That change was not measured by itself.
+- **Budget use is near its lower limit.** The allocator leaves about 8% for headers, acknowledgements
+  and bursts, so the payload tops out at 92-94%. Any back-off then takes the median under 90%: it was
+  88.1% in one run and 90.3% in another.
+- **Idle cost at 2,000 servers on one machine.** With 16 partners a server wakes about 90 times a second,
+  and the fleet took about 20 cores. The controllers got a third of a core each, and the leadership
+  changed every 3-5 s after the heal. Niceness alone would not help, because the scheduler groups
+  processes by session; the group's niceness must be set too. With that and 6 partners there was one
+  change of leader, at the cut.
+
+## Results of the first complete version
+
+30 servers and 2,000 volumes unless noted; tmpfs except for the first row. None had a wrong read, a lost
+write, a client error or a budget overrun.
+
+| scenario | longest stall | worst budget use | replay / changed | heal |
+| --- | --- | --- | --- | --- |
+| `zone-partition` | 0.83 s | 91% | 0.94 | 20.7 s |
+| `zone-pause` | 0.77 s | 93% | 0.93 | 19.6 s |
+| `zone-power-loss` | 0.89 s | 82% | 0.92 | 21.6 s |
+| `zone-one-way` | 1.36 s | 77% | 0.91 | 22.0 s |
+| `controller-kill` | 0.86 s | 91% | 0.97 | 24.1 s |
+| `full-scale` (2,000 servers, all volumes probed) | 7.55 s | 87% | 1.30 | 200 s |
+
+The replay can be smaller than the changed bytes, because a block that is overwritten after its volume
+has returned is not replayed. It is larger when volumes wait long for their turn, since the changed
+bytes are counted only until the hold-down ends.
