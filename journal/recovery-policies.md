@@ -1,0 +1,73 @@
+# Waiting, replay or a full copy
+
+## Problem
+
+A volume that loses a member can stall until it returns, copy itself to a new server, or take an empty
+buddy and replay later. The choice decides the stall, the traffic and how long a second failure can
+make the volume unavailable.
+
+## Measurements
+
+All figures come from the fleet simulator (`docs/fleet-simulator.md`), one seed, with
+`buddy simulate-fleet scenarios/fleet/comparison.toml --outage D --run-time T --set recovery_policy=P`.
+That is 3% of the fleet: 60 servers, 4,500 volumes, of which a zone outage affects 2,997. The fault-free
+p99 is 2.4 ms. The runs last 3, 6, 14, 55 and 90 minutes.
+
+| outage | policy | longest stall | worst p99 after the heal | bytes copied in the run | time to two complete copies |
+| --- | --- | --- | --- | --- | --- |
+| 10 s | wait | 10 s | 2.4 ms | 0 | 1 s |
+| | replay | 0.69 s | 2.6 ms | 0.47 GB | 8 s |
+| | budgeted full copy | 0.70 s | 4.4 ms | 88 GB | 16 days (estimate) |
+| | unbudgeted full copy | 30 s | 23 s | 1,556 GB | not in the run |
+| 2 min | wait | 120 s | 2.4 ms | 0 | 1 s |
+| | replay | 0.69 s | 3.0 ms | 4.0 GB | 19 s |
+| | budgeted full copy | 0.70 s | 4.4 ms | 194 GB | 16 days (estimate) |
+| 10 min | replay | 0.69 s | 3.1 ms | 18.8 GB | 68 s |
+| | budgeted full copy | 0.70 s | 4.4 ms | 477 GB | 16 days (estimate) |
+| | unbudgeted full copy | 35 s | 8.6 s | 9,309 GB | not in the run |
+| 45 min | replay | 0.69 s | 3.1 ms | 81 GB | 274 s |
+| | budgeted full copy | 0.70 s | 4.4 ms | 1,928 GB | 16 days (estimate) |
+| permanent | replay | 0.69 s | 4.4 ms | 1,043 GB | 1 h + 16 days (estimate) |
+| | budgeted full copy | 0.70 s | 4.4 ms | 3,166 GB | 16 days (estimate) |
+
+The estimates are the controller's own: the backlog of the busiest link over its budget. The waiting
+policy was not run beyond 2 minutes, because its stall is the outage and its refused requests make the
+simulation slow.
+
+- **Space.** The replay of a 10-minute outage used 0.001% of the free space. A full copy of the zone
+  needs a third of the stored data again: 41% of the free space at 55% full, and more than exists above
+  60%.
+- **Exposure.** With replay a volume lacks a second complete, reachable copy for the outage plus about
+  3% (516 volume-hours for 10 minutes, against 500 for the outage alone). With full copies it does so for
+  days.
+- **The storm.** Without a budget, the zone links carried 27 times their budget. Heartbeats queued
+  behind fills, 15,412 links were falsely suspected, and the 2,997 affected volumes caused 211,709
+  reconfigurations, against 7,627 with replay. Volumes that never lost a member stalled too. Latency
+  feedback did not help: its floor is 10% of the lease, and 10% of no limit is no limit.
+
+## The default waits
+
+Starting full copies early buys almost nothing in a mass outage. After an hour they would have finished
+0.26% of the work, and all of it is discarded if the zone returns, while p99 is 4.4 ms instead of 2.4 ms
+for that hour. So the outage wait could be longer than an hour at little cost. It stays at an hour
+because a lost rack also counts as a mass outage, and there the copies take about a day, not 16.
+
+One server takes 7 hours at best (`journal/recovery-budgets.md`), so 15 minutes adds under 4% to its
+exposure, and covers a reboot or an upgrade. Neither wait is a cliff: a server that returns just after it
+still gets the replay, because the cheaper path wins.
+
+## What the tests exposed
+
+- **Choosing the target by bytes alone was rejected on paper.** If most of a small volume is overwritten
+  during an outage, completing the temporary buddy is cheaper than the replay, but it is a full copy and it
+  loses the original placement. A temporary buddy now competes only once a full copy has been admitted.
+- **A drain turned a short outage into a full copy.** While the returned buddy was held down, the drain's
+  pre-copy target was the only copy with reserved space, so it was made the buddy. A non-member without the
+  volume's oldest data is no longer chosen while a copy is awaited.
+- **Each outage doubled the hold-down twice.** A heal delivers the old connection's last heartbeats and then
+  its close, which counted as a second loss. After three short outages, most of the zone had still not moved
+  back a minute later. A return shorter than one heartbeat interval now counts for nothing.
+- **Rebalancing paused itself.** It waits 30 s after any replay, and each of its own moves ends with one. New
+  servers were at half of their share after three minutes.
+- **A fill has one range.** The target keys its progress by the ordered ranges, and a flapping buddy gains a
+  range each time, so ordering the whole gap would have restarted a full copy after every flap.
