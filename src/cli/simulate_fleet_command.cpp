@@ -104,6 +104,7 @@ nlohmann::ordered_json summarize_report(const FleetReport& report) {
           {"final_same_zone_pairs", report.same_zone_pair_count},
           {"final_remaining_bytes", report.final_status.recopy().remaining_bytes()},
           {"final_estimated_heal_seconds", report.final_status.recopy().seconds_to_heal()},
+          {"final_leader_term", report.final_status.control().term()},
           {"controller_cpu_seconds", report.controller_cpu_seconds},
           {"controller_peak_cpu_share", report.controller_peak_cpu_share},
           {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},

@@ -119,6 +119,9 @@ TEST_F(FleetSimulationTest, UnbudgetedFullCopiesCauseAStorm) {
   const auto report = run_fleet_simulation(scenario_);
   ASSERT_TRUE(report);
   EXPECT_GT(report->false_suspicion_count, 0);
+  // A disk's capacity is 10.24 server budgets, and link counters add the headers.
+  EXPECT_GT(report->max_budget_share, 1);
+  EXPECT_LT(report->max_budget_share, 11);
   EXPECT_GT(report->recovery_p99_seconds[kUnaffected], 100 * report->baseline_p99_seconds);
 }
 

@@ -61,6 +61,20 @@ double LoadModel::get_fill_rate(const LinkPath& path, double bytes_per_second) c
          resources_[find_bottleneck(path)].fill_share;
 }
 
+double LoadModel::change_fill_rate(const LinkPath& path, double current_rate,
+                                   double requested_rate) {
+  if (requested_rate == current_rate) return current_rate;
+  double rate = requested_rate;
+  for (const uint32_t link : path) {
+    const Resource& resource = resources_[get_resource_index(link)];
+    const double unused_rate = resource.capacity - resource.foreground_rate - resource.fill_rate;
+    rate = std::min(rate, current_rate + std::max(0.0, unused_rate));
+  }
+  for (const uint32_t link : path)
+    resources_[get_resource_index(link)].fill_rate += rate - current_rate;
+  return rate;
+}
+
 uint32_t LoadModel::find_bottleneck(const LinkPath& path) const {
   return get_resource_index(std::ranges::min(
       path, {}, [&](uint32_t link) { return resources_[get_resource_index(link)].fill_share; }));

@@ -46,8 +46,10 @@ class LoadModel {
   void offer_fill(const LinkPath& path, double bytes_per_second);
   void update();
 
-  // What a flow achieves if its pacer allows `bytes_per_second`.
+  // What the last update gave a flow that offered `bytes_per_second`.
   double get_fill_rate(const LinkPath& path, double bytes_per_second) const;
+  // Between updates, a flow's rate rises only into unused capacity. Returns the new rate.
+  double change_fill_rate(const LinkPath& path, double current_rate, double requested_rate);
 
  private:
   struct Resource {

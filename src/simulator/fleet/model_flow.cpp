@@ -54,16 +54,18 @@ void ModelFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
 
 double ModelFlow::get_paced_rate() const {
   if (orders_.empty() || !model_.is_connected(source_, target_)) return 0;
-  return static_cast<double>(pacer_.get_rate(get_source_time()));
+  return static_cast<double>(pacer_.get_rate(get_source_time())) / kFramingFactor;
 }
 
 void ModelFlow::offer_load() {
   update_progress();
-  model_.get_load().offer_fill(path_, get_paced_rate());
+  offered_rate_ = get_paced_rate();
+  model_.get_load().offer_fill(path_, offered_rate_);
   if (has_orders()) model_.get_server(target_).note_incoming_fill();
 }
 
 void ModelFlow::apply_feedback(bool is_congested) {
+  bytes_per_second_ = model_.get_load().get_fill_rate(path_, offered_rate_);
   pacer_.apply_feedback(is_congested, get_source_time());
   update_progress();
   if (has_orders()) report_progress(*orders_.begin());
@@ -80,7 +82,8 @@ void ModelFlow::update_progress() {
     send_bytes(order, size_bytes);
     if (order.remaining_bytes <= 0) finish_first_order();
   }
-  bytes_per_second_ = model_.get_load().get_fill_rate(path_, get_paced_rate()) / kFramingFactor;
+  bytes_per_second_ =
+      model_.get_load().change_fill_rate(path_, bytes_per_second_, get_paced_rate());
   // The update in every second reaches later completions.
   if (bytes_per_second_ > 0 && orders_.begin()->second.remaining_bytes < bytes_per_second_) {
     completion_event_.start(

@@ -48,6 +48,7 @@ class ModelFlow {
   FillPacer pacer_;
   MonotonicTime lease_expiry_;
   OrderMap orders_;
+  double offered_rate_ = 0;
   double bytes_per_second_ = 0;
   MonotonicTime progress_time_;
   EventQueue::Event completion_event_;
