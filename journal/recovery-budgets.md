@@ -10,8 +10,8 @@ servers' budgets add up to 6.5 times it.
 
 | scope | feedback | worst p99, affected / others | false suspicions | reconfigurations | busiest link / budget | time to heal |
 | --- | --- | --- | --- | --- | --- | --- |
-| server only | off | 1,024 / 4.1 ms | 636 | 16,711 | 2.61 | 34 s |
-| server only | on | 420 / 3.6 ms | 87 | 8,795 | 2.18 | 39 s |
+| server only | off | 1,057 / 4.0 ms | 689 | 17,627 | 2.59 | 34 s |
+| server only | on | 435 / 3.6 ms | 64 | 8,471 | 2.28 | 38 s |
 | server, rack, zone | off | 3.1 / 2.8 ms | 0 | 7,627 | 0.99 | 68 s |
 | server, rack, zone | on | 3.1 / 2.8 ms | 0 | 7,627 | 0.99 | 68 s |
 

@@ -18,13 +18,13 @@ p99 is 2.4 ms. The runs last 3, 6, 14, 55 and 90 minutes.
 | 10 s | wait | 10 s | 2.4 ms | 0 | 1 s |
 | | replay | 0.69 s | 2.6 ms | 0.47 GB | 8 s |
 | | budgeted full copy | 0.70 s | 4.4 ms | 88 GB | 16 days (estimate) |
-| | unbudgeted full copy | 30 s | 23 s | 1,556 GB | not in the run |
+| | unbudgeted full copy | 21 s | 19 s | 1,475 GB | not in the run |
 | 2 min | wait | 120 s | 2.4 ms | 0 | 1 s |
 | | replay | 0.69 s | 3.0 ms | 4.0 GB | 19 s |
 | | budgeted full copy | 0.70 s | 4.4 ms | 194 GB | 16 days (estimate) |
 | 10 min | replay | 0.69 s | 3.1 ms | 18.8 GB | 68 s |
 | | budgeted full copy | 0.70 s | 4.4 ms | 477 GB | 16 days (estimate) |
-| | unbudgeted full copy | 35 s | 8.6 s | 9,309 GB | not in the run |
+| | unbudgeted full copy | 16 s | 15 s | 12,540 GB | not in the run |
 | 45 min | replay | 0.69 s | 3.1 ms | 81 GB | 274 s |
 | | budgeted full copy | 0.70 s | 4.4 ms | 1,928 GB | 16 days (estimate) |
 | permanent | replay | 0.69 s | 4.4 ms | 1,043 GB | 1 h + 16 days (estimate) |
@@ -35,24 +35,24 @@ policy was not run beyond 2 minutes, because its stall is the outage and its ref
 simulation slow.
 
 - **Space.** The replay of a 10-minute outage used 0.001% of the free space. A full copy of the zone
-  needs a third of the stored data again: 41% of the free space at 55% full, and more than exists above
-  60%.
+  needs a third of the stored data again: 61% of the other zones' free space at 55% full, and more than
+  they may reserve above 60%.
 - **Exposure.** With replay a volume lacks a second complete, reachable copy for the outage plus about
   3% (516 volume-hours for 10 minutes, against 500 for the outage alone). With full copies it does so for
   days.
-- **The storm.** Without a budget, the zone links carried 27 times their budget. Heartbeats queued
-  behind fills, 15,412 links were falsely suspected, and the 2,997 affected volumes caused 211,709
-  reconfigurations, against 7,627 with replay. Volumes that never lost a member stalled too. Latency
-  feedback did not help: its floor is 10% of the lease, and 10% of no limit is no limit.
+- **The storm.** Without a budget, fills saturated the disks and the zone links. Heartbeats queued behind
+  them, links were falsely suspected 17,751 times, and the 2,997 affected volumes became 197,363
+  reconfigurations, against 7,627 with replay. By the end 4,377 of the 4,500 volumes were degraded. Latency
+  feedback, which was on, did not help: its floor is 10% of the lease, and the lease has no limit.
 
 ## The default waits
 
 Starting full copies early buys almost nothing in a mass outage. After an hour they would have finished
 0.26% of the work, and all of it is discarded if the zone returns, while p99 is 4.4 ms instead of 2.4 ms
 for that hour. So the outage wait could be longer than an hour at little cost. It stays at an hour
-because a lost rack also counts as a mass outage, and there the copies take about a day, not 16.
+because a lost rack also counts as a mass outage, and its copies should take about a day, not 16.
 
-One server takes 7 hours at best (`journal/recovery-budgets.md`), so 15 minutes adds under 4% to its
+One server takes about 15 hours (`journal/recovery-budgets.md`), so 15 minutes adds under 2% to its
 exposure, and covers a reboot or an upgrade. Neither wait is a cliff: a server that returns just after it
 still gets the replay, because the cheaper path wins.
 
@@ -71,3 +71,6 @@ still gets the replay, because the cheaper path wins.
   servers were at half of their share after three minutes.
 - **A fill has one range.** The target keys its progress by the ordered ranges, and a flapping buddy gains a
   range each time, so ordering the whole gap would have restarted a full copy after every flap.
+- **The first storm was too fast.** A new flow ran at full speed until the model's next one-second update, so
+  a link carried 27 times its budget, which is more than its disk can do. The figures above are from after
+  the fix.

@@ -19,7 +19,7 @@ constexpr double kAcknowledgementShare = 0.025;
 // Bounds the flows on a link, and with them the one-block bursts.
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 
-// Allocating takes about 0.3 microseconds per flow, so these keep it to a few percent of a core.
+// Allocating takes about a microsecond per flow, so these keep it to a few percent of a core.
 constexpr Duration kMinAllocationInterval = 20ms;
 constexpr Duration kAllocationIntervalPerFlow = 20us;
 constexpr int kUpdatesPerAllocation = 4;

@@ -16,6 +16,7 @@ constexpr double kMaxAdmittedCount = 32;
 constexpr uint64_t kMinWeight = 64 * kKiB;
 // A flow with a lower rate may send no block for a long time without having stalled.
 constexpr uint64_t kMinUsableRate = kBlockBytes;
+constexpr size_t kEndpointsPerPublication = 8;
 
 }  // namespace
 
@@ -150,6 +151,7 @@ void FillQueue::set_running(VolumeId volume, bool is_running, MonotonicTime now)
     --running_count_;
     if (flow.running.empty()) allocator_.clear_demand(entry.request.flow);
   }
+  changed_flows_.insert(entry.request.flow);
   for (const EndpointId& id : get_endpoints(entry.request.flow)) changed_endpoints_.insert(id);
 }
 
@@ -177,7 +179,12 @@ void FillQueue::add_admitted_load(const Entry& entry, int64_t sign) {
 }
 
 void FillQueue::publish_demands() {
-  for (const EndpointId& endpoint : std::exchange(changed_endpoints_, {})) {
+  for (const FlowId& id : std::exchange(changed_flows_, {})) {
+    if (const auto flow = flows_.find(id); flow != flows_.end()) publish_demand(id, flow->second);
+  }
+  if (due_endpoints_.empty()) due_endpoints_.swap(changed_endpoints_);
+  for (size_t count = 0; count < kEndpointsPerPublication && !due_endpoints_.empty(); ++count) {
+    const EndpointId endpoint = due_endpoints_.extract(due_endpoints_.begin()).value();
     for (const FlowId& id : endpoints_[endpoint].flows) publish_demand(id, flows_.at(id));
   }
 }

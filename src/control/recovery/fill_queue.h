@@ -46,7 +46,8 @@ class FillQueue {
   // Whether the admitted request's fill has been ordered, so that its flow needs a rate.
   void set_running(VolumeId volume, bool is_running, MonotonicTime now);
   void record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now);
-  // Passes the changed flows to the allocator.
+  // Passes the changed flows to the allocator, and a slice of those that share an endpoint with
+  // one.
   void publish_demands();
   // The running fills of the flows that have had a usable rate but no progress for `timeout`.
   std::vector<VolumeId> find_stalled_fills(MonotonicTime now, Duration timeout);
@@ -113,6 +114,9 @@ class FillQueue {
   std::set<EndpointId> admission_candidates_;
   EndpointId last_admission_endpoint_;
   std::set<EndpointId> changed_endpoints_;
+  // The changed endpoints whose turn has come, and the flows whose own fills have changed.
+  std::set<EndpointId> due_endpoints_;
+  std::set<FlowId> changed_flows_;
   std::array<size_t, kFillPriorityCount> entry_counts_{};
   size_t running_count_ = 0;
   uint64_t remaining_bytes_ = 0;
