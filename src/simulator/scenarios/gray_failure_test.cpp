@@ -68,12 +68,19 @@ TEST_F(GrayFailureTest, IncompleteBuddyDoesNotDeposeOnlyReachableCompleteCopy) {
   }
 }
 
-TEST_F(GrayFailureTest, CompetingProposersCommitDespiteSlowControlPlane) {
+TEST_F(GrayFailureTest, CompetingProposersCommitDespiteSlowPrepares) {
   start_cluster();
-  cluster->get_log().set_conditions({.minimum_latency = 150ms, .maximum_latency = 250ms});
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {.minimum_latency = 90ms, .maximum_latency = 90ms});
+
   partition_processes(*old_primary, *old_buddy);
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  EXPECT_EQ(get_counter("control.configuration"), 2U);
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const auto reply = cluster->execute_request(request);
+  ASSERT_TRUE(reply);
+  // One started the volume.
+  EXPECT_EQ(reply->status().control().grant_count(), 2U);
 }
 
 TEST_F(GrayFailureTest, RestartedMemberWithShorterLogWaitsUntilPartnerReachesController) {

@@ -1,6 +1,7 @@
 // Counterexamples to simpler versions of the protocol. src/simulator/seeded_bugs.toml removes the
 // rule that each one needs.
 
+#include "rpc/control.pb.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -26,7 +27,7 @@ class ProtocolRuleTest : public ScenarioTest {
   // Leaves an acknowledged write of block 5 in the buddy's tail, above its watermark.
   void strand_write_in_buddy_tail() {
     ASSERT_TRUE(cluster->write_blocks(volume, 5));
-    cluster->isolate_process(*old_buddy);
+    cluster->isolate_process(get_buddy());
     ASSERT_TRUE(cluster->write_blocks(volume, 6));
   }
 
@@ -75,6 +76,31 @@ TEST_F(ProtocolRuleTest, FillResultAfterReleaseOfItsTargetRecordsNothing) {
   EXPECT_TRUE(is_member(*old_buddy));
 }
 
+TEST_F(ProtocolRuleTest, ReleasedCopyKeepsReleaseNumberAsPromise) {
+  start_cluster();
+  const SimulatedServer& released = replace_buddy();
+  expect_convergence();
+  EXPECT_GT(released.list_stores().front()->find_copy(volume)->promise, get_epoch());
+}
+
+TEST_F(ProtocolRuleTest, SourceRefusesDelayedFillOrderBelowItsPromise) {
+  start_cluster();
+  bool has_refused = false;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type != FrameType::kServerMessage) return;
+    const auto message = frame.decode_message<proto::ServerMessage>();
+    has_refused |= std::ranges::any_of(message.fill_reports(), &proto::FillReport::has_failed);
+  });
+  cluster->get_administrator().submit_request(
+      make_mode_request(old_buddy->get_name(), proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillOrder));
+  get_network().block_link(cluster->find_leader()->get_host(), old_primary->get_host());
+  partition_processes(get_client(), *old_primary);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  expect_convergence();
+  EXPECT_TRUE(has_refused);
+}
+
 TEST_F(ProtocolRuleTest, CopyFromUncommittedPrepareIsReleased) {
   start_cluster();
   cluster->isolate_process(*old_buddy);
@@ -92,10 +118,11 @@ TEST_F(ProtocolRuleTest, PrepareKeepsAcknowledgedTailOfRetainedCopy) {
 
 TEST_F(ProtocolRuleTest, FillIncludesAcknowledgedTailOfRetainedSource) {
   start_cluster();
+  // The oldest copy becomes the target, so the second is a source without ever being prepared.
+  replace_buddy();
   strand_write_in_buddy_tail();
-  partition_processes(get_buddy(), *old_buddy);
   cluster->wipe_server(*old_primary);
-  cluster->run_for(3s);
+
   expect_convergence();
 }
 
@@ -168,15 +195,24 @@ TEST_F(ProtocolRuleTest, SecondClientIsRefusedUntilFirstIsGone) {
 }
 
 TEST_F(ProtocolRuleTest, NoEpochIsIssuedWhileCommitIsInControlLog) {
-  start_cluster(make_options(900, /*server_count=*/3));
+  start_cluster();
+  // Each member reaches a different candidate.
+  const SimulatedServer* member = old_primary;
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server)) partition_processes(*std::exchange(member, old_buddy), server);
+  }
+  cluster->run_for(1s);
   partition_processes(*old_primary, *old_buddy);
-  submit_write(3);
-  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepareReply));
-  cluster->get_log().set_conditions(
-      {.error_probability = 1, .late_apply_probability = 0.3, .max_late_delay = 4s});
-  cluster->run_for(4s);
-  cluster->get_log().set_conditions({});
-  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kCommitRequest));
+  SimulatedLog& log = cluster->get_log();
+  log.set_conditions({.error_probability = 1, .late_apply_probability = 0});
+  cluster->run_for(2s);
+  log.set_conditions({.minimum_latency = 60ms, .maximum_latency = 60ms});
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 4));
+    cluster->run_for(10ms);
+  }
+  log.set_conditions({});
   expect_convergence();
 }
 
@@ -209,18 +245,30 @@ TEST_F(ProtocolRuleTest, DelayedBuddyReplyDoesNotLetDeposedPrimaryAcknowledge) {
   expect_convergence();
 }
 
-TEST_F(ProtocolRuleTest, LeaseOutlastsNoFailoverAtExtremeClockDrift) {
+TEST_F(ProtocolRuleTest, LeaseEndsBeforeFailoverAtExtremeClockDrift) {
   start_cluster();
   old_primary->get_host().set_clock_drift(-40'000);
   old_buddy->get_host().set_clock_drift(40'000);
   isolate_from_controllers(*old_primary);
   isolate_from_controllers(get_client());
-  // A directive makes the buddy propose without waiting for the failure timeout.
-  ASSERT_TRUE(set_mode(*old_primary, proto::MODE_MAINTENANCE));
-  cluster->run_for(100ms);
+  // A stopping primary is replaced without a failure timeout. The buddy's request is held back
+  // until
+  // just after its last echo, so that the lease and the wait start together and its Leave is lost.
+  const SimulatedHost& leader = cluster->find_leader()->get_host();
+  get_network().block_link(old_buddy->get_host(), leader);
   old_primary->shut_down();
   cluster->run_for(1ms);
+  bool has_echoed = false;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    has_echoed |= frame.type == FrameType::kPeerHeartbeat &&
+                  &frame.stream.source == &old_buddy->get_host() &&
+                  &frame.stream.destination == &old_primary->get_host();
+  });
+  ASSERT_TRUE(cluster->run_until([&] { return has_echoed; }));
+  get_network().block_link(old_primary->get_host(), old_buddy->get_host());
+  cluster->run_for(1ms);
   partition_processes(*old_primary, *old_buddy);
+  get_network().unblock_link(old_buddy->get_host(), leader);
   for (int count = 0; count < 200; ++count) {
     submit_request(Kind::kRead, 3);
     cluster->run_for(5ms);
@@ -246,8 +294,11 @@ TEST_F(ProtocolRuleTest, RollbackOfRecordedFillIsDetected) {
   start_cluster(make_options(kShortWaitSeconds));
   SimulatedServer& target = replace_buddy();
   const DiskId disk = cluster->get_volume(volume).buddy;
-  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes * 99 / 100));
-  const auto snapshot = target.get_host().get_disk().take_snapshot();
+  // Only the last chunk is rolled back, which no heartbeat has reported yet.
+  SimulatedDisk::Snapshot snapshot;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type == FrameType::kFillData) snapshot = target.get_host().get_disk().take_snapshot();
+  });
   ASSERT_TRUE(cluster->run_until([&] { return cluster->get_volume(volume).is_complete(disk); }));
   cluster->roll_back_server(target, snapshot);
   // The next leader knows only what is in the log.
