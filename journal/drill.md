@@ -49,7 +49,8 @@ under 100 ms with none skipped. 2% of the requests still overlap, so that orderi
 - **Feedback against availability.** With a second zone cut during the replay, the last unavailable
   volumes waited 34 s while all fills together ran at about 1 MiB/s of a 9 MiB/s budget. With the pairs
   spread, the wait was 11 s. The slow rate matched the floor of the latency feedback, so fills that
-  restore service are now exempt from it. That change was not measured by itself.
+  restore service are now exempt from it. With the exemption the wait was 10.5 s, which is no
+  measurable gain by itself.
 - **Budget use is near its lower limit.** The allocator leaves about 8% for headers, acknowledgements
   and bursts, so the payload tops out at 92-94%. Any back-off then takes the median under 90%: it was
   88.1% in one run and 90.3% in another.
@@ -76,3 +77,9 @@ write, a client error or a budget overrun.
 The replay can be smaller than the changed bytes, because a block that is overwritten after its volume
 has returned is not replayed. It is larger when volumes wait long for their turn, since the changed
 bytes are counted only until the hold-down ends.
+
+With the pairs spread and a load average near 20, `zone-partition` stalled for 0.73 s and healed in
+18.7 s against a goal of 19.5 s, and in 19.8 s against 20.5 s without latency feedback. At a load average
+of 50 it used only 58% of the budget and healed in 26.1 s, probably because the feedback cannot tell
+other work on the machine from its own fills. `rolling-restart` stalled for 42 ms and `drain` for 47 ms;
+on the busier machine the longest waits had been 221 ms, before any restart, and 378 ms.
