@@ -178,4 +178,14 @@ struct ClusterState {
   }
 };
 
+// Whether the copies that `is_included` accepts together cover the volume's whole history.
+template <typename Predicate>
+bool is_history_covered(const Volume& volume, Predicate is_included) {
+  SequenceRanges coverage;
+  for (const Copy& copy : volume.copies) {
+    if (is_included(copy)) coverage.add(copy.coverage);
+  }
+  return coverage.is_complete();
+}
+
 }  // namespace buddy

@@ -65,6 +65,12 @@ bool CopyOperations::is_volume_busy(VolumeId id) const {
          context_.find_outstanding_grant(id) != nullptr;
 }
 
+std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
+  const VolumeActivity* activity = context_.find_activity(volume.id);
+  const bool is_client_zone_known = activity != nullptr && !activity->client_zone.empty();
+  return is_client_zone_known ? activity->client_zone : volume.preferred_zone;
+}
+
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {
   return placement_.get_reservable_bytes(context_.get_disk(disk));
 }

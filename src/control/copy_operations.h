@@ -34,6 +34,7 @@ class CopyOperations final : public RecoveryContext {
   const ClusterState& get_state() const override { return context_.state; }
   const DiskStatus& get_disk_status(DiskId disk) const override;
   bool is_volume_busy(VolumeId volume) const override;
+  std::string_view get_preferred_zone(const Volume& volume) const override;
   uint64_t get_reservable_bytes(DiskId disk) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
   DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;

@@ -42,6 +42,8 @@ struct VolumeActivity {
   // The token bucket, as the time at which it is full again.
   MonotonicTime bucket_full_time{};
   bool lacks_candidate = false;
+  // The zone that the volume's longest-subscribed client has announced.
+  std::string client_zone;
 };
 
 // The effect of queued changes on a disk.

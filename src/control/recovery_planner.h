@@ -69,6 +69,8 @@ class RecoveryContext {
   // A record of the volume is in flight or a recent grant is outstanding, or it is unconfirmed.
   // reserve_copy, release_copy and send_directive then decline; try again later.
   virtual bool is_volume_busy(VolumeId volume) const = 0;
+  // Where the primary should be: the client's zone if it is known, else the one given at creation.
+  virtual std::string_view get_preferred_zone(const Volume& volume) const = 0;
 
   // What full copies and new volumes may still reserve there, above the floor and the reserve.
   virtual uint64_t get_reservable_bytes(DiskId disk) const = 0;

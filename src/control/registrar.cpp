@@ -1,6 +1,7 @@
 #include "control/registrar.h"
 
 #include "common/log.h"
+#include "control/last_copy_check.h"
 #include "control/validation.h"
 
 namespace buddy {
@@ -133,6 +134,10 @@ Result<> Registrar::register_new_disk(ConnectionId connection,
         context_.connections.close(connection, "it predates the server's recorded process");
         return {};
       }
+      // An empty data directory may only mean that a file system was not mounted.
+      RETURN_IF_ERROR(check_no_last_copy(
+          context_, server->second, {&id, 1},
+          "start it with its previous disk, or force its removal to give them up"));
       retire_disk(old_disk, {}, "a new disk has registered under its name");
     }
     if (server->second.mode == proto::MODE_REMOVED) {

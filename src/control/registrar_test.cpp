@@ -53,6 +53,15 @@ TEST_F(RegistrationTest, NewDiskUnderOldNameRetiresOldDisk) {
   EXPECT_TRUE(primary.views.at(1).is_partner_lost());
 }
 
+TEST_F(RegistrationTest, NewDiskDoesNotRetireTheLastCopy) {
+  buddy.format_disk();
+  ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
+  const DiskId last_copy = primary.get_disk();
+  primary.format_disk();
+  EXPECT_EQ(restart(primary, 0), proto::REGISTRATION_REFUSED);
+  EXPECT_FALSE(is_lost(last_copy));
+}
+
 TEST_F(RegistrationTest, RefusesNameOfLiveServerOtherClusterAndInvalidName) {
   FakeServer& other = add_server("zone-0");
   other.description.set_name(buddy.description.name());

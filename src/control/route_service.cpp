@@ -1,5 +1,7 @@
 #include "control/route_service.h"
 
+#include "control/validation.h"
+
 namespace buddy {
 namespace {
 
@@ -15,6 +17,7 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   const ClusterState& state = context_.state;
   Session& session = sessions_[connection];
   session.connection = connection;
+  if (validate_name("zone", request.zone())) session.zone = request.zone();
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
   for (const std::string& name : request.names()) {
@@ -95,12 +98,16 @@ proto::RouteUpdate& RouteService::get_outbox(Session& session) {
 }
 
 void RouteService::subscribe(Session& session, VolumeId volume) {
-  if (session.volumes.insert(volume).second) subscribers_[volume].push_back(&session);
+  if (!session.volumes.insert(volume).second) return;
+  auto& subscribers = subscribers_[volume];
+  subscribers.push_back(&session);
+  context_.get_activity(volume).client_zone = subscribers.front()->zone;
 }
 
 void RouteService::remove_subscriber(Session& session, VolumeId volume) {
   auto& subscribers = subscribers_[volume];
   subscribers.erase(std::ranges::find(subscribers, &session));
+  context_.get_activity(volume).client_zone = subscribers.empty() ? "" : subscribers.front()->zone;
   if (subscribers.empty()) subscribers_.erase(volume);
 }
 

@@ -26,6 +26,7 @@ class RouteService {
  private:
   struct Session {
     ConnectionId connection{};
+    std::string zone;
     absl::btree_set<VolumeId> volumes;
     AddressTracker addresses;
     proto::RouteUpdate outbox;

@@ -1,6 +1,7 @@
 #include "control/admin/admin_service.h"
 
 #include "common/log.h"
+#include "control/last_copy_check.h"
 #include "control/settings.h"
 #include "control/validation.h"
 
@@ -15,7 +16,6 @@ constexpr size_t kMaxQueuedRecordCount = 2;
 constexpr Duration kRetryInterval = 5ms;
 constexpr size_t kBackupChunkBytes = 4 * kMiB;
 constexpr size_t kMaxBackupCount = 4;
-constexpr size_t kMaxListedVolumeCount = 10;
 
 // The volume that the request changes, or null.
 const std::string* get_changed_volume_name(const Request& request) {
@@ -201,49 +201,14 @@ Result<> AdminService::set_server_mode(const Request& request) {
     return make_error(ErrorCode::kFailedPrecondition, "server {} has been removed", server.name);
   }
   if (change.mode() == proto::MODE_REMOVED && !change.is_forced()) {
-    RETURN_IF_ERROR(check_removal(server));
+    RETURN_IF_ERROR(check_no_last_copy(
+        context_, server, server.disks,
+        "drain it or wait for their other copies, or force the removal to give them up"));
   }
   log_event(LogLevel::kInfo, "server_mode_changed", "server={} mode={} is_forced={}", server.name,
             proto::ServerMode_Name(change.mode()), change.is_forced());
   registrar_.set_server_mode(server, change.mode(), request.request_id());
   return {};
-}
-
-Result<> AdminService::check_removal(const ServerRecord& server) const {
-  const HeartbeatMonitor& monitor = context_.monitor;
-  std::vector<std::string_view> names;
-  for (const DiskId disk_id : server.disks) {
-    // A live server's data is given up only if it is reachable elsewhere.
-    const bool is_alive = monitor.is_alive(context_.get_disk(disk_id));
-    const auto is_remaining = [&](const Copy& copy) {
-      const Disk& disk = context_.get_disk(copy.disk);
-      return disk.server != &server && (!is_alive || monitor.is_alive(disk)) &&
-             !context_.has_pending_change(disk);
-    };
-    for (const VolumeId id : context_.get_disk(disk_id).volumes) {
-      const Volume& volume = *context_.state.volumes.find(id);
-      const bool is_intact = is_history_covered(volume, [](const Copy&) { return true; });
-      // A commit in flight is about to cut the coverage of the member that it replaces.
-      const IssuedGrant* grant = context_.find_valid_grant(id);
-      const bool is_committing = grant != nullptr && grant->is_committing();
-      const auto is_kept = [&](const Copy& copy) {
-        return is_remaining(copy) &&
-               (!is_committing || !volume.is_member(copy.disk) ||
-                copy.disk == grant->proposer->id || copy.disk == grant->candidate->id);
-      };
-      if (volume.has_started() && is_intact && !is_history_covered(volume, is_kept)) {
-        names.push_back(volume.name);
-      }
-    }
-  }
-  if (names.empty()) return {};
-  const size_t volume_count = names.size();
-  names.resize(std::min(volume_count, kMaxListedVolumeCount));
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "server {} holds the last copy of acknowledged data of {} volume(s): {}{}; "
-                    "drain it or wait for their other copies, or force the removal to give them up",
-                    server.name, volume_count, fmt::join(names, ", "),
-                    volume_count > names.size() ? ", ..." : "");
 }
 
 Result<> AdminService::update_settings(const Request& request) {

@@ -41,7 +41,6 @@ class AdminService {
   Result<> set_volume_limits(const proto::AdminRequest& request);
   Result<> delete_volume(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);
-  Result<> check_removal(const ServerRecord& server) const;
   Result<> update_settings(const proto::AdminRequest& request);
   void read_backup(const Call& call);
   void send_backup_chunk(const Call& call);

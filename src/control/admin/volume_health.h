@@ -18,14 +18,4 @@ struct VolumeHealth {
 VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
                            const Volume& volume, bool lacks_candidate);
 
-// Whether the copies that `is_included` accepts together cover the volume's whole history.
-template <typename Predicate>
-bool is_history_covered(const Volume& volume, Predicate is_included) {
-  SequenceRanges coverage;
-  for (const Copy& copy : volume.copies) {
-    if (is_included(copy)) coverage.add(copy.coverage);
-  }
-  return coverage.is_complete();
-}
-
 }  // namespace buddy

@@ -120,8 +120,9 @@ bool Rebalancer::should_swap_roles(const Volume& volume,
                                    const std::map<DiskId, int64_t>& changes) const {
   const Disk& primary = *context_.get_state().disks.find(volume.primary);
   const Disk& buddy = *context_.get_state().disks.find(volume.buddy);
-  const bool is_primary_near = primary.server->zone == volume.preferred_zone;
-  const bool is_buddy_near = buddy.server->zone == volume.preferred_zone;
+  const std::string_view preferred_zone = context_.get_preferred_zone(volume);
+  const bool is_primary_near = primary.server->zone == preferred_zone;
+  const bool is_buddy_near = buddy.server->zone == preferred_zone;
   if (is_primary_near != is_buddy_near) return is_buddy_near;
 
   const auto get_excess = [&](const Disk& disk) {
@@ -174,8 +175,8 @@ void Rebalancer::move_volume_to(const Disk& target) {
                          disk.server->rack_index != partner.server->rack_index);
       };
       if (get_separation(target) < get_separation(leaver)) continue;
-      if (leaver.server->zone == volume.preferred_zone &&
-          target.server->zone != volume.preferred_zone) {
+      const std::string_view preferred_zone = context_.get_preferred_zone(volume);
+      if (leaver.server->zone == preferred_zone && target.server->zone != preferred_zone) {
         continue;
       }
       best_utilization = utilization;

@@ -121,6 +121,9 @@ class ScriptedRecoveryContext : public RecoveryContext {
   Runtime& get_runtime() override { return host; }
   const ClusterState& get_state() const override { return state; }
   const DiskStatus& get_disk_status(DiskId disk) const override { return statuses.at(disk); }
+  std::string_view get_preferred_zone(const Volume& volume) const override {
+    return volume.preferred_zone;
+  }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
   uint64_t get_reservable_bytes(DiskId disk) const override {
     return full_disks.contains(disk) ? 0 : kTiB;
