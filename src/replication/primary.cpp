@@ -113,7 +113,8 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
     return ReplyStatus::kUnavailable;
   }
   if (is_attachment_change(header.operation)) return ReplyStatus::kOk;
-  // The client may have learned of a resize first. A block status covers a partial last block whole.
+  // The client may have learned of a resize first. A block status covers a partial last block
+  // whole.
   const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
   if (header.offset_bytes + header.length_bytes > limit_bytes) {
     return ReplyStatus::kUnavailable;

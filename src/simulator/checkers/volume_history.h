@@ -51,7 +51,9 @@ class VolumeHistory {
   Result<> fail_request(uint64_t number);
 
   // Whether another attach was ever begun, which may have fenced a client.
-  bool has_competing_attaches() const { return attach_event_count_ - attach_end_events_.size() > 1; }
+  bool has_competing_attaches() const {
+    return attach_event_count_ - attach_end_events_.size() > 1;
+  }
 
   // What each sector may hold now, with unfinished writes as possibilities.
   SectorMap get_sectors() const;
