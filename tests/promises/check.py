@@ -1,0 +1,249 @@
+#!/usr/bin/env python3
+"""Checks the records of record.py against the promises. Exits with status 1 if one is broken.
+
+--faults is a JSON list of {"start": UNIX_SECONDS, "end": UNIX_SECONDS, "description": TEXT}. A
+fault that puts volumes outside the conditions of the stall bound names them in "exempt", or has
+"exempt": "all". No fault excuses a wrong read or a second writer.
+"""
+
+import argparse
+import bisect
+import collections
+import gzip
+import json
+import multiprocessing
+import sys
+from pathlib import Path
+
+import linearizability
+from sector_values import SECTOR_BYTES
+
+STALL_BOUND_SECONDS = 5
+# The library's io_timeout, and one second for the recorder's thread to be scheduled.
+NATIVE_REPLY_SECONDS = 6
+BUDGET_WINDOW_SECONDS = 10
+# The errors that a client may see outside the conditions of the stall bound.
+EXEMPT_ERRORS = {"closed", "timeout", "fenced"}
+MAX_PRINTED_VIOLATIONS = 8
+
+Verdict = collections.namedtuple("Verdict", "summary violations")
+
+
+class History:
+    """The merged records, in Unix time. Records of one machine share one clock offset."""
+
+    def __init__(self, paths):
+        self.attaches = collections.defaultdict(list)
+        self.requests = {}
+        self.samples = []
+        self.truncated_paths = []
+        self.clock_offsets = {}
+        for path in paths:
+            self.add_record(Path(path))
+
+    def add_record(self, path):
+        with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:
+            header, *entries = (json.loads(line) for line in file if line.endswith("\n"))
+        if entries and entries[-1]["kind"] == "footer":
+            entries.pop()
+        else:
+            self.truncated_paths.append(path)
+        offset = self.clock_offsets.setdefault(header["clock"], header["unix_offset"])
+        for volume in header["volumes"]:
+            self.requests.setdefault(volume, [])
+        for line_number, entry in enumerate(entries, 2):
+            entry.update(start=entry["start"] + offset, end=entry["end"] + offset, header=header,
+                         source=f"{path.name}:{line_number}")
+            if entry["kind"] == "sample":
+                self.samples.append(entry)
+            else:
+                table = self.attaches if entry["kind"] == "attach" else self.requests
+                table[entry["volume"]].append(entry)
+
+
+def overlaps(interval, start, end):
+    return interval["start"] <= end and start <= interval["end"]
+
+
+def get_exempt_faults(faults, volume):
+    return sorted((fault for fault in faults
+                   if fault.get("exempt") == "all" or volume in fault.get("exempt", [])),
+                  key=lambda fault: fault["start"])
+
+
+def check_linearizability(history):
+    with multiprocessing.Pool(min(6, multiprocessing.cpu_count())) as pool:
+        results = pool.map(linearizability.check_volume, history.requests.values())
+    requests = [request for requests in history.requests.values() for request in requests]
+    counts = collections.Counter("failed" if "error" in request else request["kind"]
+                                 for request in requests)
+    return Verdict(f"{len(requests)} requests {dict(counts)} on {len(results)} volumes",
+                   [f"{volume} sector {sector}: {description}"
+                    for volume, violations in zip(history.requests, results)
+                    for sector, description in violations])
+
+
+def check_final_reads(history):
+    """Without a complete read after the last write, a lost write could go unnoticed."""
+    violations = [f"{path} is truncated" for path in history.truncated_paths]
+    scan_counts = []
+    for volume, requests in history.requests.items():
+        write_end = max((request["end"] for request in requests
+                         if request["kind"] != "read" and "error" not in request), default=None)
+        if write_end is None:
+            violations.append(f"{volume} has no acknowledged write")
+            continue
+        size_bytes = max(attach.get("size", 0) for attach in history.attaches[volume])
+        read_counts = collections.Counter(
+            sector for request in requests
+            if "runs" in request and request["start"] > write_end
+            and request["header"]["mode"] == "read-all"
+            for sector in range(request["sector"], request["sector"] + request["count"]))
+        scan_counts.append(min(read_counts[sector] for sector in range(size_bytes // SECTOR_BYTES)))
+        if scan_counts[-1] == 0:
+            violations.append(f"{volume} was not read completely after its last write")
+    return Verdict(f"every sector read at least {min(scan_counts, default=0)} times", violations)
+
+
+def check_single_writer(history):
+    """No session writes again once another client has written since the session's attach."""
+    violations = []
+    change_count = 0
+    for volume, requests in history.requests.items():
+        writes = sorted((request for request in requests
+                         if request["kind"] != "read" and "error" not in request),
+                        key=lambda request: request["start"])
+        starts = [write["start"] for write in writes]
+        clients = [write["header"]["client"] for write in writes]
+        change_count += sum(first != second for first, second in zip(clients, clients[1:]))
+        last_writes = {write["session"]: write for write in writes}
+        for attach in history.attaches[volume]:
+            if not (last_write := last_writes.get(attach.get("session"))):
+                continue
+            for index in range(bisect.bisect(starts, attach["end"]),
+                               bisect.bisect(starts, last_write["start"])):
+                if (clients[index] != attach["header"]["client"]
+                        and writes[index]["end"] < last_write["start"]):
+                    violations.append(f"{volume}: the write at {last_write['source']} succeeded "
+                                      f"after another client's at {writes[index]['source']}")
+                    break
+    return Verdict(f"{change_count} changes of the writing client", violations)
+
+
+def list_waits(history, volume):
+    """Yields (start, end) from each worker's attempt to its next successful request."""
+    waits = {}
+    for entry in sorted(history.attaches[volume] + history.requests[volume],
+                        key=lambda entry: entry["start"]):
+        if entry["header"]["is_competing"] or entry["header"]["mode"] != "load":
+            continue
+        start, _ = waits.pop(entry["worker"], (entry["start"], None))
+        if entry["kind"] == "attach" or "error" in entry:
+            waits[entry["worker"]] = (start, entry["end"])
+        else:
+            yield start, entry["end"]
+    yield from waits.values()
+
+
+def subtract_intervals(start, end, intervals):
+    for interval in intervals:
+        if overlaps(interval, start, end):
+            if interval["start"] > start:
+                yield start, interval["start"]
+            start = interval["end"]
+    if start < end:
+        yield start, end
+
+
+def describe_stall(history, faults, seconds, start, volume):
+    samples = [sample for sample in history.samples if overlaps(sample, start, start + seconds)]
+    load = max((sample["load"] for sample in samples), default=0)
+    sample_gap = max((sample["end"] - sample["start"] for sample in samples), default=0)
+    causes = [fault["description"] for fault in faults if overlaps(fault, start, start + seconds)]
+    return (f"{seconds:.2f} s on {volume} from {start:.2f} during {causes} (load average "
+            f"{load:.0f}, longest gap between the recorder's 0.25 s samples {sample_gap:.2f} s)")
+
+
+def check_stalls(history, faults):
+    """The bound applies to each part of a wait outside the exempt intervals."""
+    stalls = []
+    for volume in history.requests:
+        exempt_faults = get_exempt_faults(faults, volume)
+        stalls += [(end - start, start, volume) for wait in list_waits(history, volume)
+                   for start, end in subtract_intervals(*wait, exempt_faults)]
+    stalls.sort(reverse=True)
+    return Verdict("longest " + describe_stall(history, faults, *stalls[0]) if stalls else "no load",
+                   [describe_stall(history, faults, *stall) for stall in stalls
+                    if stall[0] > STALL_BOUND_SECONDS])
+
+
+def check_errors(history, faults):
+    violations = []
+    counts = collections.Counter()
+    for volume, requests in history.requests.items():
+        exempt_faults = get_exempt_faults(faults, volume)
+        for request in requests:
+            seconds = request["end"] - request["start"]
+            if request["header"]["is_native"] and seconds > NATIVE_REPLY_SECONDS:
+                violations.append(f"{request['source']}: the library replied after {seconds:.2f} s")
+            if error := request.get("error"):
+                counts[error] += 1
+                is_exempt = request["header"]["is_competing"] or any(
+                    overlaps(fault, request["start"], request["end"]) for fault in exempt_faults)
+                if not is_exempt or error not in EXEMPT_ERRORS:
+                    violations.append(f"{request['source']}: {error} on {volume} at "
+                                      f"{request['end']:.2f}")
+    return Verdict(str(dict(counts)), violations)
+
+
+def check_budget(samples):
+    """A sample has cumulative `bytes` by link, read between `start` and `end`, and `budgets`."""
+    peaks = {}
+    for index, first in enumerate(samples):
+        last = next((sample for sample in samples[index:]
+                     if sample["end"] - first["start"] >= BUDGET_WINDOW_SECONDS), None)
+        for link, budget in first["budgets"].items() if last else []:
+            rate = (last["bytes"][link] - first["bytes"][link]) / (last["end"] - first["start"])
+            peaks[link] = max(peaks.get(link, (0, 0)), (rate / budget, first["start"]))
+    descriptions = {link: f"{link} used {share:.1%} of its budget in the 10 s from {start:.2f}"
+                    for link, (share, start) in peaks.items()}
+    if not any(share for share, _ in peaks.values()):
+        return Verdict("no traffic", ["the link counters show no re-copy traffic"])
+    return Verdict(descriptions[max(peaks, key=peaks.get)],
+                   [descriptions[link] for link, (share, _) in peaks.items() if share > 1])
+
+
+def check_promises(record_paths, faults, link_samples=None):
+    history = History(record_paths)
+    verdicts = {"linearizability": check_linearizability(history),
+                "final reads": check_final_reads(history),
+                "one writer": check_single_writer(history),
+                "stall bound": check_stalls(history, faults),
+                "errors": check_errors(history, faults)}
+    if link_samples is not None:
+        verdicts["budget"] = check_budget(link_samples)
+    return verdicts
+
+
+def print_verdicts(verdicts):
+    """Returns the exit status."""
+    for promise, (summary, violations) in verdicts.items():
+        print(f"{f'FAIL ({len(violations)})' if violations else 'pass'} {promise}: {summary}")
+        for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+            print(f"    {violation}")
+    return int(any(verdict.violations for verdict in verdicts.values()))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--faults", type=Path)
+    parser.add_argument("--links", type=Path, help="the link counters that run.py has sampled")
+    parser.add_argument("records", nargs="+", help="optionally gzipped")
+    arguments = parser.parse_args()
+    faults = json.loads(arguments.faults.read_text()) if arguments.faults else []
+    link_samples = json.loads(arguments.links.read_text()) if arguments.links else None
+    return print_verdicts(check_promises(arguments.records, faults, link_samples))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

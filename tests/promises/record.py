@@ -1,0 +1,247 @@
+#!/usr/bin/env python3
+"""Sends requests to volumes and records each with its result, as JSON lines for check.py.
+
+The volumes must be new, or written only by recorders whose records are checked together. SIGTERM
+ends the load early. The record does not survive a power loss of the recorder's own machine.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+
+from sector_values import SECTOR_BYTES, ZERO_VALUE, decode_sectors, encode_sectors
+from transports import NativeClient, NativeSession, NbdSession, RequestError
+
+HOT_SECTOR_COUNT = 64
+SCAN_SECTOR_COUNT = 512
+RETRY_SECONDS = 0.05
+SAMPLE_SECONDS = 0.25
+KIND_WEIGHTS = {"read": 45, "write": 52, "zero": 3}
+# The client library splits the largest size into two requests.
+SECTOR_COUNT_WEIGHTS = {1: 15, 3: 10, 8: 50, 16: 12, 21: 8, 128: 4.5, 600: 0.5}
+
+
+def create_identifier():
+    return random.getrandbits(62) + 1
+
+
+class RecordFile:
+    """Times are CLOCK_MONOTONIC seconds. The header relates them to Unix time."""
+
+    def __init__(self, path):
+        self.file = open(path, "x", buffering=1)
+        self.lock = threading.Lock()
+        self.pending_requests = {}
+
+    def append(self, **fields):
+        with self.lock:
+            if not self.file.closed:
+                self.file.write(json.dumps(fields) + "\n")
+
+    def begin_request(self, **fields):
+        with self.lock:
+            fields["start"] = time.monotonic()
+            self.pending_requests[threading.get_ident()] = fields
+
+    def end_request(self, **fields):
+        with self.lock:
+            fields |= self.pending_requests.pop(threading.get_ident())
+            if not self.file.closed:
+                self.file.write(json.dumps(fields) + "\n")
+
+    def close(self):
+        with self.lock:
+            for request in self.pending_requests.values():
+                unfinished_request = request | {"end": time.monotonic(), "error": "unfinished"}
+                self.file.write(json.dumps(unfinished_request) + "\n")
+            self.file.write(json.dumps({"kind": "footer"}) + "\n")
+            self.file.close()
+
+
+class Attachment:
+    """Opens a session on demand, and again after it ends. Native workers share one."""
+
+    def __init__(self, record, volume, open_session):
+        self.record = record
+        self.volume = volume
+        self.open_session = open_session
+        self.lock = threading.Lock()
+        self.session = None
+
+    def get_session(self, worker):
+        """Returns None if the attach fails."""
+        with self.lock:
+            if self.session is None:
+                self.record.begin_request(kind="attach", volume=self.volume, worker=worker)
+                try:
+                    self.session = self.open_session(self.volume)
+                    self.session.identifier = create_identifier()
+                    result = {"session": self.session.identifier, "size": self.session.size_bytes}
+                except RequestError as error:
+                    result = {"error": error.code}
+                self.record.end_request(end=time.monotonic(), **result)
+            return self.session
+
+    def close_session(self, session):
+        with self.lock:
+            if session is not None and session is self.session:
+                self.session = None
+                session.close()
+
+
+class Worker:
+    """Has one request outstanding at a time."""
+
+    def __init__(self, attachment, stop_event):
+        self.attachment = attachment
+        self.stop_event = stop_event
+        self.identifier = create_identifier()
+
+    def wait_for_session(self):
+        while not self.stop_event.is_set():
+            if session := self.attachment.get_session(self.identifier):
+                return session
+            time.sleep(RETRY_SECONDS)
+        return None
+
+    def send_request(self, session, kind, first_sector, sector_count):
+        """Returns whether the request succeeded."""
+        record, volume = self.attachment.record, self.attachment.volume
+        value = create_identifier() if kind == "write" else ZERO_VALUE
+        data = encode_sectors(volume, first_sector, sector_count, value) if value else b""
+        record.begin_request(kind=kind, volume=volume, worker=self.identifier, value=value,
+                             session=session.identifier, sector=first_sector, count=sector_count)
+        try:
+            data = session.execute(kind, first_sector * SECTOR_BYTES, sector_count * SECTOR_BYTES,
+                                   data)
+        except RequestError as error:
+            record.end_request(end=time.monotonic(), error=error.code)
+            if error.ends_session:
+                self.attachment.close_session(session)
+            time.sleep(RETRY_SECONDS)
+            return False
+        result = {"end": time.monotonic()}
+        if kind == "read":
+            result["runs"] = decode_sectors(volume, first_sector, data)
+        record.end_request(**result)
+        return True
+
+    def scan_volume(self, kind):
+        """Reads or writes every sector once, and repeats the requests that fail."""
+        first_sector = 0
+        while session := self.wait_for_session():
+            sector_count = min(SCAN_SECTOR_COUNT, session.size_bytes // SECTOR_BYTES - first_sector)
+            if sector_count == 0:
+                return
+            if self.send_request(session, kind, first_sector, sector_count):
+                first_sector += sector_count
+
+    def run_load(self, requests_per_second):
+        """Half of the requests start in a small range, so that workers conflict."""
+        while session := self.wait_for_session():
+            volume_sector_count = session.size_bytes // SECTOR_BYTES
+            (kind,) = random.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())
+            (count,) = random.choices(list(SECTOR_COUNT_WEIGHTS), SECTOR_COUNT_WEIGHTS.values())
+            first_sector = random.randrange(random.choice([HOT_SECTOR_COUNT, volume_sector_count]))
+            if count % 8 == 0:
+                first_sector -= first_sector % 8
+            self.send_request(session, kind, first_sector,
+                              min(count, volume_sector_count - first_sector))
+            # Bursts without a pause keep requests in flight when a fault begins.
+            if random.random() < 0.25:
+                time.sleep(random.expovariate(requests_per_second / 4))
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--nbd", metavar="URI",
+                        help="nbd+unix:///?socket=PATH or nbd://HOST:PORT, without an export")
+    target.add_argument("--config", help="a cluster.toml, for the native client library")
+    parser.add_argument("--binding", help="with --config: the output of build_native_binding")
+    parser.add_argument("--force", action="store_true", help="with --config: force the attach")
+    parser.add_argument("--mode", choices=["load", "write-all", "read-all"], default="load")
+    parser.add_argument("--duration", type=float, default=60,
+                        help="seconds of load, or the timeout of the other modes")
+    parser.add_argument("--grace", type=float, default=20,
+                        help="seconds to wait for outstanding requests at the end")
+    parser.add_argument("--workers", type=int, default=3, help="per volume")
+    parser.add_argument("--rate", type=float, default=100, help="requests/s per volume, at most")
+    parser.add_argument("--competing", action="store_true",
+                        help="another client holds the volumes, so refusals are expected")
+    parser.add_argument("--output", required=True, help="a new file")
+    parser.add_argument("volumes", nargs="+")
+    arguments = parser.parse_args()
+    if arguments.config and not arguments.binding:
+        parser.error("--config needs --binding")
+    return arguments
+
+
+def create_attachments(arguments, record):
+    """Returns one entry for each worker."""
+    worker_count = arguments.workers if arguments.mode == "load" else 1
+    if arguments.nbd:
+        return [Attachment(record, volume, lambda name: NbdSession(arguments.nbd, name))
+                for volume in arguments.volumes for _ in range(worker_count)]
+    client = NativeClient(Path(arguments.binding, "native_binding.so").resolve(), arguments.config)
+    return [Attachment(record, volume, lambda name: NativeSession(client, name, arguments.force))
+            for volume in arguments.volumes] * worker_count
+
+
+def run_worker(worker, arguments):
+    if arguments.mode == "load":
+        worker.run_load(arguments.rate / arguments.workers)
+    else:
+        worker.scan_volume(arguments.mode.removesuffix("-all"))
+
+
+def start_thread(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def join_threads(threads, timeout_seconds):
+    deadline = time.monotonic() + timeout_seconds
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+
+
+def main():
+    arguments = parse_arguments()
+    record = RecordFile(arguments.output)
+    host = socket.gethostname()
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    record.append(kind="header", clock=f"{host}/{boot_id}", mode=arguments.mode,
+                  unix_offset=time.time() - time.monotonic(), volumes=arguments.volumes,
+                  client=f"{host}/{arguments.nbd or os.getpid()}", is_native=not arguments.nbd,
+                  is_competing=arguments.competing)
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    attachments = create_attachments(arguments, record)
+    threads = [start_thread(run_worker, Worker(attachment, stop_event), arguments)
+               for attachment in attachments]
+    deadline = time.monotonic() + arguments.duration
+    while ((start := time.monotonic()) < deadline and not stop_event.is_set()
+           and any(thread.is_alive() for thread in threads)):
+        time.sleep(SAMPLE_SECONDS)
+        record.append(kind="sample", start=start, end=time.monotonic(), load=os.getloadavg()[0])
+    has_finished = not any(thread.is_alive() for thread in threads)
+    stop_event.set()
+    join_threads(threads, arguments.grace)
+    record.close()
+    if not any(thread.is_alive() for thread in threads):
+        join_threads([start_thread(attachment.close_session, attachment.session)
+                      for attachment in attachments], arguments.grace)
+    # Threads may still be blocked in a request, so the interpreter must not finalize.
+    os._exit(0 if arguments.mode == "load" or has_finished else 1)
+
+
+if __name__ == "__main__":
+    main()
