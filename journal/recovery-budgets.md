@@ -53,3 +53,12 @@ volume: 16 in 1,999 pairs of servers, against 64 in 1,999. The default stays 16.
 
 With few changed bytes the reconfigurations are the limit, not the budget. After a 20 s outage at full
 scale, 100,187 volumes took 15 s after the hold-down, where the budget implied 4.4 s.
+
+## The planner's processor time
+
+With the controller's time charged, a 3-minute outage at full scale cost 38 s of processor time, on a loaded
+machine. The planner used 16 s of it: 9.8 s planning volumes and taking their steps, 2.6 s republishing flow
+weights, 2.5 s allocating and sending leases, and 1.3 s classifying disks. Its longest step took 16 ms, and the
+others at most 7.3 ms. Weights are now refreshed in slices of 8 endpoints per tick; that gain was not measured by
+itself. A volume is still planned again after every change to its record, several times per heal, which is the
+next thing to reduce.
