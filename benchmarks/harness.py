@@ -1,0 +1,145 @@
+"""Runs a local cluster, fio and `buddy bench` for the measures of measures.py."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+MIB = 1 << 20
+GIB = 1 << 30
+COMMAND_TIMEOUT_SECONDS = 900
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+Figures = dict[str, float]
+
+
+class BenchmarkError(Exception):
+    """A command failed, which includes a failed data verification."""
+
+
+def run_command(*arguments: object) -> str:
+    words = [str(argument) for argument in arguments]
+    result = subprocess.run(words, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
+    if result.returncode != 0:
+        output = (result.stderr or result.stdout).strip()[-200:]
+        raise BenchmarkError(f"{Path(words[0]).name} exited with {result.returncode}: {output}")
+    return result.stdout
+
+
+def time_command(*arguments: object) -> float:
+    start_time = time.monotonic()
+    run_command(*arguments)
+    return time.monotonic() - start_time
+
+
+def run_fio(uri: str, pattern: str, block_size: str, depth: int, *options: str) -> Figures:
+    """Writes a header with the offset and a CRC into each 4 KiB; every read verifies them."""
+    output = run_command(
+        "fio", "--name=benchmark", "--ioengine=nbd", f"--uri={uri}", f"--rw={pattern}",
+        f"--bs={block_size}", f"--iodepth={depth}", "--randrepeat=0", "--norandommap",
+        "--verify=crc32c", "--verify_interval=4k", "--verify_pattern=0x5aa5c33c",
+        "--verify_fatal=1", "--verify_state_save=0", f"--do_verify={int('read' in pattern)}",
+        "--lat_percentiles=1", "--output-format=json", *options)
+    job = json.loads(output[output.index("{"):])["jobs"][0]
+    result = job["read" if "read" in pattern else "write"]
+    percentiles = result["lat_ns"]["percentile"]
+    return {"iops": result["iops"], "mib_s": result["bw_bytes"] / MIB,
+            "p50_ms": percentiles["50.000000"] / 1e6, "p99_ms": percentiles["99.000000"] / 1e6,
+            "count": result["total_ios"]}
+
+
+def read_process_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+def read_process_counter(pid: int, file_name: str, key: str) -> int:
+    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{key}:"))
+
+
+def read_kernel_thread_cpu_seconds() -> float:
+    """Covers the whole machine. Threads that have exited are not counted."""
+    seconds = 0.0
+    for directory in Path("/proc").glob("[0-9]*"):
+        try:
+            if not (directory / "cmdline").read_bytes():
+                seconds += read_process_cpu_seconds(int(directory.name))
+        except OSError:
+            continue
+    return seconds
+
+
+class Cluster:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+
+    def run(self, *arguments: object) -> str:
+        return run_command(self.executable, "--config", self.directory / "cluster.toml", *arguments)
+
+    def query(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json"))
+
+    def control(self, command: str, *arguments: object) -> str:
+        return run_command(self.executable, "cluster", command, "--dir", self.directory, *arguments)
+
+    def get_pids(self, role: str) -> list[int]:
+        processes = json.loads(self.control("ps", "--json"))
+        return [entry["pid"] for entry in processes if entry["role"] == role and entry["pid"]]
+
+    def get_uri(self, volume: str) -> str:
+        return f"nbd+unix:///{volume}?socket={self.directory}/nbd.sock"
+
+    def get_members(self, volume: str) -> tuple[str, str]:
+        description = self.query("volume", "show", volume)
+        return description["primary"], description["buddy"]
+
+    def create_volume(self, name: str, size: object) -> str:
+        self.run("volume", "create", name, "--size", size)
+        return self.get_uri(name)
+
+    def create_colocated_volume(self, prefix: str, neighbor: str) -> str:
+        """Returns the name of a new 64 MiB volume with the same members as `neighbor`."""
+        members = self.get_members(neighbor)
+        zone = self.query("volume", "show", neighbor)["copies"][0]["zone"]
+        for index in range(50):
+            name = f"{prefix}{index}"
+            self.run("volume", "create", name, "--size", "64M", "--zone", zone)
+            if self.get_members(name) == members:
+                return name
+        raise BenchmarkError(f"none of 50 new volumes was placed on {members}")
+
+    def run_bench(self, seconds: float, *options: object) -> Figures:
+        """Returns the figures of the writes."""
+        result = self.query("bench", "--duration", seconds, *options)
+        writes = result["writes"]
+        return {"iops": writes["per_second"], "mib_s": result["bytes_per_second"] / MIB,
+                "p50_ms": writes["p50_ms"], "p99_ms": writes["p99_ms"]}
+
+    def wait_until_healthy(self) -> None:
+        deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            states = self.query("status")["volumes"]
+            if states["degraded"] + states["unavailable"] == 0:
+                return
+            time.sleep(0.05)
+        raise BenchmarkError(f"volumes are not healthy after {COMMAND_TIMEOUT_SECONDS} s")
+
+
+@contextmanager
+def start_cluster(executable: Path, parent_directory: Path, *options: object) -> Iterator[Cluster]:
+    directory = Path(tempfile.mkdtemp(prefix="buddy-benchmark-", dir=parent_directory))
+    cluster = Cluster(executable, directory)
+    try:
+        cluster.control("up", *options)
+        yield cluster
+    finally:
+        cluster.control("down")
+        shutil.rmtree(directory)

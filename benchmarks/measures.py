@@ -1,0 +1,229 @@
+"""Measures the data path on local clusters of three servers. Every measure verifies its data."""
+
+import argparse
+import os
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, read_kernel_thread_cpu_seconds,
+                     read_process_counter, read_process_cpu_seconds, run_command, run_fio,
+                     start_cluster, time_command)
+
+RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
+LIGHT_RATE = 200
+
+
+def print_figures(name: str, figures: Figures, *keys: str) -> None:
+    texts = [f"{key}={figures[key]:.{0 if figures[key] >= 100 else 2}f}" for key in keys or figures]
+    print(name, *texts, flush=True)
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.seconds: float = options.seconds
+        self.size_bytes: int = options.size_gib * GIB
+        self.time_limit = ("--time_based", f"--runtime={int(self.seconds * 1000)}ms")
+
+    def start_cluster(self, server_count: int = 3,
+                      loops: int = 1) -> AbstractContextManager[Cluster]:
+        return start_cluster(self.options.buddy, self.options.directory,
+                             "--servers", server_count, "--loops", loops)
+
+    def create_prefilled_volume(self, cluster: Cluster) -> str:
+        uri = cluster.create_volume("main", self.size_bytes)
+        run_fio(uri, "write", "1M", 16)
+        return uri
+
+    def run_fio_jobs(self, uri: str, server_pids: list[int]) -> None:
+        """The jobs that any NBD server can run. `server_pids` may be empty."""
+        print_figures("prefill", run_fio(uri, "write", "1M", 16), "mib_s")
+        for name, pattern, block_size, depth, keys in (
+                ("write_1m", "write", "1M", 16, ["mib_s"]),
+                ("read_1m", "read", "1M", 16, ["mib_s"]),
+                ("read_qd1", "randread", "4k", 1, ["p50_ms", "p99_ms"]),
+                ("read_qd128", "randread", "4k", 128, ["iops"]),
+                ("write_qd1", "randwrite", "4k", 1, ["p50_ms", "p99_ms"])):
+            print_figures(name, run_fio(uri, pattern, block_size, depth, *self.time_limit), *keys)
+        self.run_sustained_writes(uri, server_pids)
+
+    def run_sustained_writes(self, uri: str, server_pids: list[int]) -> None:
+        def read_counters() -> tuple[float, int]:
+            return (sum(map(read_process_cpu_seconds, server_pids))
+                    + read_kernel_thread_cpu_seconds(),
+                    sum(read_process_counter(pid, "io", "write_bytes") for pid in server_pids))
+
+        start_cpu_seconds, start_bytes = read_counters()
+        figures = run_fio(uri, "randwrite", "4k", 128, "--time_based",
+                          f"--runtime={self.options.sustained_seconds}")
+        end_cpu_seconds, end_bytes = read_counters()
+        keys = ["iops", "p99_ms"]
+        if server_pids:
+            figures["per_cpu_s"] = figures["count"] / (end_cpu_seconds - start_cpu_seconds)
+            figures["amplification"] = (end_bytes - start_bytes) / (2 * 4096 * figures["count"])
+            keys += ["per_cpu_s", "amplification"]
+        print_figures("write_qd128", figures, *keys)
+        print_figures("read_1m_fragmented", run_fio(uri, "read", "1M", 16), "mib_s")
+
+    def measure_nbd(self) -> None:
+        """fio over NBD: 1 MiB sequential and 4 KiB random I/O, and writes per CPU-second"""
+        if self.options.peer_uri:
+            return self.run_fio_jobs(self.options.peer_uri, [])
+        with self.start_cluster() as cluster:
+            uri = cluster.create_volume("main", self.size_bytes)
+            self.run_fio_jobs(uri, cluster.get_pids("server"))
+
+    def measure_native(self) -> None:
+        """the native client: 4 KiB, mixed and unaligned requests"""
+        with self.start_cluster() as cluster:
+            cluster.create_volume("main", self.size_bytes)
+            cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
+            for name, options in (
+                    ("native_qd1", (*RANDOM_WRITES, "--queue-depth", 1)),
+                    ("native_qd128", (*RANDOM_WRITES, "--queue-depth", 128)),
+                    ("mixed_qd32", ("--profile", "mixed", "--queue-depth", 32)),
+                    ("unaligned_qd1", ("--unaligned-fraction", 1, "--queue-depth", 1))):
+                figures = cluster.run_bench(
+                    self.seconds, "--volume", "main", "--prefilled", *options)
+                print_figures(name, figures, "mib_s" if "mixed" in name else "iops", "p50_ms")
+
+    def measure_fairness(self) -> None:
+        """write p99 of light volumes (native and NBD) beside a saturating one on the same pair"""
+        with self.start_cluster() as cluster, ThreadPoolExecutor() as executor:
+            uri = self.create_prefilled_volume(cluster)
+            native_volume = cluster.create_colocated_volume("native", "main")
+            light_uri = cluster.get_uri(cluster.create_colocated_volume("nbd", "main"))
+            for pattern, block_size, depth in (
+                    ("read", "1M", 16), ("write", "1M", 16), ("randwrite", "4k", 128)):
+                heavy = executor.submit(run_fio, uri, pattern, block_size, depth, *self.time_limit)
+                light = executor.submit(run_fio, light_uri, "randwrite", "4k", 1, *self.time_limit,
+                                        f"--rate_iops={LIGHT_RATE}")
+                native = cluster.run_bench(
+                    self.seconds, "--volume", native_volume, "--rate", LIGHT_RATE, *RANDOM_WRITES)
+                print_figures(f"beside_{pattern}", {
+                    "p99_ms": native["p99_ms"], "nbd_p99_ms": light.result()["p99_ms"],
+                    "heavy_mib_s": heavy.result()["mib_s"]})
+
+    def measure_fill(self) -> None:
+        """write p99 beside a full copy at the default budget, then a full copy with no budget"""
+        with self.start_cluster(server_count=4) as cluster:
+            uri = self.create_prefilled_volume(cluster)
+            light_volume = cluster.create_colocated_volume("light", "main")
+            cluster.run("server-admin", "drain", cluster.get_members("main")[1], "--no-wait")
+            light = cluster.run_bench(
+                self.seconds, "--volume", light_volume, "--rate", LIGHT_RATE, *RANDOM_WRITES)
+            print_figures("beside_fill", light, "p99_ms")
+            start_bytes = cluster.query("status")["recopy"]["full_copy_bytes"]
+            start_time = time.monotonic()
+            cluster.run("budget", "set", "--server", "100G", "--rack", "100G", "--zone", "100G")
+            cluster.wait_until_healthy()
+            seconds = time.monotonic() - start_time
+            print_figures("fill", {"mib_s": (self.size_bytes - start_bytes) / MIB / seconds})
+            run_fio(uri, "read", "1M", 16)
+
+    def measure_restart(self) -> None:
+        """from starting three killed servers of 150 copies each to the first verified read"""
+        with self.start_cluster() as cluster:
+            cluster.run("volume", "create", "small", "--count", 224, "--size", "1G")
+            uri = self.create_prefilled_volume(cluster)
+            run_fio(uri, "randwrite", "4k", 128, *self.time_limit)
+            servers = ["server-1", "server-2", "server-3"]
+            cluster.control("stop", "--timeout", 0, *servers)
+            start_time = time.monotonic()
+            cluster.control("start", *servers)
+            run_fio(uri, "read", "4k", 1, "--size=4k")
+            print_figures("restart", {"seconds": time.monotonic() - start_time})
+            run_fio(uri, "read", "1M", 16)
+
+    def measure_tools(self) -> None:
+        """on 500 GB: qemu-img convert, block status, replay of one block, trim and zeroing"""
+        with self.start_cluster() as cluster:
+            uri = cluster.create_volume("main", "500GB")
+            image = cluster.directory / "image"
+            image.write_bytes(os.urandom(MIB) * 1024)
+            figures = {"convert_1g_s": time_command(
+                "qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, uri)}
+            run_command("qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri)
+            figures["map_s"] = time_command("nbdinfo", "--map", uri)
+            buddy = cluster.get_members("main")[1]
+            cluster.control("stop", buddy)
+            run_command("qemu-io", "-f", "raw", "-c", "write -P 7 400G 4k", uri)
+            start_time = time.monotonic()
+            cluster.control("start", buddy)
+            cluster.wait_until_healthy()
+            figures["replay_s"] = time.monotonic() - start_time
+            run_command("qemu-io", "-f", "raw", "-c", "read -P 7 400G 4k", uri)
+            size_bytes = cluster.query("volume", "show", "main")["size_bytes"]
+            for name, command in (("trim_s", "discard"), ("zero_s", "write -z")):
+                run_command("qemu-io", "-f", "raw", "-c", "write -P 7 400G 4k", uri)
+                commands = [f"-c{command} {offset} {min(GIB, size_bytes - offset)}"
+                            for offset in range(0, size_bytes, GIB)]
+                figures[name] = time_command("qemu-io", "-f", "raw", "-d", "unmap", *commands, uri)
+                run_command("qemu-io", "-f", "raw", "-c", "read -P 0 400G 4k", uri)
+            print_figures("tools", figures)
+
+    def measure_memory(self) -> None:
+        """peak server memory with a sparsely written 5 TB volume and 1,500 copies per server"""
+        with self.start_cluster() as cluster:
+            cluster.create_volume("main", "5000GB")
+            cluster.run("volume", "create", "small", "--count", 2250, "--size", "64M")
+            for volumes in (("--volume", "main"), ("--prefix", "small", "--count", 2250)):
+                cluster.run_bench(self.seconds, *volumes, "--rate", 3000, *RANDOM_WRITES)
+            peak_kib = max(read_process_counter(pid, "status", "VmHWM")
+                           for pid in cluster.get_pids("server"))
+            print_figures("memory", {"server_mib": peak_kib / 1024})
+
+    def measure_scaling(self) -> None:
+        """4 KiB random writes to 48 volumes, by the number of servers and of event loops"""
+        figures = {}
+        for server_count, loops in ((3, 1), (3, 2), (6, 1)):
+            with self.start_cluster(server_count, loops) as cluster:
+                figures[f"iops_{server_count}x{loops}"] = cluster.run_bench(
+                    self.seconds, "--count", 48, "--size", "32M", "--prefill", "--threads", 6,
+                    "--queue-depth", 16, *RANDOM_WRITES)["iops"]
+        print_figures("scaling", figures)
+
+
+MEASURES: dict[str, Callable[[Benchmark], None]] = {
+    name.removeprefix("measure_"): function for name, function in vars(Benchmark).items()
+    if name.startswith("measure_")}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="benchmarks/run", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("measures", nargs="*", metavar="MEASURE", help="default: all\n" + "\n".join(
+        f"{name}: {function.__doc__}" for name, function in MEASURES.items()))
+    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
+                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
+                        help="a directory on the disk to measure (default: /var/tmp)")
+    parser.add_argument("--seconds", type=float, default=8, help="length of a job (default: 8)")
+    parser.add_argument("--sustained-seconds", type=int, default=60,
+                        help="length of the NBD writes at depth 128 (default: 60)")
+    parser.add_argument("--size-gib", type=int, default=2, help="volume size (default: 2)")
+    parser.add_argument("--peer-uri", help="run only `nbd`, and OVERWRITE this NBD export")
+    options = parser.parse_args()
+    if unknown_names := set(options.measures) - set(MEASURES):
+        parser.error(f"unknown measures: {', '.join(sorted(unknown_names))}")
+    return options
+
+
+def main() -> int:
+    options = parse_options()
+    exit_status = 0
+    for name in ["nbd"] if options.peer_uri else options.measures or MEASURES:
+        try:
+            MEASURES[name](Benchmark(options))
+        except BenchmarkError as error:
+            print(f"{name} failed: {error}", file=sys.stderr)
+            exit_status = 1
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
