@@ -172,9 +172,9 @@ def check_stalls(history, faults):
         stalls += [(end - start, start, volume) for wait in list_waits(history, volume)
                    for start, end in subtract_intervals(*wait, exempt_faults)]
     stalls.sort(reverse=True)
-    return Verdict("longest " + describe_stall(history, faults, *stalls[0]) if stalls else "no load",
-                   [describe_stall(history, faults, *stall) for stall in stalls
-                    if stall[0] > STALL_BOUND_SECONDS])
+    summary = "longest " + describe_stall(history, faults, *stalls[0]) if stalls else "no load"
+    return Verdict(summary, [describe_stall(history, faults, *stall) for stall in stalls
+                             if stall[0] > STALL_BOUND_SECONDS])
 
 
 def check_errors(history, faults):

@@ -1,7 +1,7 @@
 """An exact linearizability check of each sector as a register that starts at zero.
 
-A failed write is optional. It may take effect from its start until the first success of a request
-to the sector that started after the failure, as the client library documents.
+A failed write is optional. If it takes effect, it precedes every successful request to the sector
+that started after the failure, as the client library documents.
 """
 
 import collections
@@ -37,9 +37,10 @@ def resolve_failed_writes(accesses):
         if not access.has_failed:
             yield access
         elif access.value in read_values:
-            yield access._replace(end=min(
-                (other.end for other in accesses
-                 if not other.has_failed and other.start > access.end), default=math.inf))
+            next_start = min((other.start for other in accesses
+                              if not other.has_failed and other.start > access.end),
+                             default=math.inf)
+            yield access._replace(end=math.nextafter(next_start, 0))
 
 
 def complete_access(states, pending, index):

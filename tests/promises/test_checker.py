@@ -1,0 +1,140 @@
+"""The checker accepts correct records, and rejects each kind of doctored one."""
+
+import itertools
+import json
+import random
+
+import pytest
+
+from check import check_budget, check_promises
+from linearizability import Access, find_violation
+from sector_values import CORRUPT_VALUE, decode_sectors, encode_sectors
+
+SECTOR_COUNT = 4
+
+
+def make_write(start, end, value, **fields):
+    return {"kind": "write" if value else "zero", "start": start, "end": end, "value": value,
+            "sector": 0, "count": SECTOR_COUNT} | fields
+
+
+def make_read(start, end, *values, **fields):
+    return {"kind": "read", "start": start, "end": end, "sector": 0, "count": SECTOR_COUNT,
+            "runs": [[value, SECTOR_COUNT // len(values)] for value in values]} | fields
+
+
+@pytest.fixture
+def write_record(tmp_path):
+    indexes = itertools.count(1)
+
+    def write(requests, has_footer=True, **header_fields):
+        index = next(indexes)
+        header = {"kind": "header", "clock": "host", "unix_offset": 0, "mode": "load",
+                  "volumes": ["disk"], "client": f"client{index}", "is_native": False,
+                  "is_competing": False} | header_fields
+        start = requests[0]["start"]
+        attach = {"kind": "attach", "start": start - 0.2, "end": start - 0.1,
+                  "size": SECTOR_COUNT * 512}
+        entries = [header, *({"volume": "disk", "worker": index, "session": index} | entry
+                             for entry in [attach, *requests]), *[{"kind": "footer"}] * has_footer]
+        path = tmp_path / f"{index}.jsonl"
+        path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+        return path
+
+    return write
+
+
+def list_broken_promises(paths, faults=()):
+    return [name for name, verdict in check_promises(paths, faults).items() if verdict.violations]
+
+
+GATEWAY_FAULT = [{"start": 3.5, "end": 4.5, "description": "gateway down", "exempt": ["disk"]}]
+FAILED_WRITE = make_write(3, 4, 8, error="closed")
+HISTORIES = {
+    "correct": ([make_write(3, 4, 8), make_read(5, 6, 8)], 8, []),
+    "concurrent read": ([make_write(3, 6, 8), make_read(4, 5, 7, 8)], 8, []),
+    "failed write applied late": ([FAILED_WRITE, make_read(5, 6, 8)], 8, []),
+    "failed write not applied": ([FAILED_WRITE], 7, []),
+    "lost write": ([make_write(3, 4, 8)], 7, ["linearizability"]),
+    "lost zeroing": ([make_write(3, 4, 0)], 7, ["linearizability"]),
+    "empty copy": ([], 0, ["linearizability"]),
+    "one stale sector": ([make_write(3, 4, 8), make_read(5, 6, 8, 8, 7, 8)], 8,
+                         ["linearizability"]),
+    "corrupt sector": ([make_read(3, 4, 7, CORRUPT_VALUE)], 7, ["linearizability"]),
+    "future value": ([make_read(3, 4, 8), make_write(5, 6, 8)], 8, ["linearizability"]),
+    "failed write reverted": ([FAILED_WRITE, make_read(5, 6, 8)], 7, ["linearizability"]),
+    "failed write after later read": ([FAILED_WRITE, make_read(5, 6, 7)], 8, ["linearizability"]),
+    "failed write after later write": ([FAILED_WRITE, make_write(5, 6, 9)], 8, ["linearizability"]),
+    "stall": ([make_write(10, 15.1, 8)], 8, ["stall bound"]),
+    "prompt resumption": ([make_write(3, 9.4, 8)], 8, []),
+    "late resumption": ([make_write(3, 9.6, 8)], 8, ["stall bound"]),
+    "stall across retries": ([FAILED_WRITE, make_write(9, 10, 9)], 9, ["stall bound"]),
+    "close without a fault": ([make_write(5, 6, 8, error="closed")], 7, ["errors"]),
+    "I/O error": ([make_write(3, 4, 8, error="EIO")], 7, ["errors"]),
+    "unfinished request": ([make_write(3, 4, 8, error="unfinished")], 7, ["errors"]),
+}
+
+
+@pytest.mark.parametrize("requests, final_value, expected", HISTORIES.values(), ids=HISTORIES)
+def test_history_gets_expected_verdict(write_record, requests, final_value, expected):
+    paths = [write_record([make_write(1, 2, 7), *requests]),
+             write_record([make_read(20, 21, final_value)], mode="read-all")]
+    assert list_broken_promises(paths, GATEWAY_FAULT) == expected
+
+
+def test_rejects_copies_that_differ_in_a_failed_write(write_record):
+    paths = [write_record([make_write(1, 2, 7), FAILED_WRITE]),
+             write_record([make_read(20, 21, 7)], mode="read-all"),
+             write_record([make_read(22, 23, 8)], mode="read-all")]
+    assert list_broken_promises(paths, GATEWAY_FAULT) == ["linearizability"]
+
+
+def test_rejects_write_of_fenced_client(write_record):
+    paths = [write_record([make_write(1, 2, 7), make_write(5, 6, 9)]),
+             write_record([make_write(3, 4, 8)]),
+             write_record([make_read(20, 21, 9)], mode="read-all")]
+    assert list_broken_promises(paths) == ["one writer"]
+
+
+def test_rejects_incomplete_evidence(write_record):
+    final_read = write_record([make_read(20, 21, 7)], mode="read-all")
+    for paths in ([write_record([make_write(1, 2, 7)])],
+                  [write_record([make_write(1, 2, 7)], has_footer=False), final_read]):
+        assert list_broken_promises(paths) == ["final reads"]
+
+
+@pytest.mark.parametrize("burst_bytes, is_broken", [(0, True), (1000, False), (1001, True)])
+def test_budget_applies_to_every_window(burst_bytes, is_broken):
+    samples = [{"start": second, "end": second, "budgets": {"link": 100},
+                "bytes": {"link": burst_bytes * (second > 33)}} for second in range(60)]
+    assert bool(check_budget(samples).violations) == is_broken
+
+
+def test_misplaced_and_damaged_sectors_decode_as_corrupt():
+    data = encode_sectors("disk", 5, 2, 7)
+    assert decode_sectors("disk", 5, data + bytes(512)) == [[7, 2], [0, 1]]
+    assert decode_sectors("disk", 6, data) == [[CORRUPT_VALUE, 2]]
+    assert decode_sectors("other", 5, data) == [[CORRUPT_VALUE, 2]]
+    damaged = data[:-1] + bytes([data[-1] ^ 1])
+    assert decode_sectors("disk", 5, damaged) == [[7, 1], [CORRUPT_VALUE, 1]]
+
+
+def is_legal_order(accesses):
+    value = 0
+    for index, access in enumerate(accesses):
+        value = access.value if access.is_write else value
+        if access.value != value or any(later.end < access.start for later in accesses[index:]):
+            return False
+    return True
+
+
+def test_search_agrees_with_trying_every_order():
+    generator = random.Random(1)
+    outcomes = []
+    for _ in range(2000):
+        accesses = [Access(start, start + generator.random() / 2, generator.random() < 0.5,
+                           generator.randrange(3), False, "")
+                    for start in sorted(generator.random() for _ in range(6))]
+        outcomes.append(any(map(is_legal_order, itertools.permutations(accesses))))
+        assert (find_violation(accesses) is None) == outcomes[-1], accesses
+    assert 200 < sum(outcomes) < 1800
