@@ -7,11 +7,13 @@ build_packages=(
   libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
 # What `buddy cluster` and `buddy drill` run.
-runtime_packages=(etcd-server iproute2 nftables python3 python3-matplotlib python3-numpy util-linux)
+runtime_packages=(
+  etcd-server iproute2 mount nftables python3 python3-matplotlib python3-numpy util-linux
+)
 lint_packages=(clang-format clang-tidy flake8 git mypy)
 test_packages=(
-  chromium dpkg-dev file fio libgmock-dev libgtest-dev libnbd-bin make patchelf prometheus
-  python3-libnbd python3-pytest python3-pytest-xdist qemu-utils
+  chromium dpkg-dev file fio libgmock-dev libgtest-dev libnbd-bin make patchelf procps prometheus
+  python3-libnbd python3-pytest python3-pytest-xdist qemu-utils xz-utils
 )
 fuzz_packages=(clang libclang-rt-dev)
 

@@ -1,0 +1,69 @@
+"""Opens the data directories that releases have written. format_fixture.py creates them."""
+
+import json
+import subprocess
+
+import pytest
+
+from format_fixture import SERVER_COUNT, generate_data
+from harness import MIB, REPOSITORY, SECTOR, wait_until
+
+ARCHIVES = sorted((REPOSITORY / "tests/fixtures").glob("*.tar.xz"))
+
+
+def get_expected_regions(writes):
+    """Returns the content of the first MiB and of each MiB that was written, by offset."""
+    regions = {0: bytearray(MIB)}
+    for offset, length, seed in writes:
+        for start in range(offset, offset + length, 512):
+            region = regions.setdefault(start - start % MIB, bytearray(MIB))
+            region[start % MIB:start % MIB + 512] = generate_data(start, 512, seed)
+    return regions
+
+
+def check_content(cluster, volumes):
+    for name, volume in volumes.items():
+        for offset, expected in get_expected_regions(volume["writes"]).items():
+            assert cluster.read_volume(name, MIB, offset) == expected, f"{name} at {offset}"
+
+
+def restore_control_plane(cluster):
+    controllers = list(cluster.get_processes("controller"))
+    cluster.start(*cluster.get_processes("etcd"), *controllers)
+    # Only the position files can tell the controllers that this empty log is not theirs.
+    wait_until(lambda: any("control_log_rolled_back" in path.read_text()
+                           for path in cluster.directory.glob("logs/controller-*.log")),
+               "a controller refuses the empty log")
+    cluster.stop(*controllers)
+    cluster.start(*controllers, "--flag", "restore")
+    cluster.run("control", "restore", cluster.directory / "control.backup")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_released_formats_open_with_their_data(create_cluster, archive):
+    cluster = create_cluster("--servers", SERVER_COUNT, "--no-start")
+    subprocess.run(["tar", "--extract", "--file", archive, "--directory", cluster.directory],
+                   check=True)
+    volumes = json.loads((cluster.directory / "volumes.json").read_text())
+    restore_control_plane(cluster)
+    cluster.up()
+    cluster.wait_until_healthy()
+
+    assert {volume["name"] for volume in cluster.run_json("volume", "list")} == set(volumes)
+    for name, expected in volumes.items():
+        volume = cluster.get_volume(name)
+        assert volume["size_bytes"] == expected["size_bytes"]
+        assert (volume["limits"]["max_operations_per_second"]
+                == expected["max_operations_per_second"])
+    check_content(cluster, volumes)
+    # Both copies of every volume came from the archive.
+    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+
+    for name in volumes:
+        cluster.kill(primary := cluster.get_volume(name)["primary"])
+        check_content(cluster, {name: volumes[name]})
+        cluster.start(primary)
+        cluster.wait_until_healthy()
+    for name in volumes:
+        cluster.write_volume(name, SECTOR)
+        assert cluster.read_volume(name, len(SECTOR)) == SECTOR
