@@ -128,6 +128,17 @@ class StoreFixture {
     return static_cast<uint64_t>(metric->value);
   }
 
+  // Releasing data in an idle store starts a checkpoint.
+  void run_checkpoint() {
+    constexpr VolumeId kTemporaryVolume{99};
+    store->record_promise(kTemporaryVolume, Epoch{1});
+    write_blocks(kTemporaryVolume, 0, 1);
+    store->release_copy(kTemporaryVolume, Epoch{2});
+    const uint64_t checkpoint_count = get_metric("checkpoints_total");
+    world.run_for(5s);
+    CHECK_LT(checkpoint_count, get_metric("checkpoints_total"));
+  }
+
   SimulatedDisk& get_disk() { return host.get_disk(); }
   FileContent& get_file() { return *get_disk().find_file(options.path); }
 
@@ -181,17 +192,6 @@ class StoreTestBase : public testing::Test, public StoreFixture {
     lose_power();
     const Result<> opened = open_store();
     ASSERT_TRUE(opened) << opened.error().message;
-  }
-
-  // Releasing data in an idle store starts a checkpoint.
-  void run_checkpoint() {
-    constexpr VolumeId kTemporaryVolume{99};
-    store->record_promise(kTemporaryVolume, Epoch{1});
-    write_blocks(kTemporaryVolume, 0, 1);
-    store->release_copy(kTemporaryVolume, Epoch{2});
-    const uint64_t checkpoint_count = get_metric("checkpoints_total");
-    world.run_for(5s);
-    ASSERT_GT(get_metric("checkpoints_total"), checkpoint_count);
   }
 
   void expect_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
