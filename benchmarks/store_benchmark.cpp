@@ -247,7 +247,6 @@ void run_workloads(EventLoop& loop, const StoreOptions& options, uint64_t volume
 }  // namespace
 }  // namespace buddy
 
-// NOLINTNEXTLINE(bugprone-exception-escape): CLI11_PARSE catches parsing errors.
 int main(int argc, char** argv) {
   using namespace buddy;
   StoreOptions options{.capacity_bytes = 4 * kTiB};

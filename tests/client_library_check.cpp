@@ -25,6 +25,7 @@ std::optional<ErrorCode> get_error_code(const std::function<void()>& call) {
 TEST(ClientLibraryTest, ThreadsShareOneBlock) {
   Volume volume = Client(config_path).attach_volume("disk");
   std::vector<std::jthread> threads;
+  threads.reserve(8);
   for (uint64_t thread_index = 0; thread_index < 8; ++thread_index) {
     threads.emplace_back([&volume, thread_index] {
       for (int round = 0; round < 50; ++round) {

@@ -204,7 +204,7 @@ class BenchCommand : public Command {
 
   Result<WallTime> choose_start_time() {
     if (should_wait_for_start_) {
-      std::cout << "ready" << std::endl;
+      std::cout << "ready\n" << std::flush;
       if (!(std::cin >> start_unix_seconds_.emplace())) {
         return make_error(ErrorCode::kCancelled, "standard input held no start time");
       }

@@ -17,6 +17,7 @@ class ClientRequestTest : public ClientFixture {
   std::vector<std::tuple<Operation, uint64_t, uint64_t>> list_received_ranges() {
     world.run_for(20ms);
     std::vector<std::tuple<Operation, uint64_t, uint64_t>> ranges;
+    ranges.reserve(primary.requests.size());
     for (const ClientRequest& request : primary.requests) {
       ranges.emplace_back(request.operation, request.offset_bytes, request.length_bytes);
     }

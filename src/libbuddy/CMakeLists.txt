@@ -30,3 +30,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
 # Keeps the examples compiling and in the compilation database.
 add_library(Buddy::client ALIAS buddy_public)
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
+
+# tests/test_client_library.py builds this program. The target is for the compilation database.
+add_library(client_library_check OBJECT EXCLUDE_FROM_ALL
+            ${PROJECT_SOURCE_DIR}/tests/client_library_check.cpp)
+target_link_libraries(client_library_check PRIVATE Buddy::client)

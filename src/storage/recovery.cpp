@@ -38,6 +38,7 @@ Superblock create_superblock(Runtime& runtime, const StoreOptions& options) {
 Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
   if (copy.tail_blocks.empty()) co_return;
   std::vector<Location> locations;
+  locations.reserve(copy.tail_blocks.size());
   for (const BlockPointer& block : copy.tail_blocks) locations.push_back(block.location);
   const Buffer data = Buffer::allocate_aligned(locations.size() * kBlockBytes);
   co_await read_locations(device, locations, data, IoPriority::kBackground);

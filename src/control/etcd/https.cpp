@@ -53,7 +53,7 @@ struct Connection {
 
   void close() {
     AsioError ignored;
-    stream.next_layer().close(ignored);
+    (void)stream.next_layer().close(ignored);
     is_closed = true;
   }
 
@@ -94,7 +94,7 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
 
   void start_handshake() {
     AsioError ignored;
-    connection->stream.next_layer().set_option(tcp::no_delay(true), ignored);
+    (void)connection->stream.next_layer().set_option(tcp::no_delay(true), ignored);
     connection->stream.async_handshake(asio::ssl::stream_base::client,
                                        bind_step([this] { write_request(); }));
   }

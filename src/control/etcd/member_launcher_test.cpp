@@ -24,7 +24,7 @@ class MemberLauncherTest : public EtcdClusterFixture {
     fs::remove_all(get_path("saved"));
     // Copies the files sparsely, and keeps their times.
     const std::string command = fmt::format("cp -a {} {}", get_data_path(index), get_path("saved"));
-    ASSERT_EQ(std::system(command.c_str()), 0);
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(bugprone-command-processor)
     signal_member(index, SIGCONT);
   }
 

@@ -43,7 +43,9 @@ void MeteredRuntime::record_callback(std::chrono::steady_clock::time_point start
   }
   use_.total += elapsed;
   use_.longest_callback = std::max(use_.longest_callback, elapsed);
-  if (!is_time_charged_ || (uncharged_time_ += elapsed) < kMinPause) return;
+  if (!is_time_charged_) return;
+  uncharged_time_ += elapsed;
+  if (uncharged_time_ < kMinPause) return;
   host_.pause();
   world_.schedule(std::exchange(uncharged_time_, {}), [this] { host_.resume(); });
 }

@@ -110,7 +110,7 @@ std::string format_size(uint64_t size_bytes) {
   constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
   auto value = static_cast<double>(size_bytes);
   size_t unit_index = 0;
-  for (; value >= 1024; value /= 1024) ++unit_index;
+  for (; value >= 1024; ++unit_index) value /= 1024;
   return fmt::format("{:g} {}", std::round(value * 10) / 10, kUnits[unit_index]);
 }
 
