@@ -54,6 +54,19 @@ TEST(PlacementTest, SpreadsEachServersVolumesOverManyPartners) {
   }
 }
 
+TEST(PlacementTest, AsksTheBuddyInTheClientsZoneToBecomePrimary) {
+  SingleVolumeCluster cluster;
+  cluster.call("update_settings <is_rebalance_enabled: true>");
+  cluster.world.run_for(40s);
+  ASSERT_TRUE(cluster.buddy.received.directives().empty());
+
+  FakeClient client(cluster.world.add_host("gateway"), cluster.addresses, Credential{});
+  client.send(parse_message<proto::RouteRequest>("names: 'v0' zone: '{}'",
+                                                 cluster.buddy.description.zone()));
+  cluster.world.run_for(5s);
+  EXPECT_FALSE(cluster.buddy.received.directives().empty());
+}
+
 TEST(PlacementTest, WorksWithTwoServersInOneZone) {
   FakeCluster cluster(2, 1);
   ASSERT_EQ(cluster.create_volumes("v", 1).error_message(), "");
