@@ -13,7 +13,7 @@ TEST_F(RegressionTest, BlockStatusCoversPartialLastBlock) {
       cluster->execute_io(volume, VolumeHistory::Kind::kBlockStatus, kGiB / kSectorBytes, 1));
 }
 
-TEST_F(RegressionTest, RetainedCopyInMaintenanceIsCandidateOfLastResort) {
+TEST_F(RegressionTest, RetainedCopyOnDrainingServerIsCandidateOfLastResort) {
   start_cluster(make_options(900, /*server_count=*/3));
   ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
   ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
@@ -36,8 +36,11 @@ TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   start_cluster(make_options(900, /*server_count=*/3));
   set_disk_conditions(*old_buddy, {.is_hung = true});
   submit_write(3);
-  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
-  set_disk_conditions(*old_buddy, {});
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  // Both members become slow, so neither prefers the other.
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  cluster->run_for(2s);
+  for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
   for (SimulatedServer& server : cluster->get_servers()) {
     if (!is_member(server)) cluster->crash_server(server);
   }
@@ -59,11 +62,12 @@ TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
 
 TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   start_cluster();
-  cluster->crash_server(*old_buddy);
-  old_buddy->start();
+  partition_processes(get_client(), *old_primary);
+  submit_write(3);
   const Epoch epoch = get_epoch();
   ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
-  isolate_from_controllers(get_primary());
+  get_network().heal_partitions();
+  get_network().block_link(cluster->find_leader()->get_host(), get_primary().get_host());
   EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 

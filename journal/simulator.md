@@ -1,0 +1,54 @@
+# Simulator: design and findings
+
+## Decisions
+
+- **Observe from outside.** The checkers read frames on the wire, the control log and disk snapshots.
+  Hooks in the production code would have been cheaper, but would share its assumptions. Recovering a
+  snapshot is the most expensive check, so schedules sample it (1% of acknowledgements, 20% of record
+  changes). An acknowledgement without the buddy's sync is still caught within 10 seeds.
+- **No linearizability search.** A client orders overlapping requests and an attach fences the previous
+  client, so submission order is the only legal order. Each sector keeps a set of possible writes.
+- **One loss at a time.** A fault that destroys data waits until the previous loss is repaired, so the
+  checkers never have to excuse a lost write.
+- **Small stores.** Most schedules use a 32 or 128 MiB store, whose small segments make checkpoints
+  and cleaning frequent.
+- **Seeded bugs are text edits** on a scratch copy. Switches in the production code would cost
+  readability and could ship.
+
+## Bugs found
+
+No schedule has lost or reverted a write, served a stale read or exceeded a budget. Bugs 1 to 9 each have a test in
+`src/simulator/scenarios/regression_test.cpp`.
+
+| | symptom | cause | fix | seeds that failed |
+| --- | --- | --- | --- | --- |
+| 1 | A request, and those behind it, never finished. | The client rounds a block status up to whole blocks. On a volume whose size is no multiple of 4 KiB, the primary took that for a resize that it had not yet seen. | Compare with the size rounded up. | 11% |
+| 2 | Stall although a healthy server was free. | A retained copy in the proposer's zone or on a draining server was neither a suitable retained copy nor an empty server. | It is a candidate of last resort. | 1 in 10,000 |
+| 3 | Stall for as long as one link was slow. | With a round trip above the 600 ms lease, the buddy is never silent and the lease is never valid. | A peer is unreachable after 1.4 s without the awaited lease. | 1 in 10,000 |
+| 4 | An attach failed with "does not exist". | A deposed leader answered from its old state. It could also report a newer volume as deleted, which ends a live attachment. | An unknown name is confirmed by an append. An identifier above the last is never "deleted". | 2 in 10,000 |
+| 5 | A 10 s stall after a disk had recovered. | The slow condition lasts 10 s, and that disk was the only candidate. | A slow disk is the last candidate. | 1 in 6,000 |
+| 6 | A server stayed failed across restarts. | Damaged metadata caused a quarantine only if it was met while opening the store. | Quarantine at run time too. | 1 in 6,000 |
+| 7 | Endless stall with a healthy buddy. | The primary lost the controllers between its commit and the reply. The buddy saw a committed configuration and a live partner. | A client that is refused persistently asks the buddy to take over. | 1 in 8,000 |
+| 8 | Stall with both members up. | A replacement for a slow member failed after the epoch had ended, and the controller assumed that the pair still served. | The request says whether the epoch has ended. | 2 in 20,000 |
+| 9 | A volume never converged. | The planner kept directing a member to pair with another event loop of its own server. The release rule also counted two loops of one server as two copies, although they share a device; no schedule lost data through that. | The planner and the release rule go by server. | 4 in 10,000 |
+| 10 | The simulator's profile showed `Buffer::copy_from` and the frame decoder. | GCC 12 compiles `std::ranges::copy` from a const span into a loop over single bytes. Every payload passed through it. | `copy_bytes`. | |
+
+## Wrong guesses
+
+- The first network model let one direction of a connection stay in retransmission backoff for 10 s
+  while the other delivered. Real TCP cannot, because acknowledgements share the path. It produced a
+  false stall, and arriving data now ends the opposite backoff.
+- The stall clock first ran from a request's submission. A queue of overlapping requests on a slow
+  link then looked like a stall, so the clock now restarts when the oldest request succeeds.
+- Eight of the first 40 seeded bugs survived 500 schedules and the scenario written for them. In each
+  case a second mechanism hid the removed rule, or the scenario missed its window. One, applying a
+  duplicate prepare, is harmless here: a prepare is repeated only before the commit, and an old
+  channel's frames are discarded. It was dropped, and the other scenarios were rewritten.
+
+## Left open
+
+The design allows a refused proposer to take another candidate when its partner has the longer log
+but no controller. A restarted member cannot do so safely, since its disk may have been rolled back,
+and only restarted proposers are ever refused. That volume waits until the partner reaches the
+leader. Likewise, a server that reaches two standbys but not a working leader gets no service. Both
+are conditions of the stall bound.
