@@ -14,6 +14,8 @@ constexpr int kInZoneOfAbsentMember = 2;
 constexpr int kInSameZone = 4;
 constexpr int kInSameRack = 8;
 constexpr int kIsNotActive = 16;
+// The event loops of a server fail together, although not all may have noticed yet.
+constexpr int kOnServerOfAbsentMember = 32;
 
 int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
   return (first.zone_index == second.zone_index ? kInSameZone : 0) +
@@ -169,7 +171,7 @@ const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& rema
 
 const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& proposer,
                                           const DiskFilter& is_allowed) {
-  const ServerRecord& absent = *context_.get_disk(volume.get_other_member(proposer.id)).server;
+  const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
   const uint32_t floor_percent = context_.state.settings.space_floor_percent();
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     const ServerRecord& server = *disk.server;
@@ -180,7 +182,8 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     }
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
-        (server.zone_index == absent.zone_index ? kInZoneOfAbsentMember : 0) +
+        (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
+        (&server == absent.server && !absent.is_lost ? kOnServerOfAbsentMember : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
     // A hash spreads a storm's volumes evenly, although none of their copies is recorded yet.

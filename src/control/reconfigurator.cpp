@@ -145,10 +145,12 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
     return tl::unexpected(std::min(delay, kNoCandidateRetryDelay));
   }
   // A pair with a slow member still serves, so replacing that member is optional.
+
   const bool is_optional =
       &candidate != &proposal.other && proposal.request.reason() == proto::REASON_REPLACE_PARTNER &&
       context_.monitor.is_responsive(proposal.other) && !proposal.is_excluded(proposal.other) &&
-      context_.monitor.get_status(proposal.other).condition == proto::CONDITION_SLOW_DISK;
+      context_.monitor.get_status(proposal.other).condition == proto::CONDITION_SLOW_DISK &&
+      !proposal.request.has_epoch_ended();
   if (is_optional && !context_.take_token(id)) return tl::unexpected(kPolicyRetryDelay);
   return decision;
 }
@@ -168,7 +170,8 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
     case proto::REASON_DIRECTIVE:
       return choose_directed_candidate(proposal);
     case proto::REASON_CLIENT_HANDOVER:
-      if (is_other_alive && volume.is_complete(proposer.id)) return &other;
+      // The primary may be cut off from the controllers as well as from the client.
+      if (can_reach_other && volume.is_complete(proposer.id)) return &other;
       return tl::unexpected(kNoCandidateRetryDelay);
     case proto::REASON_RENEW_PAIR:
     case proto::REASON_BECOME_COMPLETE_PRIMARY:
@@ -182,8 +185,21 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
   const bool has_epoch_ended = request.has_epoch_ended() ||
                                request.reason() != proto::REASON_REPLACE_PARTNER ||
                                proposal.is_excluded(other) || placement_.is_usable(other);
-  if (!replacement && is_other_alive && has_epoch_ended) return &other;
-  return replacement;
+  if (replacement) return replacement;
+  if (!is_other_alive ||
+      context_.monitor.get_status(other).condition == proto::CONDITION_HUNG_DISK) {
+    if (const Decision retried = choose_excluded_replacement(proposal)) return retried;
+  }
+  return is_other_alive && has_epoch_ended ? Decision(&other) : replacement;
+}
+
+// A candidate that failed a moment ago is better than none.
+Reconfigurator::Decision Reconfigurator::choose_excluded_replacement(const Proposal& proposal) {
+  if (proposal.request.excluded_disks().empty()) return tl::unexpected(kNoCandidateRetryDelay);
+  proto::PartnerRequest request = proposal.request;
+  request.clear_excluded_disks();
+  return choose_replacement(
+      {proposal.volume, proposal.proposer, proposal.other, request, proposal.message});
 }
 
 Reconfigurator::Decision Reconfigurator::choose_directed_candidate(const Proposal& proposal) {
@@ -251,8 +267,11 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
 
 // A slow buddy is better than none, and the condition outlasts the slowness by several seconds.
 const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
-  if (context_.monitor.is_alive(proposal.other) && !proposal.is_unreachable(proposal.other))
+  const Disk& other = proposal.other;
+  if (context_.monitor.is_alive(other) && !proposal.is_unreachable(other) &&
+      context_.monitor.get_status(other).condition != proto::CONDITION_HUNG_DISK) {
     return nullptr;
+  }
   for (const Disk* disk : context_.state.disks_by_index) {
     const DiskStatus& status = context_.monitor.get_status(*disk);
     if (status.is_reachable && status.condition == proto::CONDITION_SLOW_DISK &&

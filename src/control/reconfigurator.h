@@ -55,6 +55,7 @@ class Reconfigurator {
   Decision choose_candidate(const Proposal& proposal);
   Decision choose_directed_candidate(const Proposal& proposal);
   Decision choose_replacement(const Proposal& proposal);
+  Decision choose_excluded_replacement(const Proposal& proposal);
   // As a last resort, it accepts a copy wherever that is placed.
   const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
   const Disk* choose_slow_disk(const Proposal& proposal);

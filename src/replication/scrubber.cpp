@@ -35,7 +35,8 @@ void Scrubber::start_pass() {
 void Scrubber::scan_next_chunk() {
   if (remaining_volumes_.empty()) start_pass();
   if (rate_limit_ == 0 || remaining_volumes_.empty() ||
-      host_.get_condition() == proto::CONDITION_SLOW_DISK) {
+      host_.get_condition() == proto::CONDITION_SLOW_DISK ||
+      host_.get_condition() == proto::CONDITION_HUNG_DISK) {
     return timer_->start(kIdleInterval);
   }
   const VolumeId volume = remaining_volumes_.back();

@@ -3,9 +3,9 @@
 namespace buddy {
 namespace {
 
-// One operation this old makes the disk slow. It leaves room for a failover within the stall bound.
+// One operation this old makes the disk hung. It leaves room for a failover within the stall bound.
 constexpr Duration kHungIoAge = 1500ms;
-// So do operations this old in most observations over about four seconds.
+// Operations this old in most observations over about four seconds make it slow.
 constexpr Duration kSlowIoAge = 100ms;
 constexpr double kSlowShareThreshold = 0.6;
 constexpr double kSmoothingFactor = 0.05;
@@ -23,6 +23,7 @@ proto::ServerCondition DiskMonitor::observe(Duration oldest_io_age, bool is_full
     slow_end_ = now + kRecoveryDuration;
   }
   if (has_failed_ || oldest_io_age > kFailedIoAge) return proto::CONDITION_FAILED_DISK;
+  if (oldest_io_age > kHungIoAge) return proto::CONDITION_HUNG_DISK;
   if (is_full) return proto::CONDITION_FULL_DISK;
   return now < slow_end_ ? proto::CONDITION_SLOW_DISK : proto::CONDITION_HEALTHY;
 }

@@ -32,7 +32,8 @@ TEST_F(DiskMonitorTest, ReportsSustainedSlownessUntilTheDiskHasRecovered) {
 }
 
 TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
-  EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_SLOW_DISK);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_HUNG_DISK);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 0s), proto::CONDITION_SLOW_DISK);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 11s), proto::CONDITION_FAILED_DISK);
 }
 

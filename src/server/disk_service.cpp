@@ -91,7 +91,8 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   };
   constexpr MetricType kGauge = MetricType::kGauge;
   add_metric("buddy_server_condition",
-             "0 healthy, 1 stopping, 2 slow disk, 3 full disk, 4 failed disk.", kGauge, condition_);
+             "0 healthy, 1 stopping, 2 slow disk, 3 full disk, 4 failed disk, 5 hung disk.", kGauge,
+             condition_);
   add_metric("buddy_server_has_control_session", "1 while registered with the control leader.",
              kGauge, control_.get_session() != 0 ? 1 : 0);
   add_metric("buddy_server_memberships", "Volumes of which this disk is a member.", kGauge,

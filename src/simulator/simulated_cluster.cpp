@@ -233,6 +233,9 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
 
 void SimulatedCluster::handle_state_change() {
   for (const auto& [id, disk] : get_state().disks) {
+    // A delayed removal also takes a disk that the server has formatted since the request.
+    if (disk.is_lost && disk.server->mode == proto::MODE_REMOVED)
+      get_observations().damaged_disks.insert(id);
     if (!disk.is_lost || get_observations().damaged_disks.contains(id)) continue;
     get_observations().record_result(
         make_violation("two copies: the intact disk at {} is recorded as lost", disk.address));

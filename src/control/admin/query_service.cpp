@@ -28,6 +28,7 @@ std::string_view get_condition_name(const DiskStatus& status) {
     case proto::CONDITION_STOPPING:
       return "stopping";
     case proto::CONDITION_SLOW_DISK:
+    case proto::CONDITION_HUNG_DISK:
       return "slow";
     case proto::CONDITION_FULL_DISK:
       return "full";

@@ -139,6 +139,7 @@ void Deployment::mark_disks_damaged(const SimulatedServer& server) {
 }
 
 bool Deployment::has_full_redundancy() const {
+  if (administrator_->has_pending_removal()) return false;
   const ClusterState& state = get_state();
   for (const DiskId id : observations_.damaged_disks) {
     const Disk* disk = state.disks.find(id);

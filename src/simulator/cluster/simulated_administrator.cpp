@@ -1,5 +1,7 @@
 #include "simulator/cluster/simulated_administrator.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 
 namespace buddy {
@@ -18,6 +20,12 @@ void SimulatedAdministrator::submit_request(proto::AdminRequest request, Callbac
   connection_->send_to_leader(FrameType::kAdminRequest, request);
   const uint64_t request_id = request.request_id();
   pending_requests_[request_id] = {std::move(request), std::move(callback)};
+}
+
+bool SimulatedAdministrator::has_pending_removal() const {
+  return std::ranges::any_of(pending_requests_, [](const auto& entry) {
+    return entry.second.request.set_server_mode().mode() == proto::MODE_REMOVED;
+  });
 }
 
 void SimulatedAdministrator::repeat_requests() {

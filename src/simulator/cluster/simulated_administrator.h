@@ -20,6 +20,7 @@ class SimulatedAdministrator {
   // Keeps a request_id that is already set. `callback` may be empty.
   void submit_request(proto::AdminRequest request, Callback callback = {});
   bool is_idle() const { return pending_requests_.empty(); }
+  bool has_pending_removal() const;
 
  private:
   struct PendingRequest {

@@ -32,6 +32,41 @@ TEST_F(RegressionTest, RecentlySlowDiskIsCandidateOfLastResort) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  set_disk_conditions(get_buddy(), {.is_hung = true});
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  cluster->crash_server(*old_buddy);
+  submit_write(3);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  cluster->isolate_process(*old_primary);
+  get_network().unblock_link(cluster->find_leader()->get_host(), old_primary->get_host());
+  cluster->run_for(1s);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
+}
+
+TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
+  start_cluster();
+  for (const SimulatedServer* server : {old_primary, old_buddy})
+    set_disk_conditions(*server, {.is_hung = true});
+  isolate_from_controllers(*old_primary);
+  isolate_from_controllers(*old_buddy);
+  submit_write(3);
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {});
+  cluster->run_for(300ms);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
+}
+
 TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   start_cluster(make_options(900, /*server_count=*/3));
   set_disk_conditions(*old_buddy, {.is_hung = true});
@@ -39,7 +74,9 @@ TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
   // Both members become slow, so neither prefers the other.
   set_disk_conditions(*old_primary, {.is_hung = true});
+  isolate_from_controllers(*old_buddy);
   cluster->run_for(2s);
+  get_network().heal_partitions();
   for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
   for (SimulatedServer& server : cluster->get_servers()) {
     if (!is_member(server)) cluster->crash_server(server);
@@ -67,7 +104,7 @@ TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   const Epoch epoch = get_epoch();
   ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
   get_network().heal_partitions();
-  get_network().block_link(cluster->find_leader()->get_host(), get_primary().get_host());
+  isolate_from_controllers(get_primary());
   EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 
