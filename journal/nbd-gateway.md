@@ -24,8 +24,9 @@ reconnects, resends, writes newer data, and then the old write is read.
 2. Ask the kernel (`POLLRDHUP`) about the older connections when a new one opens the export, and
    discard the closed ones (chosen). It is exact on a Unix socket. The unit test reads the old data
    when the check is removed.
-3. Close all older connections. Exact everywhere, but it excludes multi-conn. It is the setting
-   `multi_connection = false`, for TCP between hosts.
+3. Close all older connections. Exact everywhere, but it excludes multi-conn. It applies to
+   connections from other hosts, chosen per connection from the peer's address. At first it was only
+   an option, which left the default unsafe.
 
 ## What the guest test found
 

@@ -17,6 +17,15 @@ namespace buddy {
 // The longest read or write that the gateway accepts.
 inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
 
+// Which connections may share an export with newer ones. The others are closed when a new
+// connection opens the export: NBD cannot tell a reconnect from an additional connection, and a
+// connection whose close was lost in the network can still deliver an outdated write.
+enum class MultiConnectionPolicy {
+  kLocal,  // Unix-socket and loopback connections.
+  kAlways,
+  kNever,
+};
+
 struct GatewayOptions {
   // NBD has no retryable error, so a request that exceeds io_timeout closes its connection.
   ClientOptions client{.io_timeout = 30min};
@@ -25,9 +34,7 @@ struct GatewayOptions {
   // Take a volume from another live client, which is then fenced, instead of refusing the export. A
   // volume from which this gateway has been fenced is not forced back.
   bool is_attach_forced = false;
-  // If false, a new connection to an export closes the older ones. Use that over remote TCP, where
-  // a connection that the client has abandoned can still deliver an outdated write.
-  bool is_multi_connection_enabled = true;
+  MultiConnectionPolicy multi_connection_policy = MultiConnectionPolicy::kLocal;
 
   size_t max_connection_count = 16384;
   // From the accept until an export is chosen, which includes the attach.

@@ -166,7 +166,9 @@ class GatewayFixture : public testing::Test {
   SimulatedHost& host = world.add_host("gateway");
   SimulatedHost& guest_host = world.add_host("guest");
   MemoryCluster cluster{.data = std::vector<std::byte>(kMiB)};
-  GatewayOptions options{.listen_addresses = {"0.0.0.0:1"}};
+  // Simulated connections are not local.
+  GatewayOptions options{.listen_addresses = {"0.0.0.0:1"},
+                         .multi_connection_policy = MultiConnectionPolicy::kAlways};
   std::unique_ptr<Gateway> gateway;
   std::deque<NbdTestClient> clients;
 };

@@ -70,8 +70,8 @@ TEST_F(GatewayTest, ReconnectDiscardsUnreadWriteOfClosedConnection) {
   EXPECT_EQ(client.read_range(0, 3), "new");
 }
 
-TEST_F(GatewayTest, SingleConnectionModeDiscardsDelayedWrite) {
-  options.is_multi_connection_enabled = false;
+TEST_F(GatewayTest, DefaultPolicyDiscardsDelayedWriteOfRemoteConnection) {
+  options.multi_connection_policy = GatewayOptions().multi_connection_policy;
   NbdTestClient& old_client = open_export();
   NbdTestClient& client = open_export();
   client.send_write(0, "new");

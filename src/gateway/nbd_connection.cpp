@@ -1,6 +1,15 @@
 #include "gateway/nbd_connection.h"
 
 namespace buddy {
+namespace {
+
+bool is_multi_connection_enabled(const GatewayOptions& options, const NbdSocket& socket) {
+  return options.multi_connection_policy == MultiConnectionPolicy::kAlways ||
+         (options.multi_connection_policy == MultiConnectionPolicy::kLocal &&
+          socket.is_peer_local());
+}
+
+}  // namespace
 
 NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
                              std::function<void()> on_finished)
@@ -9,7 +18,7 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
               {.consume_input = [this](ByteSpan& input) { consume_input(input); },
                .on_drained = [this] { handle_drained(); },
                .on_closed = [this] { finish_if_idle(); }}),
-      handshake_(socket_, context.exports, context.options.is_multi_connection_enabled),
+      handshake_(socket_, context.exports, is_multi_connection_enabled(context.options, socket_)),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),
       finish_timer_(context.runtime.create_timer(std::move(on_finished))) {
@@ -37,8 +46,10 @@ void NbdConnection::start_transmission(NegotiatedExport negotiated) {
   for (NbdSocket* older_socket : negotiated.shared_export->sockets) {
     // After a disconnect command it only sends replies.
     if (!older_socket->is_accepting_input()) continue;
-    if (!context_.options.is_multi_connection_enabled || older_socket->has_peer_closed()) {
+    if (older_socket->has_peer_closed()) {
       older_socket->close();
+    } else if (!is_multi_connection_enabled(context_.options, *older_socket)) {
+      older_socket->close_with_error("a newer connection opened the export; see multi_connection");
     }
   }
   transmission_.emplace(socket_, std::move(negotiated), context_.memory, context_.counters,

@@ -46,6 +46,7 @@ class NbdSocket {
 
   bool is_open() const { return stream_ != nullptr; }
   bool is_accepting_input() const { return !is_input_stopped_; }
+  bool is_peer_local() const { return is_open() && stream_->is_peer_local(); }
   bool has_peer_closed() const { return is_open() && stream_->has_peer_closed(); }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
 

@@ -56,6 +56,8 @@ class Stream {
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.
   virtual bool has_peer_closed() const { return false; }
+  // Whether this is a Unix socket or a loopback connection, on which a close cannot be lost.
+  virtual bool is_peer_local() const { return false; }
 };
 
 class Listener {

@@ -82,4 +82,18 @@ Resolution resolve_address(const std::string& address) {
   return addresses;
 }
 
+bool is_local_address(const SocketAddress& address) {
+  if (address.get_family() == AF_INET) {
+    const in_addr& host = reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr;
+    return ntohl(host.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  if (address.get_family() == AF_INET6) {
+    const in6_addr& host = reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr;
+    constexpr size_t kMappedAddressOffset = 12;
+    return IN6_IS_ADDR_LOOPBACK(&host) ||
+           (IN6_IS_ADDR_V4MAPPED(&host) && host.s6_addr[kMappedAddressOffset] == IN_LOOPBACKNET);
+  }
+  return address.get_family() == AF_UNIX;
+}
+
 }  // namespace buddy

@@ -36,4 +36,7 @@ std::optional<std::string> get_unix_path(const std::string& address);
 bool has_host_name(const std::string& address);
 Resolution resolve_address(const std::string& address);
 
+// Whether `address` is a Unix socket or an IPv4 or IPv6 loopback address.
+bool is_local_address(const SocketAddress& address);
+
 }  // namespace buddy

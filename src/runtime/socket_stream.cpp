@@ -66,6 +66,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return poll(&entry, 1, 0) > 0;
   }
 
+  bool is_peer_local() const {
+    SocketAddress peer{.size = sizeof(peer.storage)};
+    auto* destination = reinterpret_cast<sockaddr*>(&peer.storage);
+    return getpeername(socket_.get(), destination, &peer.size) == 0 && is_local_address(peer);
+  }
+
   // No handler runs afterwards.
   void close() {
     failure_timer_.reset();
@@ -208,6 +214,7 @@ class SocketStream final : public Stream {
   size_t get_unsent_bytes() const override { return connection_->get_unsent_bytes(); }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
+  bool is_peer_local() const override { return connection_->is_peer_local(); }
 
  private:
   std::shared_ptr<Connection> connection_;

@@ -16,19 +16,30 @@ constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 // The share of the file system that a server uses unless `capacity` is set.
 constexpr uint64_t kDefaultCapacityPercent = 90;
 
-void read_log_level(ConfigTable& table, LogLevel& level) {
-  table.read_scalar("log_level", [&](const std::string& text) -> Result<> {
-    const std::map<std::string, LogLevel> levels = {{"debug", LogLevel::kDebug},
-                                                    {"info", LogLevel::kInfo},
-                                                    {"warning", LogLevel::kWarning},
-                                                    {"error", LogLevel::kError}};
-    if (!levels.contains(text)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "invalid value '{}': expected debug, info, warning or error", text);
+template <typename Value>
+void read_choice(ConfigTable& table, const std::string& key, Value& value,
+                 const std::vector<std::pair<std::string, Value>>& choices) {
+  table.read_scalar(key, [&](const std::string& text) -> Result<> {
+    std::string expected_names;
+    for (const auto& [name, choice] : choices) {
+      if (name == text) {
+        value = choice;
+        return {};
+      }
+      if (!expected_names.empty()) expected_names += name == choices.back().first ? " or " : ", ";
+      expected_names += name;
     }
-    level = levels.at(text);
-    return {};
+    return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected {}", text,
+                      expected_names);
   });
+}
+
+void read_log_level(ConfigTable& table, LogLevel& level) {
+  read_choice(table, "log_level", level,
+              {{"debug", LogLevel::kDebug},
+               {"info", LogLevel::kInfo},
+               {"warning", LogLevel::kWarning},
+               {"error", LogLevel::kError}});
 }
 
 HostAndPort split_address(const std::string& address) {
@@ -107,7 +118,10 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
   table.read("socket_group_access", config.is_group_access_enabled);
   table.read("force_attach", options.is_attach_forced);
-  table.read("multi_connection", options.is_multi_connection_enabled);
+  read_choice(table, "multi_connection", options.multi_connection_policy,
+              {{"local", MultiConnectionPolicy::kLocal},
+               {"always", MultiConnectionPolicy::kAlways},
+               {"never", MultiConnectionPolicy::kNever}});
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);
   table.read_count("max_connections", connection_count, 1, 1'000'000);
   options.max_connection_count = connection_count;
