@@ -47,8 +47,12 @@ A new request is compared with at most 256 admitted ones. An interval tree would
 per request. In a profile of the gateway at depth 128 (4 KiB reads, on an overloaded machine) the
 scan took 4.6% of the samples, against 12.8% for decoding frames, so it stays.
 
-## Known gap
+## An attach that arrives after its detach
 
-An attach that timed out is undone by a background detach. If the abandoned attach reaches the
-server even later than that detach, the volume stays attached to a client that does not use it.
-Nothing is lost: that client can attach again, and others must force or wait until it disconnects.
+An attach that timed out is undone by a background detach. If the detach arrived first it changed
+nothing, and the attach then gave the volume to a live client that did not use it.
+
+1. Advance the generation at such a detach. That cannot be done under another holder, whom a late
+   forced attach would still fence.
+2. The primary remembers the highest connection number in the attaches and detaches of its last 64
+   clients (chosen). Memory suffices, because a request is valid in one epoch only.

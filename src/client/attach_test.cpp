@@ -58,8 +58,10 @@ TEST_F(ClientAttachTest, WaitsForNewVolumeToStart) {
 
 TEST_F(ClientAttachTest, UndoesTimedOutAttach) {
   start_attach();
-  take_request(primary);
-  take_request(primary, 6s).reply({.attach_generation = 1});
+  const ReceivedRequest abandoned = take_request(primary);
+  const ReceivedRequest first_detach = take_request(primary, 6s);
+  EXPECT_GT(first_detach.connection_number, abandoned.connection_number);
+  first_detach.reply({.attach_generation = 1});
   EXPECT_EQ(attach.get_error_code(), ErrorCode::kTimeout);
   const ReceivedRequest detach = take_request(primary);
   EXPECT_EQ(detach.operation, Operation::kDetach);

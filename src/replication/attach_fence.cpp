@@ -1,17 +1,21 @@
 #include "replication/attach_fence.h"
 
+#include <algorithm>
+
 namespace buddy {
 namespace {
 
 // How long an attached client has to find a new primary before it counts as absent.
 constexpr Duration kReconnectTimeout = 3 * kClientKeepaliveInterval;
+constexpr size_t kMaxRecordedClients = 64;
 
 }  // namespace
 
-AttachFence::AttachFence(ReplicaHost& host, const CopyState& copy)
-    : host_(host),
+AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, PresenceFunction get_presence)
+    : runtime_(runtime),
       copy_(copy),
-      start_time_(host.get_runtime().get_time()),
+      get_presence_(std::move(get_presence)),
+      start_time_(runtime.get_time()),
       newest_(copy.attachment) {}
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
@@ -27,6 +31,7 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
 }
 
 std::variant<ReplyStatus, Attachment> AttachFence::decide_change(const PendingRequest& request) {
+  if (!record_change(request)) return ReplyStatus::kSuperseded;
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
   std::variant<ReplyStatus, Attachment> decision = ReplyStatus::kOk;
   if (request.header.operation == Operation::kAttach) {
@@ -41,16 +46,28 @@ std::variant<ReplyStatus, Attachment> AttachFence::decide_change(const PendingRe
   return decision;
 }
 
+bool AttachFence::record_change(const PendingRequest& request) {
+  const auto previous = std::ranges::find(last_changes_, request.client, &LastChange::client);
+  if (previous != last_changes_.end()) {
+    if (request.header.connection_number < previous->connection_number) return false;
+    last_changes_.erase(previous);
+  } else if (last_changes_.size() == kMaxRecordedClients) {
+    last_changes_.erase(last_changes_.begin());
+  }
+  last_changes_.push_back({request.client, request.header.connection_number});
+  return true;
+}
+
 std::variant<ReplyStatus, Attachment> AttachFence::decide_attach(
     const PendingRequest& request) const {
   const Attachment requested{request.header.attach_generation + 1, request.client};
   if (requested == newest_) return ReplyStatus::kOk;
   const bool is_held_by_another = newest_.client != ClientId{} && newest_.client != request.client;
   if (is_held_by_another && (request.header.flags & kForceFlag) == 0) {
-    const ClientPresence presence = host_.get_client_presence(newest_.client);
+    const ClientPresence presence = get_presence_(newest_.client);
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
     if (presence == ClientPresence::kRecentlyConnected ||
-        host_.get_runtime().get_time() < start_time_ + kReconnectTimeout) {
+        runtime_.get_time() < start_time_ + kReconnectTimeout) {
       return ReplyStatus::kUnavailable;
     }
   }

@@ -56,7 +56,8 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
     : host_(host),
       view_(view),
       log_(host, volume, view.epoch, std::move(link), joined_session),
-      fence_(host, log_.get_copy()),
+      fence_(host.get_runtime(), log_.get_copy(),
+             [&host](ClientId client) { return host.get_client_presence(client); }),
       reader_(host, volume, view),
       merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }) {}
 
