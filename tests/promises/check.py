@@ -60,6 +60,10 @@ class History:
                 table = self.attaches if entry["kind"] == "attach" else self.requests
                 table[entry["volume"]].append(entry)
 
+    def list_entries(self, volume):
+        return sorted(self.attaches[volume] + self.requests[volume],
+                      key=lambda entry: entry["start"])
+
 
 def overlaps(interval, start, end):
     return interval["start"] <= end and start <= interval["end"]
@@ -133,8 +137,7 @@ def check_single_writer(history):
 def list_waits(history, volume):
     """Yields (start, end) from each worker's attempt to its next successful request."""
     waits = {}
-    for entry in sorted(history.attaches[volume] + history.requests[volume],
-                        key=lambda entry: entry["start"]):
+    for entry in history.list_entries(volume):
         if entry["header"]["is_competing"] or entry["header"]["mode"] != "load":
             continue
         start, _ = waits.pop(entry["worker"], (entry["start"], None))
@@ -177,22 +180,34 @@ def check_stalls(history, faults):
                              if stall[0] > STALL_BOUND_SECONDS])
 
 
+def is_error_expected(request, previous_start, exempt_faults):
+    """An idle worker learns only at its next request that its session has ended."""
+    if request["error"] not in EXEMPT_ERRORS:
+        return False
+    start = request["start"] if request["error"] == "timeout" else previous_start
+    return request["header"]["is_competing"] or any(
+        overlaps(fault, start, request["end"]) for fault in exempt_faults)
+
+
 def check_errors(history, faults):
     violations = []
     counts = collections.Counter()
-    for volume, requests in history.requests.items():
+    for volume in history.requests:
         exempt_faults = get_exempt_faults(faults, volume)
-        for request in requests:
-            seconds = request["end"] - request["start"]
-            if request["header"]["is_native"] and seconds > NATIVE_REPLY_SECONDS:
-                violations.append(f"{request['source']}: the library replied after {seconds:.2f} s")
-            if error := request.get("error"):
-                counts[error] += 1
-                is_exempt = request["header"]["is_competing"] or any(
-                    overlaps(fault, request["start"], request["end"]) for fault in exempt_faults)
-                if not is_exempt or error not in EXEMPT_ERRORS:
-                    violations.append(f"{request['source']}: {error} on {volume} at "
-                                      f"{request['end']:.2f}")
+        previous_starts = {}
+        for entry in history.list_entries(volume):
+            previous_start = previous_starts.get(entry["worker"], entry["start"])
+            previous_starts[entry["worker"]] = entry["start"]
+            if entry["kind"] == "attach":
+                continue
+            seconds = entry["end"] - entry["start"]
+            if entry["header"]["is_native"] and seconds > NATIVE_REPLY_SECONDS:
+                violations.append(f"{entry['source']}: the library replied after {seconds:.2f} s")
+            if "error" in entry:
+                counts[entry["error"]] += 1
+                if not is_error_expected(entry, previous_start, exempt_faults):
+                    violations.append(f"{entry['source']}: {entry['error']} on {volume} at "
+                                      f"{entry['end']:.2f}")
     return Verdict(str(dict(counts)), violations)
 
 

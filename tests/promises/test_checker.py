@@ -69,7 +69,9 @@ HISTORIES = {
     "prompt resumption": ([make_write(3, 9.4, 8)], 8, []),
     "late resumption": ([make_write(3, 9.6, 8)], 8, ["stall bound"]),
     "stall across retries": ([FAILED_WRITE, make_write(9, 10, 9)], 9, ["stall bound"]),
-    "close without a fault": ([make_write(5, 6, 8, error="closed")], 7, ["errors"]),
+    "close noticed later": ([make_write(5, 6, 8, error="closed")], 7, []),
+    "close without a fault": ([make_read(5, 6, 7), make_write(7, 8, 8, error="closed")], 7,
+                              ["errors"]),
     "I/O error": ([make_write(3, 4, 8, error="EIO")], 7, ["errors"]),
     "unfinished request": ([make_write(3, 4, 8, error="unfinished")], 7, ["errors"]),
 }

@@ -1,0 +1,288 @@
+"""The faults of run.py. Each starts on a healthy cluster under load, and undoes itself."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from harness import BUDDY, wait_until
+from private_network import ROUTER_ADDRESS, run_tool
+from store_files import flip_bits
+
+OUTAGE_SECONDS = 2.5
+# Longer than the stall bound, so that waiting for the heal breaks the bound.
+LONG_OUTAGE_SECONDS = 6.5
+CONTROL_OUTAGE_SECONDS = 20
+RANDOM_ROUND_COUNT = 8
+FAULTS = {}
+
+
+def register_fault(function):
+    FAULTS[function.__name__] = function
+    return function
+
+
+@contextlib.contextmanager
+def pause_processes(testbed, *names):
+    testbed.cluster.pause(*names)
+    yield
+    testbed.cluster.resume(*names)
+
+
+@contextlib.contextmanager
+def kill_processes(testbed, *names):
+    testbed.cluster.kill(*names)
+    yield
+    testbed.cluster.start(*names)
+
+
+@contextlib.contextmanager
+def disable_rebalancing(testbed):
+    testbed.cluster.run("settings", "set", "is_rebalance_enabled=false")
+    testbed.wait_until_healthy()
+    yield
+    testbed.cluster.run("settings", "set", "is_rebalance_enabled=true")
+
+
+@contextlib.contextmanager
+def run_second_gateway(testbed, is_forced):
+    """Yields the recorder's options for it."""
+    socket_path = testbed.work_directory / "second.sock"
+    config = testbed.cluster.config.with_name("second-gateway.toml")
+    config.write_text(f"{testbed.cluster.config.read_text()}\n[gateway]\n"
+                      f"listen = ['unix:{socket_path}']\nforce_attach = {str(is_forced).lower()}\n")
+    with open(testbed.cluster.directory / "logs/second-gateway.log", "a") as log:
+        gateway = subprocess.Popen([BUDDY, "gateway", "--config", config], stderr=log)
+    yield ["--nbd", f"nbd+unix:///?socket={socket_path}"]
+    gateway.terminate()
+    gateway.wait()
+
+
+def run_competitor(testbed, options, volumes):
+    """Returns the number of its attaches that succeeded."""
+    testbed.start_recorder(options, volumes, "--competing", "--duration", OUTAGE_SECONDS).wait()
+    return testbed.record_paths[-1].read_text().count('"size"')
+
+
+def roll_back_process(testbed, name):
+    directory = testbed.get_data_directory(name)
+    snapshot = testbed.work_directory / "snapshot"
+    with kill_processes(testbed, name):
+        run_tool("cp", "-a", "--sparse=always", directory, snapshot)
+    time.sleep(OUTAGE_SECONDS)
+    testbed.wait_until_healthy()
+    with kill_processes(testbed, name):
+        shutil.rmtree(directory)
+        snapshot.rename(directory)
+
+
+def partition_zone(testbed, is_one_way):
+    inside = testbed.get_hosts(testbed.select_processes(zone=testbed.get_leader_zone()))
+    outside = testbed.get_hosts(testbed.processes) - inside | {ROUTER_ADDRESS}
+    with testbed.network.drop_packets(outside, inside, is_one_way):
+        time.sleep(LONG_OUTAGE_SECONDS)
+
+
+@register_fault
+def kill_primary_and_control_leader(testbed):
+    zone = testbed.get_leader_zone()
+    with kill_processes(testbed, testbed.choose_volume()["primary"],
+                        *testbed.select_processes(role="controller", zone=zone),
+                        *testbed.select_processes(role="etcd", zone=zone)):
+        time.sleep(LONG_OUTAGE_SECONDS)
+
+
+@register_fault
+def pause_primary(testbed):
+    with pause_processes(testbed, testbed.choose_volume()["primary"]):
+        time.sleep(LONG_OUTAGE_SECONDS)
+
+
+@register_fault
+def terminate_primary(testbed):
+    name = testbed.choose_volume()["primary"]
+    testbed.cluster.stop(name)
+    testbed.cluster.start(name)
+
+
+@register_fault
+def wipe_primary_and_control_member(testbed):
+    names = [testbed.choose_volume()["primary"], "controller-1", "etcd-1"]
+    testbed.cluster.destroy(*names)
+    testbed.cluster.start(*names)
+
+
+@register_fault
+def roll_back_primary(testbed):
+    roll_back_process(testbed, testbed.choose_volume()["primary"])
+
+
+@register_fault
+def roll_back_etcd_member(testbed):
+    roll_back_process(testbed, "etcd-2")
+
+
+@register_fault
+def partition_leader_zone(testbed):
+    partition_zone(testbed, is_one_way=False)
+
+
+@register_fault
+def partition_leader_zone_inbound(testbed):
+    partition_zone(testbed, is_one_way=True)
+
+
+@register_fault
+def partition_primary_from_buddy(testbed):
+    volume = testbed.choose_volume()
+    with testbed.network.drop_packets(testbed.get_hosts([volume["primary"]]),
+                                      testbed.get_hosts([volume["buddy"]])):
+        time.sleep(LONG_OUTAGE_SECONDS)
+
+
+@register_fault
+def partition_clients_from_primary(testbed):
+    volume = testbed.choose_volume(testbed.nbd_volumes)
+    with testbed.network.drop_packets(testbed.get_hosts(["gateway-1"]) | {ROUTER_ADDRESS},
+                                      testbed.get_hosts([volume["primary"]])):
+        time.sleep(LONG_OUTAGE_SECONDS)
+        assert testbed.cluster.get_volume(volume["name"])["primary"] == volume["buddy"]
+
+
+@register_fault
+def lose_control_plane(testbed):
+    """Healthy pairs keep serving. Those that then lose a member resume without an operator."""
+    names = testbed.select_processes(role="controller") + testbed.select_processes(role="etcd")
+    server = testbed.choose_volume()["primary"]
+    with disable_rebalancing(testbed):
+        affected = [name for name, volume in testbed.get_volumes().items()
+                    if server in (volume["primary"], volume["buddy"])]
+        testbed.cluster.kill(*names)
+        time.sleep(CONTROL_OUTAGE_SECONDS - LONG_OUTAGE_SECONDS)
+        with testbed.log_fault(f"{server} is down without a control plane", affected):
+            testbed.cluster.kill(server)
+            time.sleep(LONG_OUTAGE_SECONDS)
+            testbed.cluster.start(*names)
+        time.sleep(LONG_OUTAGE_SECONDS)
+        testbed.cluster.start(server)
+
+
+@register_fault
+def restart_gateway(testbed):
+    for stop_process in (testbed.cluster.stop, testbed.cluster.kill):
+        with testbed.log_fault("the gateway is down", testbed.nbd_volumes):
+            stop_process("gateway-1")
+            testbed.cluster.start("gateway-1")
+        time.sleep(OUTAGE_SECONDS)
+
+
+@register_fault
+def attach_competing_clients(testbed):
+    volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0]]
+    with run_second_gateway(testbed, is_forced=False) as options:
+        for client_options in (options, testbed.native_options):
+            assert run_competitor(testbed, client_options, volumes) == 0
+
+
+@register_fault
+def force_attach(testbed):
+    """The first gateway is paused with requests in flight, and resumes after it is fenced."""
+    volumes = testbed.nbd_volumes[:3] + testbed.native_volumes[:3]
+    with testbed.log_fault("other clients hold the volumes", volumes):
+        assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
+        with run_second_gateway(testbed, is_forced=True) as options:
+            with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
+                  pause_processes(testbed, "gateway-1")):
+                assert run_competitor(testbed, options, volumes) > 0
+            run_competitor(testbed, options, volumes)
+
+
+@register_fault
+def kill_every_process(testbed):
+    with testbed.log_fault("every process is down", testbed.volumes):
+        testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
+        testbed.cluster.kill(*testbed.processes)
+        testbed.cluster.up()
+
+
+@register_fault
+def overlap_random_faults(testbed):
+    """Servers and controllers fail before the cluster has recovered from the previous faults."""
+    candidates = [*testbed.servers, *testbed.select_processes(role="controller")]
+    with testbed.log_fault("several faults overlap", testbed.volumes):
+        for _ in range(RANDOM_ROUND_COUNT):
+            killed, paused, *isolated = testbed.random.sample(candidates, 4)
+            inside = testbed.get_hosts(isolated)
+            outside = testbed.get_hosts(testbed.processes) - inside
+            faults = [kill_processes(testbed, killed), pause_processes(testbed, paused),
+                      testbed.network.drop_packets(inside, outside, testbed.random.random() < 0.5)]
+            with contextlib.ExitStack() as stack:
+                # `cluster start` waits for the control plane, so the kill is undone last.
+                for fault in faults:
+                    stack.enter_context(fault)
+                    time.sleep(testbed.random.random())
+        testbed.wait_until_healthy()
+
+
+@register_fault
+def saturate_slow_link(testbed):
+    """32 queued writes of 1 MiB over 50 Mbit/s get back-pressure, and no reconfiguration."""
+    with disable_rebalancing(testbed):
+        testbed.cluster.create_volume("bulk", "64M")
+        volumes = testbed.get_volumes()
+        (host,) = testbed.get_hosts([volumes["bulk"]["primary"]])
+        with testbed.network.limit_rate(host, "50mbit"):
+            run_tool("qemu-img", "bench", "-f", "raw", "-w", "--pattern=85", "-s", "1M", "-d", "32",
+                     "-c", "48", testbed.cluster.get_uri("bulk"))
+        changed = [name for name, volume in testbed.get_volumes().items()
+                   if volume["epoch"] != volumes[name]["epoch"]]
+        testbed.cluster.run("volume", "delete", "bulk")
+    assert not changed, f"a saturated link reconfigured {changed}"
+
+
+@register_fault
+def starve_server(testbed):
+    """The server shares one CPU with two busy loops at a lower priority, and is paused repeatedly.
+
+    Its peers stay members, and each of its volumes is reconfigured at most three times.
+    """
+    name = testbed.choose_volume()["primary"]
+    process_id = testbed.cluster.get_processes()[name]["pid"]
+    cpu = str(testbed.random.choice(sorted(os.sched_getaffinity(0))))
+    with disable_rebalancing(testbed):
+        pairs = {volume["name"]: {volume["primary"], volume["buddy"]}
+                 for volume in testbed.get_volumes().values()}
+        commit_count = testbed.cluster.get_status()["control"]["commit_count"]
+        run_tool("taskset", "--all-tasks", "--cpu-list", "--pid", cpu, str(process_id))
+        run_tool("renice", "19", *os.listdir(f"/proc/{process_id}/task"))
+        busy_loop = ["taskset", "--cpu-list", cpu, "timeout", "8", "sha256sum", "/dev/zero"]
+        busy_loops = [subprocess.Popen(busy_loop) for _ in range(2)]
+        time.sleep(OUTAGE_SECONDS)
+        while any(process.poll() is None for process in busy_loops):
+            with pause_processes(testbed, name):
+                time.sleep(testbed.random.uniform(0.3, 1))
+            time.sleep(0.3)
+        commit_count = testbed.cluster.get_status()["control"]["commit_count"] - commit_count
+        volumes = testbed.get_volumes()
+        testbed.cluster.stop(name)  # A new process has the default priority and CPUs.
+        testbed.cluster.start(name)
+    evicted = [volume for volume, pair in pairs.items()
+               if not pair - {name} <= {volumes[volume]["primary"], volumes[volume]["buddy"]}]
+    assert not evicted, f"{evicted} lost a healthy member while {name} was starved"
+    assert commit_count <= 3 * sum(name in pair for pair in pairs.values()), commit_count
+
+
+@register_fault
+def damage_primary(testbed):
+    """Reads find some of the damage, and a drain must not copy the rest."""
+    def get_repaired_count():
+        return testbed.cluster.get_status()["traffic"]["repaired_block_count"]
+
+    repaired_count = get_repaired_count()
+    name = testbed.choose_volume()["primary"]
+    flip_bits(testbed.get_data_directory(name), testbed.random, 200)
+    wait_until(lambda: get_repaired_count() > repaired_count, "a block is repaired")
+    testbed.cluster.run("server-admin", "drain", name)
+    testbed.cluster.run("server-admin", "activate", name)

@@ -1,0 +1,29 @@
+"""Short runs of run.py. The complete one is `tests/promises/run.py` without arguments."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from check import check_promises
+
+
+def run_faults(output_directory, *faults):
+    subprocess.run([sys.executable, Path(__file__).with_name("run.py"), "--output",
+                    output_directory, *faults], check=True, timeout=600)
+
+
+def test_promises_hold_and_a_doctored_record_fails(scratch_directory):
+    run_faults(scratch_directory, "partition_leader_zone", "force_attach", "kill_every_process")
+
+    paths = sorted(scratch_directory.glob("record-*.jsonl"))
+    entries = [json.loads(line) for line in paths[-1].read_text().splitlines()]
+    run = next(run for entry in entries for run in entry.get("runs", []) if run[0])
+    run[0] = 0
+    paths[-1].write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+    assert check_promises(paths, [])["linearizability"].violations
+
+
+def test_promises_hold_under_gray_failures(scratch_directory):
+    run_faults(scratch_directory, "partition_clients_from_primary", "saturate_slow_link",
+               "starve_server")

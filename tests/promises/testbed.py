@@ -1,0 +1,124 @@
+"""A cluster in a private network, with recorders and a log of the injected faults."""
+
+import contextlib
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import MIB, Cluster, wait_until
+from private_network import NAMESPACE_DIRECTORY, LinkSampler, PrivateNetwork, run_tool
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
+VOLUME_SIZE = "8M"
+VOLUME_COUNT_PER_PROTOCOL = 9
+# Low enough that replays and full copies reach each of them.
+BUDGETS = {"name": 3 * MIB, "rack": 5 * MIB, "zone": 6 * MIB}
+
+
+class Testbed:
+    def __init__(self, work_directory, output_directory, seed):
+        self.work_directory = work_directory
+        self.output_directory = output_directory
+        self.random = random.Random(seed)
+        self.faults = []
+        self.record_paths = []
+        self.nbd_volumes = [f"nbd{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
+        self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
+        self.volumes = self.nbd_volumes + self.native_volumes
+        self.cluster = Cluster(work_directory / "cluster")
+        binding_directory = work_directory / "binding"
+        run_tool(SOURCE_DIRECTORY / "build_native_binding", binding_directory)
+        self.nbd_options = ["--nbd", self.cluster.get_uri("")]
+        self.native_options = ["--config", self.cluster.config, "--binding", binding_directory]
+        self.start_cluster()
+
+    def start_cluster(self):
+        # The hold-down would double to minutes over this many faults.
+        self.cluster.up("--no-start", "--servers", 9, "--servers-per-rack", 2,
+                        "--network-namespaces", NAMESPACE_DIRECTORY,
+                        "--set", "settings.max_hold_down_seconds=5")
+        self.processes = self.cluster.get_processes()
+        self.servers = self.cluster.get_processes("server")
+        self.network = PrivateNetwork(self.get_hosts(self.processes))
+        self.sampler = LinkSampler(self.servers.values(), BUDGETS)
+        self.cluster.up()
+        self.cluster.run("budget", "set", "--server", BUDGETS["name"], "--rack", BUDGETS["rack"],
+                         "--zone", BUDGETS["zone"])
+        for prefix in ("nbd", "native"):
+            self.cluster.create_volume(prefix, VOLUME_SIZE, "--count", VOLUME_COUNT_PER_PROTOCOL)
+
+    def get_hosts(self, names):
+        return {self.processes[name]["host"] for name in names}
+
+    def select_processes(self, **fields):
+        return [name for name, process in self.processes.items()
+                if fields.items() <= process.items()]
+
+    def get_data_directory(self, name):
+        return Path(self.processes[name]["data_directory"])
+
+    def get_volumes(self):
+        return {volume["name"]: volume for volume in self.cluster.run_json("volume", "list")}
+
+    def choose_volume(self, names=None):
+        return self.cluster.get_volume(self.random.choice(names or self.volumes))
+
+    def get_leader_zone(self):
+        return self.processes[self.cluster.get_status()["control"]["leader"]]["zone"]
+
+    def wait_until_healthy(self):
+        """The cluster can be healthy before a returning server has registered."""
+        self.cluster.wait_until_healthy()
+        wait_until(lambda: self.cluster.get_status()["fleet"]["up_server_count"]
+                   == len(self.servers), "every server is up")
+
+    @contextlib.contextmanager
+    def log_fault(self, description, exempt=()):
+        """`exempt` lists the volumes that are outside the conditions of the stall bound."""
+        fault = {"start": time.time(), "description": description, "exempt": list(exempt)}
+        try:
+            yield
+        finally:
+            self.faults.append(fault | {"end": time.time()})
+
+    def start_recorder(self, options, volumes, *arguments):
+        path = self.output_directory / f"record-{len(self.record_paths):02}.jsonl"
+        self.record_paths.append(path)
+        command = [sys.executable, SOURCE_DIRECTORY / "record.py", *options, *arguments,
+                   "--output", path, *volumes]
+        return subprocess.Popen(list(map(str, command)))
+
+    def start_recorders(self, *arguments):
+        return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
+                self.start_recorder(self.native_options, self.native_volumes, *arguments)]
+
+    def scan_volumes(self, mode):
+        for recorder in self.start_recorders("--mode", mode):
+            assert recorder.wait() == 0, f"record.py --mode {mode} did not finish"
+
+    def read_both_copies(self):
+        """Reads every volume from each member. The checker then compares the two reads.
+
+        Killing a primary makes the buddy serve its own copy, which no fill has touched.
+        """
+        self.cluster.run("settings", "set", "is_rebalance_enabled=false")
+        self.wait_until_healthy()
+        unread = {(name, volume[role]) for name, volume in self.get_volumes().items()
+                  for role in ("primary", "buddy")}
+        for zone in [None, "zone-1", "zone-2", "zone-3"]:
+            servers = self.select_processes(role="server", zone=zone)
+            if servers:
+                self.cluster.kill(*servers)
+            wait_until(lambda: not self.get_primaries_on(servers), f"{zone} has no primary")
+            primaries = self.get_primaries_on(self.servers)
+            self.scan_volumes("read-all")
+            unread -= primaries & self.get_primaries_on(self.servers)
+            self.cluster.up()
+            self.wait_until_healthy()
+        assert not unread, f"these copies never served a complete read: {sorted(unread)}"
+
+    def get_primaries_on(self, servers):
+        return {(name, volume["primary"]) for name, volume in self.get_volumes().items()
+                if volume["primary"] in servers}
