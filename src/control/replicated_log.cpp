@@ -150,6 +150,7 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   // Takeovers that are replayed from the past say nothing about the present.
   if (record.has_takeover() && state.term > get_highest_seen_term()) {
     takeover_policy_.record_contention(runtime_.get_time());
+    takeover_policy_.record_new_leader(runtime_.get_time(), state.volumes.size());
     if (record.takeover().is_repeated()) takeover_policy_.record_return(runtime_.get_time());
   }
   if (contains_position(state, position_file_.get_position())) {

@@ -10,6 +10,8 @@ constexpr Duration kSilenceTimeout = 450ms;
 constexpr Duration kStaggerInterval = 75ms;
 // Added to the timeout before a leader counts as isolated. It outlasts a reconnection.
 constexpr Duration kIsolationDelay = 1s;
+constexpr Duration kNewLeaderPeriod = 3s;
+constexpr Duration kNewLeaderTimeoutPerVolume = 15us;
 constexpr Duration kContentionWindow = 20s;
 // The timeout doubles with each contention in the window after the first two, up to this many.
 constexpr size_t kMaxContentionCount = 4;
@@ -43,6 +45,11 @@ void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
   }
 }
 
+void TakeoverPolicy::record_new_leader(MonotonicTime now, size_t volume_count) {
+  new_leader_end_time_ = now + kNewLeaderPeriod;
+  new_leader_timeout_ = kNewLeaderTimeoutPerVolume * volume_count;
+}
+
 void TakeoverPolicy::record_contention(MonotonicTime now) {
   contention_times_.push_back(now);
   isolation_start_time_.reset();
@@ -66,8 +73,9 @@ bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own
 
 Duration TakeoverPolicy::get_timeout(MonotonicTime now) {
   const Duration timeout = std::max(
-      get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
-      kSilenceFactor * longest_silence_);
+      {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
+       kSilenceFactor * longest_silence_,
+       progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
   const Duration overload_timeout =
       get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);
   return std::max(std::min(timeout, kMaxTimeout), overload_timeout) +

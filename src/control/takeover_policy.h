@@ -18,6 +18,9 @@ class TakeoverPolicy {
   // Restarts the timeout. `is_same_leader` says that the leader has ended its own silence. Such
   // silences lengthen the timeout for a while, because that leader is slow and not dead.
   void record_progress(MonotonicTime now, bool is_same_leader);
+  // A new leader starts with every server's registration and the requests of a whole outage, which
+  // delay its appends in proportion to `volume_count`. Deposing it would repeat all of that work.
+  void record_new_leader(MonotonicTime now, size_t volume_count);
   // The term has changed, or a takeover has failed. Repeated ones lengthen the timeout, so that a
   // slow log or an overloaded leader does not cause endless takeovers.
   void record_contention(MonotonicTime now);
@@ -39,6 +42,8 @@ class TakeoverPolicy {
   // The longest recent silence of a live leader, and when it is forgotten.
   Duration longest_silence_{};
   MonotonicTime longest_silence_expiry_time_{};
+  MonotonicTime new_leader_end_time_{};
+  Duration new_leader_timeout_{};
   std::deque<MonotonicTime> contention_times_;
   std::deque<MonotonicTime> return_times_;
   std::optional<MonotonicTime> isolation_start_time_;
