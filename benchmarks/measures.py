@@ -110,7 +110,7 @@ class Benchmark:
 
     def measure_fill(self) -> None:
         """write p99 beside a full copy at the default budget, then a full copy with no budget"""
-        with self.start_cluster(server_count=4) as cluster:
+        with self.start_cluster() as cluster:
             uri = self.create_prefilled_volume(cluster)
             light_volume = cluster.create_colocated_volume("light", "main")
             cluster.run("server-admin", "drain", cluster.get_members("main")[1], "--no-wait")
