@@ -92,7 +92,7 @@ class Request : public std::enable_shared_from_this<Request> {
   std::shared_ptr<FileState> file_;
   RequestParameters parameters_;
   IoVectorList remaining_;
-  Operation operation_{[this](const Completion& done) { handle_result(done.result); }};
+  RingOperation operation_{[this](const Completion& done) { handle_result(done.result); }};
 };
 
 class DirectFile final : public File {

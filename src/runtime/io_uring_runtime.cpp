@@ -205,7 +205,7 @@ class IoUringLoop final : public EventLoop {
 
   const std::shared_ptr<CallbackQueue> queue_;
   eventfd_t event_count_ = 0;
-  Operation read_event_{[this](const Completion&) { handle_event(); }};
+  RingOperation read_event_{[this](const Completion&) { handle_event(); }};
   std::atomic<bool> is_stop_requested_ = false;
   std::function<void()> on_termination_;
   Resolver resolver_;

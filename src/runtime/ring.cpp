@@ -78,7 +78,7 @@ Ring::~Ring() {
   io_uring_queue_exit(&ring_);
 }
 
-void Ring::start_receiving(Operation& operation, std::shared_ptr<void> owner, int socket) {
+void Ring::start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket) {
   start(operation, std::move(owner), [&](io_uring_sqe* entry) {
     io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
     entry->flags |= IOSQE_BUFFER_SELECT;
@@ -86,7 +86,7 @@ void Ring::start_receiving(Operation& operation, std::shared_ptr<void> owner, in
   });
 }
 
-void Ring::cancel(Operation& operation) {
+void Ring::cancel(RingOperation& operation) {
   if (!operation.is_in_flight()) return;
   io_uring_sqe* entry = get_entry();
   io_uring_prep_cancel(entry, &operation, 0);
@@ -114,7 +114,7 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 void Ring::handle_completions() {
   for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
     const io_uring_cqe& entry = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
-    auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(&entry));
+    auto* operation = static_cast<RingOperation*>(io_uring_cqe_get_data(&entry));
     Completion completion{.result = entry.res};
     const unsigned flags = entry.flags;
     io_uring_cq_advance(&ring_, 1);
@@ -152,7 +152,7 @@ io_uring_sqe* Ring::get_entry() {
   }
 }
 
-void Ring::attach_operation(io_uring_sqe* entry, Operation& operation,
+void Ring::attach_operation(io_uring_sqe* entry, RingOperation& operation,
                             std::shared_ptr<void> owner) {
   CHECK(!operation.is_in_flight());
   operation.owner_ = std::move(owner);

@@ -19,9 +19,9 @@ struct Completion {
 };
 
 // A slot for one io_uring request at a time, which may be a multishot request.
-class Operation {
+class RingOperation {
  public:
-  explicit Operation(std::function<void(const Completion&)> handler)
+  explicit RingOperation(std::function<void(const Completion&)> handler)
       : handler_(std::move(handler)) {}
 
   // False again when the handler receives the request's last completion.
@@ -47,15 +47,15 @@ class Ring {
   // Queues the request that `prepare` writes. `owner` is kept until its last completion, and must
   // own `operation` and all memory that the request refers to.
   template <typename Prepare>
-  void start(Operation& operation, std::shared_ptr<void> owner, Prepare prepare) {
+  void start(RingOperation& operation, std::shared_ptr<void> owner, Prepare prepare) {
     io_uring_sqe* entry = get_entry();
     prepare(entry);
     attach_operation(entry, operation, std::move(owner));
   }
   // Receives into the shared pool until an error, which is ENOBUFS if the pool is exhausted.
-  void start_receiving(Operation& operation, std::shared_ptr<void> owner, int socket);
+  void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket);
   // The handler still gets a last completion. Does nothing unless the operation is in flight.
-  void cancel(Operation& operation);
+  void cancel(RingOperation& operation);
 
   // Submits the queued requests and collects completions without blocking or calling handlers.
   void submit();
@@ -75,7 +75,7 @@ class Ring {
   Ring() = default;
 
   io_uring_sqe* get_entry();
-  void attach_operation(io_uring_sqe* entry, Operation& operation, std::shared_ptr<void> owner);
+  void attach_operation(io_uring_sqe* entry, RingOperation& operation, std::shared_ptr<void> owner);
   std::span<std::byte> get_buffer(unsigned index) const;
   void provide_buffer(unsigned index);
 

@@ -57,7 +57,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   Runtime::AcceptHandler on_accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_closed_ = false;
-  Operation accept_{[this](const Completion& done) { finish_accepting(done.result); }};
+  RingOperation accept_{[this](const Completion& done) { finish_accepting(done.result); }};
 };
 
 class SocketListener final : public Listener {

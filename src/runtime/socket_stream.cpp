@@ -79,7 +79,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     send_timer_->stop();
     // Ends a multishot receive even if the cancellation arrives while the kernel is running it.
     if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
-    for (Operation* operation : {&connect_, &receive_, &send_}) context_.ring->cancel(*operation);
+    for (RingOperation* operation : {&connect_, &receive_, &send_})
+      context_.ring->cancel(*operation);
   }
 
  private:
@@ -187,15 +188,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
-  Operation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
+  RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
 
   bool is_receive_paused_ = false;
-  Operation receive_{[this](const Completion& done) { finish_receiving(done); }};
+  RingOperation receive_{[this](const Completion& done) { finish_receiving(done); }};
 
   SendQueue send_queue_;
   std::unique_ptr<Timer> send_timer_;
   msghdr message_{};
-  Operation send_{[this](const Completion& done) { finish_sending(done.result); }};
+  RingOperation send_{[this](const Completion& done) { finish_sending(done.result); }};
 };
 
 class SocketStream final : public Stream {

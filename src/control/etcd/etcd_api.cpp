@@ -66,7 +66,7 @@ Json make_comparison(std::string_view key, std::string_view value) {
 
 Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Json& request,
                        CallTiming timing) {
-  const Result<HttpResponse> response =
+  const Result<HttpsResponse> response =
       client.send_request({"/v3/" + method, request.dump(), timing.timeout, timing.hedge_interval});
   if (!response) return make_error(response.error().code, "etcd: {}", response.error().message);
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);

@@ -128,9 +128,9 @@ class HedgingClient final : public HttpsClient {
   HedgingClient(asio::ssl::context tls, std::vector<Server> servers)
       : tls_(std::move(tls)), servers_(std::move(servers)) {}
 
-  Result<HttpResponse> send_request(const HttpRequest& request) override {
+  Result<HttpsResponse> send_request(const HttpRequest& request) override {
     if (Clock::now() >= failback_time_) preferred_index_ = 0;
-    Result<HttpResponse> response = run_attempts(request);
+    Result<HttpsResponse> response = run_attempts(request);
     if (!response) switch_address();
     for (const auto& attempt : std::exchange(attempts_, {})) attempt->connection->close();
     return response;
@@ -140,7 +140,7 @@ class HedgingClient final : public HttpsClient {
   void cancel() override { io_.stop(); }
 
  private:
-  Result<HttpResponse> run_attempts(const HttpRequest& request) {
+  Result<HttpsResponse> run_attempts(const HttpRequest& request) {
     const auto deadline = Clock::now() + request.timeout;
     auto hedge_time = Clock::now();
     size_t attempt_count = 0;
@@ -154,7 +154,7 @@ class HedgingClient final : public HttpsClient {
       const std::shared_ptr<Attempt> attempt = take_finished_attempt();
       if (!attempt) continue;
 
-      Result<HttpResponse> response = finish_attempt(*attempt, request);
+      Result<HttpsResponse> response = finish_attempt(*attempt, request);
       if (response) return response;
       error = std::move(response.error());
       if (attempt->is_connection_reused && attempt->outcome != AsioError()) {
@@ -195,14 +195,14 @@ class HedgingClient final : public HttpsClient {
     return attempt;
   }
 
-  Result<HttpResponse> finish_attempt(Attempt& attempt, const HttpRequest& request) {
+  Result<HttpsResponse> finish_attempt(Attempt& attempt, const HttpRequest& request) {
     Server& server = servers_[attempt.server_index];
     if (const AsioError error = attempt.outcome.value_or(AsioError())) {
       return make_error(ErrorCode::kUnavailable, "{}: {}", server.address, error.message());
     }
     if (attempt.parser.keep_alive()) server.idle_connection = std::move(attempt.connection);
-    HttpResponse response{attempt.parser.get().result_int(),
-                          std::move(attempt.parser.get().body())};
+    HttpsResponse response{attempt.parser.get().result_int(),
+                           std::move(attempt.parser.get().body())};
     if (request.requires_status_ok && attempt.parser.get().result() != http::status::ok) {
       return make_error(ErrorCode::kUnavailable, "{}: status {}: {:.200}", server.address,
                         response.status, response.body);
@@ -228,7 +228,7 @@ class HedgingClient final : public HttpsClient {
 
 class FixedResponder final : public HttpsResponder {
  public:
-  FixedResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, HttpResponse response)
+  FixedResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, HttpsResponse response)
       : tls_(std::move(tls)), acceptor_(io_, endpoint) {
     response_.result(response.status);
     response_.body() = std::move(response.body);
@@ -298,7 +298,7 @@ Result<std::unique_ptr<HttpsClient>> HttpsClient::create(
 
 Result<std::unique_ptr<HttpsResponder>> HttpsResponder::create(const TlsFiles& tls,
                                                                const std::string& listen_address,
-                                                               HttpResponse response) {
+                                                               HttpsResponse response) {
   Result<asio::ssl::context> context = create_tls_context(tls);
   if (!context) return tl::unexpected(context.error());
   const Result<HostAndPort> parsed = parse_host_and_port(listen_address);

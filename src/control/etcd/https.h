@@ -23,7 +23,7 @@ struct HttpRequest {
   bool requires_status_ok = true;
 };
 
-struct HttpResponse {
+struct HttpsResponse {
   unsigned status = 0;
   std::string body;
 };
@@ -38,7 +38,7 @@ class HttpsClient {
   virtual ~HttpsClient() = default;
 
   // Returns the first answer. Fails at the timeout, or as soon as every address has failed.
-  virtual Result<HttpResponse> send_request(const HttpRequest& request) = 0;
+  virtual Result<HttpsResponse> send_request(const HttpRequest& request) = 0;
   // Prefers the next address for a while.
   virtual void switch_address() = 0;
   // Thread-safe. Fails the current request and all later ones.
@@ -50,7 +50,7 @@ class HttpsResponder {
  public:
   static Result<std::unique_ptr<HttpsResponder>> create(const TlsFiles& tls,
                                                         const std::string& listen_address,
-                                                        HttpResponse response);
+                                                        HttpsResponse response);
   virtual ~HttpsResponder() = default;
 };
 

@@ -21,10 +21,10 @@ constexpr Duration kListingPollInterval = 20ms;
 
 // Returns etcd's member list, a launcher's report, or null.
 Json probe_peer_port(HttpsClient& client) {
-  const Result<HttpResponse> response = client.send_request({.target = "/members",
-                                                             .timeout = kProbeTimeout,
-                                                             .hedge_interval = kProbeTimeout,
-                                                             .requires_status_ok = false});
+  const Result<HttpsResponse> response = client.send_request({.target = "/members",
+                                                              .timeout = kProbeTimeout,
+                                                              .hedge_interval = kProbeTimeout,
+                                                              .requires_status_ok = false});
   if (!response) return nullptr;
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   const bool is_expected = response->status == kStatusOk ? body.is_array() : body.is_object();
@@ -67,7 +67,7 @@ Result<std::vector<ListedMember>> parse_members(const Json& response) {
 
 }  // namespace
 
-HttpResponse encode_launcher_report(const MemberReport& report) {
+HttpsResponse encode_launcher_report(const MemberReport& report) {
   const Json body = {{"launcher_state", report.state},
                      {"term", report.position.term},
                      {"index", report.position.index}};

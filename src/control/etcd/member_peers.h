@@ -11,7 +11,7 @@
 namespace buddy {
 
 // What a waiting launcher answers on its peer port.
-HttpResponse encode_launcher_report(const MemberReport& report);
+HttpsResponse encode_launcher_report(const MemberReport& report);
 
 // The other members, as one launcher sees them. All calls block, with timeouts.
 class MemberPeers {

@@ -13,7 +13,7 @@
 namespace buddy {
 
 inline constexpr uint64_t kBenchSectorBytes = 512;
-inline constexpr uint64_t kSectorsPerBlock = kBlockBytes / kBenchSectorBytes;
+inline constexpr uint64_t kBenchSectorsPerBlock = kBlockBytes / kBenchSectorBytes;
 
 struct SectorRange {
   uint64_t first = 0;

@@ -25,7 +25,7 @@ constexpr std::array<uint64_t, 8> kMixedSizePercentages = {48, 15, 12, 9, 8, 4, 
 
 uint64_t generate_mixed_sector_count(TrafficRandom& random) {
   uint64_t percentile = random() % 100;
-  uint64_t sector_count = kSectorsPerBlock;
+  uint64_t sector_count = kBenchSectorsPerBlock;
   for (const uint64_t percentage : kMixedSizePercentages) {
     if (percentile < percentage) break;
     percentile -= percentage;
@@ -47,7 +47,7 @@ double generate_exponential(double mean, TrafficRandom& random) {
 }
 
 uint64_t round_down_to_block(uint64_t sector) {
-  return sector - sector % kSectorsPerBlock;
+  return sector - sector % kBenchSectorsPerBlock;
 }
 
 }  // namespace
@@ -125,7 +125,8 @@ SectorRange AccessGenerator::generate_range(TrafficRandom& random) {
     next_sector_ = random() % std::max<uint64_t>(sector_count_ / count, 1) * count;
   } else if (options_->pattern == AccessPattern::kRealistic) {
     if (generate_fraction(random) < options_->unaligned_fraction) {
-      return clamp_range({generate_skewed_sector(random), 1 + random() % (kSectorsPerBlock - 1)});
+      return clamp_range(
+          {generate_skewed_sector(random), 1 + random() % (kBenchSectorsPerBlock - 1)});
     }
     if (generate_fraction(random) < kRandomFraction) {
       next_sector_ = round_down_to_block(generate_skewed_sector(random));
@@ -137,7 +138,7 @@ SectorRange AccessGenerator::generate_range(TrafficRandom& random) {
 }
 
 SectorRange AccessGenerator::generate_probe_range(TrafficRandom& random) const {
-  return clamp_range({round_down_to_block(generate_skewed_sector(random)), kSectorsPerBlock});
+  return clamp_range({round_down_to_block(generate_skewed_sector(random)), kBenchSectorsPerBlock});
 }
 
 uint64_t AccessGenerator::generate_skewed_sector(TrafficRandom& random) const {

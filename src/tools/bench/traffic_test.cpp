@@ -44,10 +44,10 @@ TEST(TrafficTest, HotBlocksGetTheirShareOfRequests) {
   constexpr double kRequestCount = 1e6;
   TrafficRandom random(1);
   const TrafficOptions options;
-  AccessGenerator accesses(options, kBlockCount * kSectorsPerBlock, random);
+  AccessGenerator accesses(options, kBlockCount * kBenchSectorsPerBlock, random);
   std::vector<int> counts(kBlockCount);
   for (int index = 0; index < kRequestCount; ++index) {
-    ++counts.at(accesses.generate_range(random).first / kSectorsPerBlock);
+    ++counts.at(accesses.generate_range(random).first / kBenchSectorsPerBlock);
   }
   std::ranges::sort(counts, std::greater());
   EXPECT_NEAR(std::reduce(counts.begin(), counts.begin() + 100) / kRequestCount, 0.25, 0.02);

@@ -59,8 +59,8 @@ uint64_t VolumeModel::mark_changed(SectorRange range) {
   uint64_t block_count = 0;
   split_into_pages(range, kPageSectors, [&](uint64_t page_index, uint64_t offset, uint64_t count) {
     auto& changed_blocks = pages_[page_index].changed_blocks;
-    const uint64_t end_block = divide_rounding_up(offset + count, kSectorsPerBlock);
-    for (uint64_t block = offset / kSectorsPerBlock; block < end_block; ++block) {
+    const uint64_t end_block = divide_rounding_up(offset + count, kBenchSectorsPerBlock);
+    for (uint64_t block = offset / kBenchSectorsPerBlock; block < end_block; ++block) {
       block_count += changed_blocks[block] ? 0 : 1;
       changed_blocks[block] = true;
     }

@@ -36,7 +36,7 @@ class VolumeModel {
 
   struct Page {
     std::array<uint32_t, kPageSectors> numbers{};
-    std::bitset<kPageSectors / kSectorsPerBlock> changed_blocks;
+    std::bitset<kPageSectors / kBenchSectorsPerBlock> changed_blocks;
   };
 
   struct FailedWrite {
