@@ -10,6 +10,10 @@ constexpr std::array<Duration, 5> kMeanIntervals = {300ms, 700ms, 1500ms, 3s, 8s
 constexpr std::array kAimProbabilities = {0.0, 0.3, 0.6};
 constexpr std::array kEnableProbabilities = {0.15, 0.4, 1.0};
 
+// Some seeds multiply the weights of a whole group, such as the disk faults.
+constexpr double kEmphasisProbability = 0.25;
+constexpr uint32_t kEmphasisFactor = 8;
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
@@ -22,9 +26,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
   const double enable_probability = random_.select_element(kEnableProbabilities);
   while (kinds_.empty()) {
     for (const auto kinds : {list_infrastructure_faults(), list_disk_faults(), list_operations()}) {
+      const uint32_t factor = random_.generate_bool(kEmphasisProbability) ? kEmphasisFactor : 1;
       for (const FaultKind& kind : kinds) {
         if (random_.generate_bool(enable_probability)) {
-          kinds_.insert(kinds_.end(), kind.weight, &kind);
+          kinds_.insert(kinds_.end(), kind.weight * factor, &kind);
         }
       }
     }
