@@ -11,12 +11,20 @@ namespace {
 
 // Keeps a backlog in the process, where urgent frames can overtake it.
 constexpr int kMaxKernelUnsentBytes = 256 * kKiB;
+// The default, 208 KiB, makes a 1 MiB reply take five wake-ups. net.core.wmem_max caps this.
+constexpr int kUnixSendBufferBytes = kMiB;
 // A last resort that frees connections to vanished hosts. The protocols notice much sooner.
 constexpr int kUnresponsiveTimeoutSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 20;
 
 void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+bool is_unix_socket(int socket) {
+  int family = AF_UNSPEC;
+  socklen_t size = sizeof(family);
+  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family == AF_UNIX;
 }
 
 // The state of a stream, which requests in flight keep alive after the stream is destroyed.
@@ -239,6 +247,9 @@ FileDescriptor create_socket(int family) {
 }
 
 std::unique_ptr<Stream> create_accepted_stream(LoopContext& context, FileDescriptor socket) {
+  if (is_unix_socket(socket.get())) {
+    set_socket_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+  }
   auto connection = std::make_shared<Connection>(context, "the peer");
   connection->adopt_socket(std::move(socket));
   return std::make_unique<SocketStream>(std::move(connection));
