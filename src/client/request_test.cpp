@@ -107,6 +107,16 @@ TEST_F(ClientRequestTest, LimitsBytesInFlight) {
   EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
 }
 
+TEST_F(ClientRequestTest, LimitsBytesInFlightFurtherWhileServerIsContended) {
+  volume->read(0, 1, {});
+  take_request(primary).reply({.is_contended = 1}, Buffer::allocate_zeroed(1));
+  deliver_messages();
+  volume->read(0, 4 * kMaxBytesInFlight, {});
+  EXPECT_EQ(list_received_ranges().size(), kMaxContendedBytesInFlight / kMaxRequestBytes);
+  take_request(primary).reply({}, Buffer::allocate_zeroed(kMaxRequestBytes));
+  EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
+}
+
 TEST_F(ClientRequestTest, EnforcesOperationLimit) {
   route.set_max_operations_per_second(100);
   EXPECT_NEAR(count_writes(512), 210, 2);

@@ -120,6 +120,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     return send_unsent_parts();
   }
   if (is_handover_reply) return;
+  max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
 
   if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
@@ -163,7 +164,7 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
 
 void VolumeSession::start_ready_parts() {
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight && !is_throttled()) {
+         bytes_in_flight_ + kMaxRequestBytes <= max_bytes_in_flight_ && !is_throttled()) {
     RequestPart& part = parts_.emplace_back(queue_.take_ready_part());
     bytes_in_flight_ += part.get_transfer_bytes();
     if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {

@@ -97,6 +97,7 @@ class VolumeSession final : public ServerLink::User,
   // The parts in flight: sent, or waiting for the link or for retry_timer_.
   std::vector<RequestPart> parts_;
   uint64_t bytes_in_flight_ = 0;
+  uint64_t max_bytes_in_flight_ = kMaxBytesInFlight;
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
 

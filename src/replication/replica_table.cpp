@@ -8,6 +8,7 @@ namespace buddy {
 void ReplicaTable::handle_request(PendingRequest request) {
   const auto found = replicas_.find(request.header.volume);
   if (found == replicas_.end()) return host_.send_reply(request, {0, ReplyStatus::kNotPrimary}, {});
+  contention_.record_activity(request.header.volume, request.arrival_time);
   found->second.handle_request(std::move(request));
 }
 
@@ -24,6 +25,7 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
     case FrameType::kAppend: {
       Append append;
       if (!frame.decode_header(append)) return false;
+      contention_.record_activity(append.volume, host_.get_runtime().get_time());
       auto entry = decode_entry(append.entry, std::move(frame.payload));
       if (entry) get_replica(append.volume).handle_append(*link, append, std::move(*entry));
       return entry.has_value();

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "replication/contention_detector.h"
 #include "replication/replica.h"
 
 namespace buddy {
@@ -27,6 +28,7 @@ class ReplicaTable {
 
   void notify_when_durable(VolumeId volume);
   void notify_when_writable(VolumeId volume);
+  const ContentionDetector& get_contention() const { return contention_; }
 
  private:
   Replica& get_replica(VolumeId volume);
@@ -35,6 +37,7 @@ class ReplicaTable {
   bool deliver_message(PeerLink& link, const Frame& frame);
 
   ReplicaHost& host_;
+  ContentionDetector contention_;
   std::map<VolumeId, Replica> replicas_;
   std::deque<std::pair<StorePosition, VolumeId>> durability_waiters_;
   // In arrival order, so that a heavy writer cannot starve another volume of store capacity.

@@ -15,6 +15,8 @@ inline constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 // What a client may have in flight per volume.
 inline constexpr size_t kMaxRequestsInFlight = 256;
 inline constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
+// The limit while the latest reply has is_contended set.
+inline constexpr uint64_t kMaxContendedBytesInFlight = kMiB;
 // A server refuses a request that it could not finish within this time.
 inline constexpr Duration kServerHoldTimeout = 3s;
 // A client sends a frame at least this often to the primary of each attached volume.
@@ -99,6 +101,8 @@ struct ClientReply {
   ReplyStatus status{};
   Epoch epoch{};
   uint64_t attach_generation = 0;
+  // 1 if another volume is active on the server's disk. It affects only the client's flow control.
+  uint64_t is_contended = 0;
 };
 
 struct StatusRun {

@@ -123,7 +123,9 @@ void DiskService::retire_disk(const std::string& reason) {
 
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
-  statistics_.record_reply(request, reply.status, runtime_.get_time());
+  const MonotonicTime now = runtime_.get_time();
+  reply.is_contended = replicas_.get_contention().is_contended(request.header.volume, now) ? 1 : 0;
+  statistics_.record_reply(request, reply.status, now);
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 
