@@ -4,7 +4,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/output.h"
-#include "tools/config/files.h"
+#include "runtime/file_system.h"
 
 namespace buddy {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "runtime/daemon_log.h"
-#include "tools/config/files.h"
+#include "runtime/file_system.h"
 #include "tools/daemon/daemons.h"
 
 namespace buddy {

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <filesystem>
+#include <array>
 
 #include "common/units.h"
 #include "runtime/file_descriptor.h"
@@ -11,17 +11,45 @@
 namespace buddy {
 namespace {
 
+constexpr size_t kMaxFileBytes = kGiB;
 constexpr size_t kMaxPrivateFileBytes = 64 * kKiB;
 
-tl::unexpected<Error> make_file_error(std::string_view action, const std::string& path) {
+Result<std::string> read_content(const FileDescriptor& file, const std::string& path,
+                                 size_t max_bytes) {
+  std::string content;
+  std::array<char, 64 * kKiB> chunk;
+  while (content.size() <= max_bytes) {
+    const ssize_t read_bytes = read(file.get(), chunk.data(), chunk.size());
+    if (read_bytes < 0) return make_file_error("read", path);
+    if (read_bytes == 0) return content;
+    content.append(chunk.data(), read_bytes);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} exceeds {} bytes", path, max_bytes);
+}
+
+// `open_flag` is O_EXCL or O_TRUNC.
+Result<> write_file(const std::string& path, std::string_view content, int open_flag,
+                    bool is_durable) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | open_flag, 0600));
+  if (!file.is_open()) return make_file_error("create", path);
+  while (!content.empty()) {
+    const ssize_t written_bytes = write(file.get(), content.data(), content.size());
+    if (written_bytes < 0) return make_file_error("write", path);
+    content.remove_prefix(written_bytes);
+  }
+  if (is_durable && fsync(file.get()) != 0) return make_file_error("sync", path);
+  return {};
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_file_error(std::string_view operation, const std::string& path) {
   const int error_number = errno;
   ErrorCode code = ErrorCode::kIoError;
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
   if (error_number == EEXIST) code = ErrorCode::kAlreadyExists;
-  return make_error(code, "cannot {} {}: {}", action, path, describe_errno(error_number));
+  return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
 }
-
-}  // namespace
 
 Result<> sync_parent_directory(const std::string& path) {
   const std::string parent = std::filesystem::absolute(path).parent_path();
@@ -31,25 +59,40 @@ Result<> sync_parent_directory(const std::string& path) {
 }
 
 Result<> create_private_directory(const std::string& path) {
-  std::error_code ignored;  // mkdir reports the consequence.
-  if (std::filesystem::is_directory(path, ignored)) return {};
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) return {};
   std::filesystem::path directory = std::filesystem::absolute(path).lexically_normal();
   if (!directory.has_filename()) directory = directory.parent_path();
-  std::filesystem::create_directories(directory.parent_path(), ignored);
-  if (mkdir(directory.c_str(), 0700) != 0) return make_file_error("create", path);
-  return sync_parent_directory(directory);
+  if (create_directories(directory, error)) {
+    permissions(directory, std::filesystem::perms::owner_all, error);
+  }
+  if (!error) return sync_parent_directory(directory);
+  return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", path, error.message());
 }
 
 Result<> create_private_file(const std::string& path, std::string_view content) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open()) return make_file_error("create", path);
-  while (!content.empty()) {
-    const ssize_t written_bytes = write(file.get(), content.data(), content.size());
-    if (written_bytes < 0) return make_file_error("write", path);
-    content.remove_prefix(written_bytes);
-  }
-  if (fsync(file.get()) != 0) return make_file_error("sync", path);
+  RETURN_IF_ERROR(write_file(path, content, O_EXCL, /*is_durable=*/true));
   return sync_parent_directory(path);
+}
+
+Result<> replace_file(const std::filesystem::path& path, std::string_view content,
+                      bool is_durable) {
+  const auto status = std::filesystem::status(path);
+  if (exists(status) && !is_regular_file(status)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.string());
+  }
+  if (exists(status) && read_file(path) == content) return {};
+  RETURN_IF_ERROR(create_private_directory(absolute(path).parent_path()));
+  const std::string temporary_path = path.string() + ".partial";
+  RETURN_IF_ERROR(write_file(temporary_path, content, O_TRUNC, is_durable));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  return is_durable ? sync_parent_directory(path) : Result<>();
+}
+
+Result<std::string> read_file(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return make_file_error("open", path);
+  return read_content(file, path, kMaxFileBytes);
 }
 
 Result<std::string> read_private_file(const std::string& path) {
@@ -61,15 +104,7 @@ Result<std::string> read_private_file(const std::string& path) {
                       "{} has mode {:04o}, so other users can access it; run chmod 600 on it", path,
                       status.st_mode & ALLPERMS);
   }
-  std::string content(kMaxPrivateFileBytes + 1, '\0');
-  const ssize_t read_bytes = read(file.get(), content.data(), content.size());
-  if (read_bytes < 0) return make_file_error("read", path);
-  content.resize(read_bytes);
-  if (content.size() > kMaxPrivateFileBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "{} exceeds {} bytes", path,
-                      kMaxPrivateFileBytes);
-  }
-  return content;
+  return read_content(file, path, kMaxPrivateFileBytes);
 }
 
 }  // namespace buddy

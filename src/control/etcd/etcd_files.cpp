@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kPreallocatedSegmentBytes = 64'000'000;
 
-Buffer read_file(const fs::path& path) {
+Buffer read_file_or_empty(const fs::path& path) {
   std::error_code error;
   const uintmax_t size = fs::file_size(path, error);
   const Buffer content = Buffer::allocate(error ? 0 : size);
@@ -177,7 +177,7 @@ Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
   using Ending = WriteAheadLogReader::Ending;
   bool is_undisturbed = false;
   for (const fs::path& path : segments) {
-    const Buffer segment = read_file(path);
+    const Buffer segment = read_file_or_empty(path);
     const Ending ending = reader.read_segment(segment.span());
     if (ending == Ending::kDamaged || (ending != Ending::kClean && path != *segments.rbegin())) {
       return make_error(ErrorCode::kDamaged, "{} has an invalid record", path.string());
@@ -268,7 +268,7 @@ Result<> commit_write_ahead_log(const fs::path& directory) {
 }
 
 Result<> inspect_database(const fs::path& path) {
-  const Buffer content = read_file(path);
+  const Buffer content = read_file_or_empty(path);
   if (content.empty()) return make_error(ErrorCode::kNotFound, "{} is missing", path.string());
   const ByteSpan database = content.span();
 

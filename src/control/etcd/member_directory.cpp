@@ -23,7 +23,8 @@ Result<> remove_path(const fs::path& path) {
   return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(), error.message());
 }
 
-Result<> replace_file(const fs::path& path, std::string_view content) {
+// Unlike replace_file, it always creates a new inode, which the fingerprint depends on.
+Result<> recreate_file(const fs::path& path, std::string_view content) {
   RETURN_IF_ERROR(remove_path(path));
   return create_private_file(path, content);
 }
@@ -80,7 +81,7 @@ Result<> MemberDirectory::authorize_bootstrap() const {
                       root_.string());
   }
   RETURN_IF_ERROR(create_private_directory(root_));
-  return replace_file(get_authorization_path(), "");
+  return recreate_file(get_authorization_path(), "");
 }
 
 Result<> MemberDirectory::commit_all_entries() const {
@@ -99,12 +100,12 @@ Result<> MemberDirectory::discard_data() const {
 }
 
 Result<> MemberDirectory::prepare_start(const std::string& certificate) const {
-  RETURN_IF_ERROR(replace_file(get_certificate_path(), certificate));
+  RETURN_IF_ERROR(recreate_file(get_certificate_path(), certificate));
   RETURN_IF_ERROR(remove_path(get_authorization_path()));
   RETURN_IF_ERROR(create_private_directory(get_etcd_path()));
   RETURN_IF_ERROR(create_private_directory(get_member_path()));
-  RETURN_IF_ERROR(replace_file(get_anchor_path(), ""));
-  return replace_file(get_fingerprint_path(), compute_fingerprint().value_or(""));
+  RETURN_IF_ERROR(recreate_file(get_anchor_path(), ""));
+  return recreate_file(get_fingerprint_path(), compute_fingerprint().value_or(""));
 }
 
 // No copy or restore can reproduce a change time. That of the root changes when it or one of its

@@ -15,7 +15,7 @@
 #include <thread>
 
 #include "runtime/file_descriptor.h"
-#include "tools/config/files.h"
+#include "runtime/file_system.h"
 
 namespace buddy {
 namespace {

@@ -10,7 +10,6 @@
 #include "rpc/credentials.h"
 #include "runtime/file_system.h"
 #include "tools/config/daemon_config.h"
-#include "tools/config/files.h"
 
 namespace buddy {
 namespace {

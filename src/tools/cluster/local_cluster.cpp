@@ -10,9 +10,9 @@
 
 #include "control/etcd/member_launcher.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
 #include "tools/cluster/background_process.h"
 #include "tools/cluster/deployment.h"
-#include "tools/config/files.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {

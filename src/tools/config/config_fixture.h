@@ -9,7 +9,7 @@
 #include <gmock/gmock.h>
 
 #include "common/check.h"
-#include "tools/config/files.h"
+#include "runtime/file_system.h"
 
 namespace buddy {
 

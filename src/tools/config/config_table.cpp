@@ -9,8 +9,8 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include "runtime/file_system.h"
 #include "runtime/socket_address.h"
-#include "tools/config/files.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {

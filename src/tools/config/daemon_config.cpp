@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 #include "tools/config/cluster_settings.h"
-#include "tools/config/files.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {

@@ -1,4 +1,4 @@
-#include "tools/config/files.h"
+#include "runtime/file_system.h"
 #include "tools/daemon/daemon_loop.h"
 #include "tools/daemon/daemons.h"
 #include "tools/dashboard/dashboard.h"

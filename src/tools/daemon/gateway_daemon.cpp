@@ -3,8 +3,8 @@
 #include <sys/un.h>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
 #include "runtime/socket_address.h"
-#include "tools/config/files.h"
 #include "tools/daemon/daemon_loop.h"
 #include "tools/daemon/daemons.h"
 
