@@ -86,28 +86,25 @@ class NativeClient final : public Client {
   }
 
   void collect_metrics(MetricList& metrics) const override {
-    const auto add_metric = [&](const char* name, const char* help, MetricType type, auto value) {
-      metrics.push_back(
-          {fmt::format("buddy_client_{}", name), help, type, static_cast<double>(value), {}});
-    };
     const ClientCounters& counters = context_.counters;
-    add_metric("attached_volumes", "Volumes that are attached, attaching or detaching.",
-               MetricType::kGauge, sessions_.size());
-    add_metric("server_links", "Servers that this client uses.", MetricType::kGauge,
+    add_metric(metrics, "buddy_client_attached_volumes",
+               "Volumes that are attached, attaching or detaching.", sessions_.size());
+    add_metric(metrics, "buddy_client_server_links", "Servers that this client uses.",
                context_.links.size());
-    add_metric("unreachable_servers", "Used servers that do not answer.", MetricType::kGauge,
+    add_metric(metrics, "buddy_client_unreachable_servers", "Used servers that do not answer.",
                std::ranges::count_if(
                    context_.links, [](const auto& link) { return link.second.is_unreachable(); }));
-    add_metric("controller_connected", "1 while a controller leads and is reachable.",
-               MetricType::kGauge, context_.directory.has_session());
-    add_metric("refusals_total", "Retryable refusals by servers.", MetricType::kCounter,
+    add_metric(metrics, "buddy_client_controller_connected",
+               "1 while a controller leads and is reachable.", context_.directory.has_session());
+    add_metric(metrics, "buddy_client_refusals_total", "Retryable refusals by servers.",
                counters.refusal_count);
-    add_metric("abandoned_attempts_total", "Attempts that were given up without a reply.",
-               MetricType::kCounter, counters.abandoned_attempt_count);
-    add_metric("timeouts_total", "Requests that exceeded the I/O timeout.", MetricType::kCounter,
+    add_metric(metrics, "buddy_client_abandoned_attempts_total",
+               "Attempts that were given up without a reply.", counters.abandoned_attempt_count);
+    add_metric(metrics, "buddy_client_timeouts_total", "Requests that exceeded the I/O timeout.",
                counters.timeout_count);
-    add_metric("handover_requests_total", "Requests that a buddy take over from its primary.",
-               MetricType::kCounter, counters.handover_request_count);
+    add_metric(metrics, "buddy_client_handover_requests_total",
+               "Requests that a buddy take over from its primary.",
+               counters.handover_request_count);
   }
 
  private:

@@ -8,6 +8,8 @@ namespace buddy {
 
 enum class MetricType { kCounter, kGauge };
 
+using MetricLabels = std::vector<std::pair<std::string, std::string>>;
+
 // One Prometheus sample. Components append theirs at scrape time, in `collect_metrics`. Names start
 // with "buddy_", and no label names a volume.
 struct Metric {
@@ -15,9 +17,17 @@ struct Metric {
   std::string help;
   MetricType type = MetricType::kGauge;
   double value = 0;
-  std::vector<std::pair<std::string, std::string>> labels;
+  MetricLabels labels;
 };
 
 using MetricList = std::vector<Metric>;
+
+// A name that ends in "_total" is a counter, and any other a gauge.
+void add_metric(MetricList& metrics, std::string name, std::string help, auto value,
+                MetricLabels labels = {}) {
+  const MetricType type = name.ends_with("_total") ? MetricType::kCounter : MetricType::kGauge;
+  metrics.push_back(
+      {std::move(name), std::move(help), type, static_cast<double>(value), std::move(labels)});
+}
 
 }  // namespace buddy

@@ -55,25 +55,21 @@ class NbdGateway final : public Gateway {
   }
 
   void collect_metrics(MetricList& metrics) const override {
-    const auto add_metric = [&](const char* name, const char* help, MetricType type, auto value) {
-      metrics.push_back(
-          {fmt::format("buddy_gateway_{}", name), help, type, static_cast<double>(value), {}});
-    };
     const GatewayCounters& counters = context_.counters;
-    add_metric("connections", "NBD connections.", MetricType::kGauge, connections_.size());
-    add_metric("buffer_bytes", "Memory reserved for requests and replies.", MetricType::kGauge,
+    add_metric(metrics, "buddy_gateway_connections", "NBD connections.", connections_.size());
+    add_metric(metrics, "buddy_gateway_buffer_bytes", "Memory reserved for requests and replies.",
                context_.memory.get_used_bytes());
-    add_metric("requests_total", "NBD commands.", MetricType::kCounter, counters.request_count);
-    add_metric("read_bytes_total", "Bytes read.", MetricType::kCounter, counters.read_bytes);
-    add_metric("written_bytes_total", "Bytes written.", MetricType::kCounter,
+    add_metric(metrics, "buddy_gateway_requests_total", "NBD commands.", counters.request_count);
+    add_metric(metrics, "buddy_gateway_read_bytes_total", "Bytes read.", counters.read_bytes);
+    add_metric(metrics, "buddy_gateway_written_bytes_total", "Bytes written.",
                counters.written_bytes);
-    add_metric("error_replies_total", "NBD commands that were answered with an error.",
-               MetricType::kCounter, counters.error_reply_count);
-    add_metric("aborted_connections_total",
+    add_metric(metrics, "buddy_gateway_error_replies_total",
+               "NBD commands that were answered with an error.", counters.error_reply_count);
+    add_metric(metrics, "buddy_gateway_aborted_connections_total",
                "Connections closed by an I/O timeout, or by a fenced or deleted volume.",
-               MetricType::kCounter, counters.aborted_connection_count);
-    add_metric("refused_connections_total", "Connections refused at the connection limit.",
-               MetricType::kCounter, counters.refused_connection_count);
+               counters.aborted_connection_count);
+    add_metric(metrics, "buddy_gateway_refused_connections_total",
+               "Connections refused at the connection limit.", counters.refused_connection_count);
     client_->collect_metrics(metrics);
   }
 

@@ -80,36 +80,32 @@ bool DiskService::is_handover_finished() const {
 }
 
 void DiskService::collect_metrics(MetricList& metrics) const {
-  const auto add_metric = [&metrics](const char* name, const char* help, MetricType type,
-                                     uint64_t value) {
-    metrics.push_back({name, help, type, static_cast<double>(value)});
-  };
   const auto count_replicas = [this](bool (Replica::*predicate)() const) {
     return std::ranges::count_if(replicas_.get_replicas(), [predicate](const auto& entry) {
       return (entry.second.*predicate)();
     });
   };
-  constexpr MetricType kGauge = MetricType::kGauge;
-  add_metric("buddy_server_condition",
-             "0 healthy, 1 stopping, 2 slow disk, 3 full disk, 4 failed disk, 5 hung disk.", kGauge,
+  add_metric(metrics, "buddy_server_condition",
+             "0 healthy, 1 stopping, 2 slow disk, 3 full disk, 4 failed disk, 5 hung disk.",
              condition_);
-  add_metric("buddy_server_has_control_session", "1 while registered with the control leader.",
-             kGauge, control_.get_session() != 0 ? 1 : 0);
-  add_metric("buddy_server_memberships", "Volumes of which this disk is a member.", kGauge,
+  add_metric(metrics, "buddy_server_has_control_session",
+             "1 while registered with the control leader.", control_.get_session() != 0 ? 1 : 0);
+  add_metric(metrics, "buddy_server_memberships", "Volumes of which this disk is a member.",
              count_replicas(&Replica::is_member));
-  add_metric("buddy_server_primaries", "Volumes of which this disk is the primary.", kGauge,
+  add_metric(metrics, "buddy_server_primaries", "Volumes of which this disk is the primary.",
              count_replicas(&Replica::is_primary));
-  add_metric("buddy_server_links", "Links to other servers.", kGauge, links_.get_link_count());
-  add_metric("buddy_server_unreachable_links", "Links whose peer is silent.", kGauge,
+  add_metric(metrics, "buddy_server_links", "Links to other servers.", links_.get_link_count());
+  add_metric(metrics, "buddy_server_unreachable_links", "Links whose peer is silent.",
              links_.list_unreachable_peers().size());
-  add_metric("buddy_server_client_sessions", "Channels from clients.", kGauge,
+  add_metric(metrics, "buddy_server_client_sessions", "Channels from clients.",
              clients_.get_session_count());
-  add_metric("buddy_server_damaged_blocks", "Damaged blocks that the scrub could not repair.",
-             kGauge, scrubber_.get_damaged_block_count());
-  add_metric("buddy_server_repaired_blocks_total", "Damaged blocks repaired from another copy.",
-             MetricType::kCounter, repairer_.get_repaired_count());
-  add_metric("buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
-             MetricType::kCounter, scrubber_.get_scrubbed_bytes());
+  add_metric(metrics, "buddy_server_damaged_blocks",
+             "Damaged blocks that the scrub could not repair.",
+             scrubber_.get_damaged_block_count());
+  add_metric(metrics, "buddy_server_repaired_blocks_total",
+             "Damaged blocks repaired from another copy.", repairer_.get_repaired_count());
+  add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
+             scrubber_.get_scrubbed_bytes());
   statistics_.collect_metrics(metrics);
   store_.collect_metrics(metrics);
 }

@@ -51,22 +51,20 @@ void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaire
 }
 
 void TrafficStatistics::collect_metrics(MetricList& metrics) const {
-  const auto add_counter = [&metrics](const char* name, const char* help, uint64_t value) {
-    metrics.push_back({name, help, MetricType::kCounter, static_cast<double>(value)});
-  };
-  add_counter("buddy_server_reads_total", "Reads served.", total_.read_count);
-  add_counter("buddy_server_writes_total", "Writes acknowledged.", total_.write_count);
-  add_counter("buddy_server_read_bytes_total", "Bytes read by clients.", total_.read_bytes);
-  add_counter("buddy_server_written_bytes_total", "Bytes written by clients.",
-              total_.written_bytes);
-  add_counter("buddy_server_refusals_total", "Client requests refused.", total_.refusal_count);
-  add_counter("buddy_server_replay_bytes_total", "Block data sent by replays.",
-              total_.replay_bytes);
-  add_counter("buddy_server_full_copy_bytes_total", "Block data sent by full copies.",
-              total_.full_copy_bytes);
-  metrics.push_back({"buddy_server_write_latency_p99_seconds",
-                     "99th percentile latency of writes up to 16 KiB in the last second.",
-                     MetricType::kGauge, to_seconds(finished_latency_.get_quantile(0.99))});
+  add_metric(metrics, "buddy_server_reads_total", "Reads served.", total_.read_count);
+  add_metric(metrics, "buddy_server_writes_total", "Writes acknowledged.", total_.write_count);
+  add_metric(metrics, "buddy_server_read_bytes_total", "Bytes read by clients.", total_.read_bytes);
+  add_metric(metrics, "buddy_server_written_bytes_total", "Bytes written by clients.",
+             total_.written_bytes);
+  add_metric(metrics, "buddy_server_refusals_total", "Client requests refused.",
+             total_.refusal_count);
+  add_metric(metrics, "buddy_server_replay_bytes_total", "Block data sent by replays.",
+             total_.replay_bytes);
+  add_metric(metrics, "buddy_server_full_copy_bytes_total", "Block data sent by full copies.",
+             total_.full_copy_bytes);
+  add_metric(metrics, "buddy_server_write_latency_p99_seconds",
+             "99th percentile latency of writes up to 16 KiB in the last second.",
+             to_seconds(finished_latency_.get_quantile(0.99)));
 }
 
 }  // namespace buddy

@@ -222,30 +222,30 @@ class LogStructuredStore final : public Store {
 };
 
 void LogStructuredStore::collect_metrics(MetricList& metrics) const {
-  const auto add_metric = [&metrics](MetricType type, const char* name, const char* help,
-                                     uint64_t value) {
-    metrics.push_back({std::string("buddy_store_") + name, help, type, static_cast<double>(value)});
-  };
-  using enum MetricType;
   const Device::Counters& device = engine_->device.get_counters();
-  add_metric(kCounter, "read_bytes_total", "Bytes read from the device.", device.read_bytes);
-  add_metric(kCounter, "written_bytes_total", "Bytes written to the device.", device.written_bytes);
-  add_metric(kCounter, "flushes_total", "Durable writes and syncs.", device.flush_count);
-  add_metric(kCounter, "checkpoints_total", "Checkpoints completed.",
+  add_metric(metrics, "buddy_store_read_bytes_total", "Bytes read from the device.",
+             device.read_bytes);
+  add_metric(metrics, "buddy_store_written_bytes_total", "Bytes written to the device.",
+             device.written_bytes);
+  add_metric(metrics, "buddy_store_flushes_total", "Durable writes and syncs.", device.flush_count);
+  add_metric(metrics, "buddy_store_checkpoints_total", "Checkpoints completed.",
              scheduler_->get_checkpoint_count());
-  add_metric(kCounter, "cleaner_moved_bytes_total", "Data bytes that the cleaner has moved.",
+  add_metric(metrics, "buddy_store_cleaner_moved_bytes_total",
+             "Data bytes that the cleaner has moved.",
              engine_->cleaner.get_moved_block_count() * kBlockBytes);
-  add_metric(kCounter, "checksum_failures_total", "Data block reads that failed their checksum.",
+  add_metric(metrics, "buddy_store_checksum_failures_total",
+             "Data block reads that failed their checksum.",
              engine_->reader.get_damaged_block_count());
-  add_metric(kCounter, "repaired_pages_total", "Metadata pages restored from their second copy.",
-             engine_->cache.get_repair_count());
-  add_metric(kGauge, "log_bytes", "Log bytes that a restart would replay.",
+  add_metric(metrics, "buddy_store_repaired_pages_total",
+             "Metadata pages restored from their second copy.", engine_->cache.get_repair_count());
+  add_metric(metrics, "buddy_store_log_bytes", "Log bytes that a restart would replay.",
              engine_->log.get_length_blocks() * kBlockBytes);
-  add_metric(kGauge, "live_bytes", "Data and metadata bytes that the checkpoint refers to.",
+  add_metric(metrics, "buddy_store_live_bytes",
+             "Data and metadata bytes that the checkpoint refers to.",
              engine_->table.get_live_blocks() * kBlockBytes);
-  add_metric(kGauge, "garbage_bytes", "Bytes that the cleaner could reclaim.",
+  add_metric(metrics, "buddy_store_garbage_bytes", "Bytes that the cleaner could reclaim.",
              engine_->table.get_garbage_blocks() * kBlockBytes);
-  add_metric(kGauge, "file_bytes", "File-system space that the store occupies.",
+  add_metric(metrics, "buddy_store_file_bytes", "File-system space that the store occupies.",
              engine_->pool.get_footprint_blocks() * kBlockBytes);
 }
 

@@ -173,23 +173,20 @@ void RecoveryReporter::describe_budget_use(proto::BudgetStatus& budget) const {
 }
 
 void RecoveryReporter::collect_metrics(MetricList& metrics) const {
-  const auto add_counter = [&](const char* name, const char* help, uint64_t value) {
-    metrics.push_back({name, help, MetricType::kCounter, static_cast<double>(value)});
-  };
   const RecoveryCounters& counters = executor_.get_counters();
-  add_counter("buddy_recovery_started_fills_total", "Fills ordered.", counters.started_fills);
-  add_counter("buddy_recovery_finished_fills_total", "Fills recorded.", counters.finished_fills);
-  add_counter("buddy_recovery_failed_steps_total",
-              "Fills, directives and reservations that failed and will be retried.",
-              counters.failed_steps);
-  add_counter("buddy_recovery_directives_total", "Reconfigurations that recovery asked for.",
-              counters.directives);
+  add_metric(metrics, "buddy_recovery_started_fills_total", "Fills ordered.",
+             counters.started_fills);
+  add_metric(metrics, "buddy_recovery_finished_fills_total", "Fills recorded.",
+             counters.finished_fills);
+  add_metric(metrics, "buddy_recovery_failed_steps_total",
+             "Fills, directives and reservations that failed and will be retried.",
+             counters.failed_steps);
+  add_metric(metrics, "buddy_recovery_directives_total",
+             "Reconfigurations that recovery asked for.", counters.directives);
   for (uint8_t reason = 0; reason < kWaitReasonCount; ++reason) {
-    metrics.push_back({"buddy_recovery_waiting_volumes",
-                       "Volumes whose recovery cannot proceed yet.",
-                       MetricType::kGauge,
-                       static_cast<double>(executor_.get_waiting_count(WaitReason{reason})),
-                       {{"reason", kWaitReasonLabels[reason]}}});
+    add_metric(
+        metrics, "buddy_recovery_waiting_volumes", "Volumes whose recovery cannot proceed yet.",
+        executor_.get_waiting_count(WaitReason{reason}), {{"reason", kWaitReasonLabels[reason]}});
   }
 }
 
