@@ -21,7 +21,6 @@ class VolumeRoute {
   // 0 until the volume has started. The links are null until then.
   Epoch get_epoch() const { return epoch_; }
   ServerLink* get_primary() const { return primary_; }
-  ServerLink* get_buddy() const { return buddy_; }
 
   // Asks the buddy to take over, unless it was asked recently or is not reliably reachable itself.
   void request_handover(MonotonicTime now, uint64_t attach_generation, uint64_t connection_number);

@@ -45,4 +45,10 @@ bool SequenceRanges::contains(Sequence sequence) const {
   });
 }
 
+uint64_t SequenceRanges::count_sequences() const {
+  uint64_t count = 0;
+  for (const SequenceRange& range : ranges_) count += range.through - range.after;
+  return count;
+}
+
 }  // namespace buddy

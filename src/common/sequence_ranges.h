@@ -36,6 +36,7 @@ class SequenceRanges {
 
   bool contains(Sequence sequence) const;
   bool contains(const SequenceRanges& other) const { return other.subtract(*this).empty(); }
+  uint64_t count_sequences() const;
   bool is_complete() const { return !empty() && ranges_[0] == SequenceRange{0, kMaxSequence}; }
   bool empty() const { return ranges_.empty(); }
   std::span<const SequenceRange> get_ranges() const { return {ranges_.data(), ranges_.size()}; }

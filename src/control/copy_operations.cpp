@@ -1,6 +1,7 @@
 #include "control/copy_operations.h"
 
 #include "common/log.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 namespace {
@@ -171,7 +172,6 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
     order.add_repair_sources(to_integer(copy.disk));
     sessions_.add_address(*fill.source, copy.disk);
   }
-  order.set_is_sole_source(order.repair_sources().empty());
 }
 
 void CopyOperations::cancel_fill(VolumeId volume, Epoch number) {

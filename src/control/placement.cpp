@@ -22,10 +22,6 @@ int get_separation_penalty(const ServerRecord& first, const ServerRecord& second
          (first.rack_index == second.rack_index ? kInSameRack : 0);
 }
 
-uint64_t subtract_saturating(uint64_t first, uint64_t second) {
-  return first - std::min(first, second);
-}
-
 uint64_t get_percentage(uint64_t value, uint32_t percent) {
   return value * percent / 100;
 }

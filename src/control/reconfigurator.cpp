@@ -30,12 +30,6 @@ bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const
   return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
 }
 
-uint64_t count_sequences(const SequenceRanges& ranges) {
-  uint64_t count = 0;
-  for (const SequenceRange& range : ranges.get_ranges()) count += range.through - range.after;
-  return count;
-}
-
 }  // namespace
 
 bool Reconfigurator::Proposal::is_unreachable(const Disk& disk) const {
@@ -249,8 +243,9 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
       continue;
     }
     // A complete proposer wants the smallest gap, and an incomplete one the most of its own gap.
-    const uint64_t count = count_sequences(
-        own_coverage.is_complete() ? copy.coverage : copy.coverage.subtract(own_coverage));
+    const SequenceRanges ranges =
+        own_coverage.is_complete() ? copy.coverage : copy.coverage.subtract(own_coverage);
+    const uint64_t count = ranges.count_sequences();
     const bool is_well_placed =
         disk.server->mode == proto::MODE_ACTIVE &&
         (disk.server->zone_index != own_server.zone_index || context_.state.zone_names.size() == 1);

@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "common/checksum.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 namespace {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "control/settings.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 namespace {
@@ -21,20 +22,6 @@ auto make_disk_index_error(uint64_t volume) {
 }
 
 }  // namespace
-
-void encode_ranges(const SequenceRanges& ranges, RangeMessages& messages) {
-  for (const SequenceRange& range : ranges.get_ranges()) {
-    proto::Range* message = messages.Add();
-    message->set_after(range.after);
-    message->set_through(range.through);
-  }
-}
-
-SequenceRanges decode_ranges(const RangeMessages& messages) {
-  SequenceRanges ranges;
-  for (const proto::Range& message : messages) ranges.add({message.after(), message.through()});
-  return ranges;
-}
 
 proto::LogPosition get_log_position(const ClusterState& state) {
   proto::LogPosition position;

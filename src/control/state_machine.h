@@ -14,11 +14,6 @@ namespace buddy {
 
 inline constexpr uint32_t kLogFormatVersion = 1;
 
-using RangeMessages = google::protobuf::RepeatedPtrField<proto::Range>;
-
-void encode_ranges(const SequenceRanges& ranges, RangeMessages& messages);
-SequenceRanges decode_ranges(const RangeMessages& messages);
-
 // The position of the last applied record.
 proto::LogPosition get_log_position(const ClusterState& state);
 // Whether `position` is part of the history that led to `state`.

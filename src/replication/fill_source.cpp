@@ -3,17 +3,9 @@
 #include <algorithm>
 
 #include "replication/wire_codec.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
-namespace {
-
-SequenceRanges decode_ranges(const proto::FillOrder& order) {
-  SequenceRanges ranges;
-  for (const proto::Range& range : order.ranges()) ranges.add({range.after(), range.through()});
-  return ranges;
-}
-
-}  // namespace
 
 bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) {
   const VolumeId volume{order.volume()};
@@ -35,14 +27,14 @@ FillSource::FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_
     : host_(host),
       volume_(VolumeId{order.volume()}),
       number_(Epoch{order.number()}),
-      ranges_(decode_ranges(order)),
+      ranges_(decode_ranges(order.ranges())),
       on_chunk_ready_(std::move(on_chunk_ready)),
       next_block_(std::min(first_block, kMaxVolumeBlocks)) {
   for (const uint64_t disk : order.repair_sources()) repair_sources_.push_back(DiskId{disk});
 }
 
 Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
-  return encode_fill_payload(decode_ranges(order), {});
+  return encode_fill_payload(decode_ranges(order.ranges()), {});
 }
 
 void FillSource::read_chunk(uint64_t max_data_bytes) {

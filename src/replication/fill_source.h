@@ -6,6 +6,7 @@
 #include "common/lifetime.h"
 #include "replication/block_repairer.h"
 #include "rpc/fill_messages.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 

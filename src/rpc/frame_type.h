@@ -42,7 +42,6 @@ enum class FrameType : uint16_t {
   kRouteUpdate = 84,
   kAdminRequest = 85,
   kAdminReply = 86,
-  kControllerPeerMessage = 87,
 };
 
 }  // namespace buddy

@@ -13,6 +13,12 @@ inline constexpr Duration kFailureTimeout = 700ms;
 // A primary's lease, from when it sent the heartbeat that the buddy echoed.
 inline constexpr Duration kLeaseDuration = 600ms;
 
+// A server reports its copies to the leader: first after registering, then those that changed, and
+// at the longer interval all of them.
+inline constexpr Duration kFirstReportDelay = 3s;
+inline constexpr Duration kReportInterval = 4s;
+inline constexpr Duration kFullReportInterval = 1min;
+
 // Whoever waits out another process's lease waits 10% longer than the holder uses it, which
 // tolerates clock rates that are each off by up to 4%.
 constexpr Duration add_drift_margin(Duration lease_duration) {

@@ -1,11 +1,9 @@
 #include "server/copy_reporter.h"
 
+#include "rpc/timing.h"
+
 namespace buddy {
 namespace {
-
-constexpr Duration kFirstReportDelay = 3s;
-constexpr Duration kReportInterval = 4s;
-constexpr Duration kFullReportInterval = 1min;
 
 void encode_view(const VolumeView& view, proto::VolumeView& message) {
   message.set_epoch(to_integer(view.epoch));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 namespace {

@@ -5,10 +5,6 @@ namespace {
 
 constexpr size_t kSegmentsPerStep = 1024;
 
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
-
 }  // namespace
 
 // Returns how much garbage a pass should free, which is 0 within the limits. It goes beyond the

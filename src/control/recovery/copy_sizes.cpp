@@ -6,13 +6,6 @@
 #include "common/units.h"
 
 namespace buddy {
-namespace {
-
-uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
-  return value - std::min(value, amount);
-}
-
-}  // namespace
 
 void CopySizes::record_report(const Volume& volume, DiskId disk, const proto::CopyReport& report) {
   add_copy(volume, disk).stored_bytes = std::min(report.stored_bytes(), volume.size_bytes);

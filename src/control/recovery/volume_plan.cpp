@@ -175,12 +175,7 @@ class VolumePlanner {
     return plan_completion(choose_proposer(target), target, FillPriority::kUnavailable);
   }
 
-  uint64_t get_missing_sequence_count(DiskId disk) const {
-    const SequenceRanges gap = get_gap(disk);
-    uint64_t count = 0;
-    for (const SequenceRange& range : gap.get_ranges()) count += range.through - range.after;
-    return count;
-  }
+  uint64_t get_missing_sequence_count(DiskId disk) const { return get_gap(disk).count_sequences(); }
 
   // The survivor serves, but the other member is incomplete or absent.
   VolumePlan plan_repair(DiskId survivor) const {

@@ -1,6 +1,7 @@
 #include "control/restore/backup_receiver.h"
 
 #include "common/log.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 namespace {

@@ -6,14 +6,6 @@
 #include "rpc/timing.h"
 
 namespace buddy::fleet {
-namespace {
-
-// As in server/copy_reporter.cpp.
-constexpr Duration kFirstReportDelay = 3s;
-constexpr Duration kReportInterval = 4s;
-constexpr Duration kFullReportInterval = 1min;
-
-}  // namespace
 
 ModelServer::ModelServer(FleetModel& model, DiskId disk, proto::ServerDescription description,
                          std::vector<std::string> controller_addresses)

@@ -9,14 +9,13 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include "control/validation.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 #include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {
-
-constexpr size_t kMaxNameLength = 128;
 
 std::string format_literal(const toml::node& node) {
   std::ostringstream text;
@@ -169,14 +168,9 @@ void ConfigTable::read_duration(const std::string& key, Duration& duration) {
 
 void ConfigTable::read_name(const std::string& key, std::string& name) {
   read(key, name);
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-';
-  };
-  if (name.size() > kMaxNameLength || !std::ranges::all_of(name, is_allowed) ||
-      name.find_first_of("._-") == 0) {
-    reject(key, fmt::format("invalid name '{}': expected at most {} letters, digits, '.', '_' and "
-                            "'-', starting with a letter or a digit",
-                            name, kMaxNameLength));
+  if (name.empty()) return;
+  if (const Result<> result = validate_name("name", name); !result) {
+    reject(key, result.error().message);
   }
 }
 
