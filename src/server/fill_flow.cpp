@@ -25,7 +25,7 @@ FillFlow::FillFlow(FlowContext& context, DiskId target)
     : context_(context),
       runtime_(context.host.get_runtime()),
       target_(target),
-      pump_timer_(runtime_.create_timer([this] { pump(); })) {}
+      advance_timer_(runtime_.create_timer([this] { advance_fills(); })) {}
 
 bool FillFlow::is_idle() const {
   return fills_.empty() && pacer_.get_rate(runtime_.get_time()) == 0;
@@ -36,19 +36,19 @@ void FillFlow::add_order(const proto::FillOrder& order) {
   if (fills_.contains(key)) return;
   cancel_order(VolumeId{order.volume()}, key.second);
   fills_[key].order = order;
-  schedule_pump();
+  schedule_advance();
 }
 
 void FillFlow::cancel_order(VolumeId volume, Epoch number) {
   const auto is_cancelled = [&](const auto& entry) {
     return VolumeId{entry.second.order.volume()} == volume && entry.first.second <= number;
   };
-  if (std::erase_if(fills_, is_cancelled) > 0) schedule_pump();
+  if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
 }
 
 void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
   pacer_.set_lease(bytes_per_second, expiry, runtime_.get_time());
-  schedule_pump();
+  schedule_advance();
 }
 
 void FillFlow::maintain(bool is_feedback_enabled, bool is_source_congested) {
@@ -80,7 +80,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.wire_bytes;
   is_target_congested_ |= reply.is_congested != 0;
-  schedule_pump();
+  schedule_advance();
 
   const auto found = fills_.find(sent.key);
   if (found == fills_.end()) return;
@@ -90,7 +90,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
     fills_.erase(found);
   } else if (sent.is_open) {
     fill.source = std::make_unique<FillSource>(context_.host, fill.order, reply.next_block,
-                                               [this] { schedule_pump(); });
+                                               [this] { schedule_advance(); });
   }
 }
 
@@ -107,18 +107,18 @@ void FillFlow::close_connection() {
     fill.source.reset();
   }
   next_connect_time_ = runtime_.get_time() + add_jitter(runtime_, kReconnectDelay);
-  schedule_pump();
+  schedule_advance();
 }
 
-void FillFlow::schedule_pump(Duration delay) {
-  pump_timer_->start(delay);
+void FillFlow::schedule_advance(Duration delay) {
+  advance_timer_->start(delay);
 }
 
-void FillFlow::pump() {
+void FillFlow::advance_fills() {
   const MonotonicTime now = runtime_.get_time();
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
   if (!connection_) {
-    if (now < next_connect_time_) return schedule_pump(next_connect_time_ - now);
+    if (now < next_connect_time_) return schedule_advance(next_connect_time_ - now);
     Connection::Handler& handler = *this;
     connection_ = std::make_unique<Connection>(
         runtime_, context_.addresses.get(target_).fill_address(), context_.credential, handler);
@@ -163,7 +163,7 @@ bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& 
   if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
   const uint64_t wire_bytes = sizeof(Header) + payload.size() + kFrameOverheadBytes;
   if (const Duration delay = pacer_.try_consume(wire_bytes, now); delay > Duration::zero()) {
-    schedule_pump(delay);
+    schedule_advance(delay);
     return false;
   }
   connection_->get_channel().send(header, payload);

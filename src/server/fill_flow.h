@@ -59,8 +59,8 @@ class FillFlow : private Connection::Handler {
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
-  void schedule_pump(Duration delay = Duration::zero());
-  void pump();
+  void schedule_advance(Duration delay = Duration::zero());
+  void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
   bool advance_fill(const FillKey& key, Fill& fill);
   template <typename Header>
@@ -72,7 +72,7 @@ class FillFlow : private Connection::Handler {
   const DiskId target_;
   std::map<FillKey, Fill> fills_;
   FillPacer pacer_;
-  std::unique_ptr<Timer> pump_timer_;
+  std::unique_ptr<Timer> advance_timer_;
   std::unique_ptr<Connection> connection_;
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;

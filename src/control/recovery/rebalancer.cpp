@@ -157,34 +157,35 @@ void Rebalancer::move_volume_to(const Disk& target) {
   const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id);
   double best_utilization = get_utilization(target) + kUtilizationThreshold;
   const Volume* best_volume = nullptr;
-  DiskId best_leaver{};
+  DiskId best_outgoing_disk{};
   for (const DiskId partner_id : context_.get_partners(target.id)) {
     const Disk& partner = *state.disks.find(partner_id);
     if (partner.server == target.server) continue;
     for (const VolumeId volume_id : partner.volumes) {
       const Volume& volume = *state.volumes.find(volume_id);
       if (!volume.is_member(partner_id) || volume.size_bytes > reservable_bytes) continue;
-      const Disk& leaver = *state.disks.find(volume.get_other_member(partner_id));
-      const double utilization = get_utilization(leaver);
+      const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
+      const double utilization = get_utilization(outgoing_disk);
       if (utilization <= best_utilization || !is_movable(volume)) continue;
 
       const auto size_bytes = static_cast<int64_t>(volume.size_bytes);
-      if (get_utilization(leaver, -size_bytes) < get_utilization(target, size_bytes)) continue;
+      if (get_utilization(outgoing_disk, -size_bytes) < get_utilization(target, size_bytes))
+        continue;
       const auto get_separation = [&](const Disk& disk) {
         return std::pair(disk.server->zone_index != partner.server->zone_index,
                          disk.server->rack_index != partner.server->rack_index);
       };
-      if (get_separation(target) < get_separation(leaver)) continue;
+      if (get_separation(target) < get_separation(outgoing_disk)) continue;
       const std::string_view preferred_zone = context_.get_preferred_zone(volume);
-      if (leaver.server->zone == preferred_zone && target.server->zone != preferred_zone) {
+      if (outgoing_disk.server->zone == preferred_zone && target.server->zone != preferred_zone) {
         continue;
       }
       best_utilization = utilization;
       best_volume = &volume;
-      best_leaver = leaver.id;
+      best_outgoing_disk = outgoing_disk.id;
     }
   }
-  if (best_volume != nullptr) start_move(*best_volume, {best_leaver, target.id});
+  if (best_volume != nullptr) start_move(*best_volume, {best_outgoing_disk, target.id});
 }
 
 }  // namespace buddy

@@ -274,9 +274,9 @@ class VolumePlanner {
   // Both members are complete. Replaces one that is leaving: pre-copies the history, renews the
   // pair to raise start_sequence, pre-copies again, and swaps. A replay then closes the last gap.
   VolumePlan plan_move(DiskId survivor) const {
-    const DiskId leaver = volume_.get_other_member(survivor);
-    if (!is_leaving(leaver)) return {};
-    const bool is_drain = get_disk(leaver).is_draining;
+    const DiskId outgoing_disk = volume_.get_other_member(survivor);
+    if (!is_leaving(outgoing_disk)) return {};
+    const bool is_drain = get_disk(outgoing_disk).is_draining;
     const FillPriority priority = is_drain ? FillPriority::kDrain : FillPriority::kRebalance;
     const DiskId target = is_drain ? choose_drain_target(survivor) : hints_.move->to;
     if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
@@ -294,7 +294,7 @@ class VolumePlanner {
     }
     VolumePlan plan = plan_step(PlanStep::kReconfigure, survivor, target, priority);
     // A buddy that replaced its primary directly would first have to wait out the lease.
-    if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = leaver;
+    if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = outgoing_disk;
     return plan;
   }
 

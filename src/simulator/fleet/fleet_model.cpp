@@ -65,7 +65,7 @@ void FleetModel::set_servers_up(const std::vector<DiskId>& disks, bool is_up) {
   for (const DiskId disk : disks) get_server(disk).set_up(is_up);
   for (const DiskId disk : disks) {
     for (const VolumeId id : get_server(disk).get_volumes()) {
-      note_member_change(get_volume(to_integer(id)), disk, is_up);
+      handle_member_change(get_volume(to_integer(id)), disk, is_up);
     }
     update_volumes_of(disk);
     // A failure shows kFailureTimeout after the last heartbeat, and a return with the next
@@ -81,7 +81,7 @@ void FleetModel::set_servers_up(const std::vector<DiskId>& disks, bool is_up) {
   for (const auto& server : servers_) server->update_flows();
 }
 
-void FleetModel::note_member_change(ModelVolume& volume, DiskId disk, bool is_up) {
+void FleetModel::handle_member_change(ModelVolume& volume, DiskId disk, bool is_up) {
   volume.advance_log(world_.get_time());
   if (is_up && volume.failure_sequence && volume.find_copy(disk)->has_base_data) {
     counters_.changed_bytes +=

@@ -71,7 +71,7 @@ class FleetModel {
   void set_write_rate(ModelVolume& volume, double writes_per_second);
   void update_service(ModelVolume& volume);
   void update_volumes_of(DiskId disk);
-  void note_member_change(ModelVolume& volume, DiskId disk, bool is_up);
+  void handle_member_change(ModelVolume& volume, DiskId disk, bool is_up);
   std::optional<ModelProposal> choose_proposal(const ModelVolume& volume);
   void send_proposal(ModelVolume& volume);
   void abandon_grant(DiskId proposer, uint64_t volume, uint64_t epoch);

@@ -61,7 +61,7 @@ void ModelFlow::offer_load() {
   update_progress();
   offered_rate_ = get_paced_rate();
   model_.get_load().offer_fill(path_, offered_rate_);
-  if (has_orders()) model_.get_server(target_).note_incoming_fill();
+  if (has_orders()) model_.get_server(target_).record_incoming_fill();
 }
 
 void ModelFlow::apply_feedback(bool is_congested) {

@@ -47,7 +47,7 @@ class ModelServer {
   void count_sent_bytes(bool is_full_copy, double size_bytes);
   // These run once a second, in this order, each for all servers.
   void offer_fills();
-  void note_incoming_fill() { is_filling_ = true; }
+  void record_incoming_fill() { is_filling_ = true; }
   void observe_latency(double mean_delay_seconds);
   void apply_feedback();
 

@@ -7,7 +7,7 @@ namespace buddy {
 namespace {
 
 constexpr std::array<Duration, 5> kMeanIntervals = {300ms, 700ms, 1500ms, 3s, 8s};
-constexpr std::array kAimProbabilities = {0.0, 0.3, 0.6};
+constexpr std::array kStepFaultProbabilities = {0.0, 0.3, 0.6};
 constexpr std::array kEnableProbabilities = {0.15, 0.4, 1.0};
 
 // Some seeds multiply the weights of a whole group, such as the disk faults.
@@ -21,7 +21,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
       workload_(workload),
       random_(cluster.get_world().get_random()),
       mean_interval_(random_.select_element(kMeanIntervals)),
-      aim_probability_(random_.select_element(kAimProbabilities)),
+      step_fault_probability_(random_.select_element(kStepFaultProbabilities)),
       fault_event_(cluster.get_world(), nullptr, [this] { begin_fault(); }) {
   const double enable_probability = random_.select_element(kEnableProbabilities);
   while (kinds_.empty()) {
@@ -50,7 +50,7 @@ void FaultInjector::schedule_next_fault() {
 void FaultInjector::begin_fault() {
   schedule_next_fault();
   // The aimed faults wait for the messages that the immediate one causes.
-  while (random_.generate_bool(aim_probability_)) aim_fault_at_step();
+  while (random_.generate_bool(step_fault_probability_)) schedule_fault_at_step();
   workload_.submit_requests();
   cluster_.get_world().schedule(random_.generate_between(0s, 1ms), [this] {
     SimulatedProcess& process = select_process();
@@ -60,7 +60,7 @@ void FaultInjector::begin_fault() {
   });
 }
 
-void FaultInjector::aim_fault_at_step() {
+void FaultInjector::schedule_fault_at_step() {
   const auto step = static_cast<ProtocolStep>(random_.generate_below(kProtocolStepCount));
   // Before the message arrives, or while its receiver is acting on it.
   const Duration delay = random_.generate_bool(0.5) ? 0s : random_.generate_between(0s, 2ms);

@@ -21,7 +21,7 @@ class FaultInjector {
  private:
   void schedule_next_fault();
   void begin_fault();
-  void aim_fault_at_step();
+  void schedule_fault_at_step();
   void inject_fault(SimulatedProcess& process, SimulatedProcess& peer);
   void repair_fault(uint64_t number);
   SimulatedProcess& select_process();
@@ -35,7 +35,7 @@ class FaultInjector {
   // Each enabled kind appears as often as its weight.
   std::vector<const FaultKind*> kinds_;
   Duration mean_interval_;
-  double aim_probability_;
+  double step_fault_probability_;
   bool is_stopped_ = false;
   EventQueue::Event fault_event_;
   std::map<uint64_t, FaultRepair> repairs_;

@@ -208,7 +208,7 @@ def measure_recovery(measurements: Measurements) -> Iterator[Figure]:
     yield Figure("min_free_space_percent", "Least free space", free_percent, "%")
 
 
-def judge_run(measurements: Measurements, scenario: Scenario) -> list[Verdict]:
+def evaluate_run(measurements: Measurements, scenario: Scenario) -> list[Verdict]:
     verdicts = [Verdict(figure, 0, is_required=True) for figure in measure_failures(measurements)]
     measures = (measure_stalls, measure_budget, measure_latency, measure_recovery)
     figures = [figure for measure in measures for figure in measure(measurements)]

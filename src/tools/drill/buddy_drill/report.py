@@ -4,7 +4,7 @@ import json
 import math
 from pathlib import Path
 
-from .checks import Verdict, format_bytes, judge_run
+from .checks import Verdict, format_bytes, evaluate_run
 from .measurements import Measurements
 from .plot import ReportRow, draw_report
 from .scenario import Scenario
@@ -49,7 +49,7 @@ def describe_run(measurements: Measurements) -> str:
 
 def write_report(measurements: Measurements, scenario: Scenario, output_directory: Path) -> bool:
     """Also prints the report. Returns whether every promise was kept."""
-    verdicts = judge_run(measurements, scenario)
+    verdicts = evaluate_run(measurements, scenario)
     broken_count = sum(verdict.is_required and not verdict.is_met() for verdict in verdicts)
     outcome = f"{broken_count} BROKEN" if broken_count else "every promise kept"
     title = f"{scenario.name}: {outcome}"
