@@ -118,6 +118,7 @@ def test_restored_backup_serves_later_writes_and_reuses_no_epoch(cluster, scratc
     backup = scratch_directory / "control.backup"
     controllers, members = (list(cluster.get_processes(role)) for role in ("controller", "etcd"))
     with VerifiedLoad(cluster, create_volumes(cluster, 6)) as load:
+        cluster.run_failing("control", "backup", scratch_directory / "missing" / backup.name)
         cluster.run("control", "backup", backup)
         assert backup.stat().st_mode & 0o077 == 0
         cluster.run_failing("control", "restore", backup)

@@ -24,7 +24,7 @@ groups:
           summary: "{{ $labels.instance }} has seen records that the control log lacks."
 
       - alert: BuddyVolumesDegraded
-        expr: max(buddy_volumes{state="degraded"}) > 0
+        expr: max(buddy_volumes{state="degraded"}) - max(buddy_volumes_with_third_copy) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -40,3 +40,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No controller leads, so no volume can fail over."}
+
+  - name: A long drain does not fire BuddyVolumesDegraded, but an absent copy does
+    interval: 1m
+    input_series:
+      - {series: 'buddy_volumes{state="degraded"}', values: 4x40 5x40}
+      - {series: buddy_volumes_with_third_copy, values: 4x81}
+    alert_rule_test:
+      - {eval_time: 40m, alertname: BuddyVolumesDegraded}
+      - eval_time: 80m
+        alertname: BuddyVolumesDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 1 volumes lack two complete copies.}

@@ -52,6 +52,11 @@ class TransferCommand : public AdminCommand {
 
 class BackupCommand : public TransferCommand {
   Result<> execute() override {
+    // replace_file would create it, and so hide a mistyped path or a missing mount.
+    const std::filesystem::path directory = std::filesystem::path(path_).parent_path();
+    if (std::error_code ignored; !directory.empty() && !is_directory(directory, ignored)) {
+      return make_error(ErrorCode::kNotFound, "{} is not a directory", directory.string());
+    }
     RETURN_IF_ERROR(transfer_all());
     RETURN_IF_ERROR(replace_file(path_, backup_, /*is_durable=*/true));
     print_result("Wrote");

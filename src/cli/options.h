@@ -11,8 +11,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/quantities.h"
 #include "common/result.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 

@@ -106,7 +106,12 @@ class ModeCommand : public AdminCommand {
     RETURN_IF_ERROR(reply);
     const proto::VolumeDescription& volume = reply->volume();
     if (volume.waiting_for().empty()) return "";
-    return fmt::format("; {} waits for {}", volume.name(), volume.waiting_for());
+    std::string text = fmt::format("; {} waits for {}", volume.name(), volume.waiting_for());
+    if (volume.fill_sent_bytes() > 0) {
+      text += fmt::format(" ({} of {} sent)", format_size(volume.fill_sent_bytes()),
+                          format_size(volume.fill_estimated_bytes()));
+    }
+    return text;
   }
 
   proto::ServerMode mode_;

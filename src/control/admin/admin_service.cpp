@@ -1,6 +1,7 @@
 #include "control/admin/admin_service.h"
 
 #include "common/log.h"
+#include "common/quantities.h"
 #include "control/last_copy_check.h"
 #include "control/settings.h"
 #include "control/validation.h"
@@ -146,8 +147,8 @@ Result<> AdminService::resize_volume(const Request& request) {
     const uint64_t free_bytes = placement_.get_reservable_bytes(disk);
     if (!copy.is_reserved || free_bytes >= growth_bytes) continue;
     return make_error(ErrorCode::kNoSpace,
-                      "no space to grow volume '{}' by {} bytes: server {} has {} bytes free",
-                      volume.name, growth_bytes, disk.server->name, free_bytes);
+                      "no space to grow volume '{}' by {}: server {} has {} free", volume.name,
+                      format_size(growth_bytes), disk.server->name, format_size(free_bytes));
   }
   proto::LogEntry entry = make_entry(request);
   entry.mutable_change_volume()->set_volume(to_integer(volume.id));

@@ -1,5 +1,7 @@
 #include "control/admin/status_metrics.h"
 
+#include "control/admin/volume_health.h"
+
 namespace buddy {
 namespace {
 
@@ -32,6 +34,13 @@ void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metr
                        {{"healthy", status.volumes().healthy()},
                         {"degraded", status.volumes().degraded()},
                         {"unavailable", status.volumes().unavailable()}});
+  uint64_t third_copy_count = 0;
+  for (const proto::ReasonCount& reason : status.reasons()) {
+    if (reason.reason() == kThirdCopyReason) third_copy_count = reason.volume_count();
+  }
+  add_metric(metrics, "buddy_volumes_with_third_copy",
+             "Degraded volumes whose two members are complete, as during a drain.",
+             third_copy_count);
   add_labelled_metrics(metrics, "buddy_recopy_bytes_total", "Block data that fills have sent.",
                        "kind",
                        {{"replay", status.recopy().replay_bytes()},

@@ -1,6 +1,7 @@
 #include "control/admin/volume_creator.h"
 
 #include "common/log.h"
+#include "common/quantities.h"
 #include "control/snapshot.h"
 #include "control/validation.h"
 
@@ -112,9 +113,9 @@ Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
                         specification.name(), context_.monitor.get_reachable_count());
     }
     return make_error(ErrorCode::kNoSpace,
-                      "no space for volume '{}': no two active servers have {} bytes free above "
+                      "no space for volume '{}': no two active servers have {} free above "
                       "their floor and reserve",
-                      specification.name(), specification.size_bytes());
+                      specification.name(), format_size(specification.size_bytes()));
   }
   return {};
 }

@@ -69,8 +69,7 @@ VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& mo
 
   if (volume.is_complete(volume.buddy)) {
     if (volume.copies.size() == 2) return {};
-    return make_degraded("a third copy exists, for a move or until its release",
-                         "the release of the third copy");
+    return make_degraded(kThirdCopyReason, "the release of the third copy");
   }
   if (!is_history_covered(volume, [&](const Copy& copy) { return copy.disk != volume.primary; })) {
     return make_degraded("part of the data has one copy", "a fill");

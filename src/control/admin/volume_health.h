@@ -6,6 +6,10 @@
 
 namespace buddy {
 
+// The reason of a degraded volume whose two members are complete.
+inline constexpr std::string_view kThirdCopyReason =
+    "both members are complete; a third copy is being moved or released";
+
 struct VolumeHealth {
   proto::VolumeState state = proto::VOLUME_HEALTHY;
   // Fixed phrases: why the volume is not healthy, and what ends that.

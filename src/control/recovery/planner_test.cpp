@@ -86,7 +86,7 @@ TEST_F(PlannerTest, ReturnedBuddyGetsOnlyTheReplayAfterTheHoldDown) {
   replace_buddy();
   run_for(10min);
   EXPECT_THAT(explain_volume(),
-              HasSubstr("server-2 to return; otherwise a full copy starts in 300"));
+              HasSubstr("server-2 to return; otherwise a full copy starts in 5m"));
   set_reachable(kB, true);
   run_for(4500ms);
   EXPECT_TRUE(is_at_rest());
@@ -141,7 +141,7 @@ TEST_F(PlannerTest, MassOutageIsAwaitedForAnHour) {
   set_reachable(kE, false);
   replace_buddy();
   run_for(59min);
-  EXPECT_THAT(explain_volume(), HasSubstr("a full copy starts in 60 s"));
+  EXPECT_THAT(explain_volume(), HasSubstr("a full copy starts in 1m"));
   EXPECT_TRUE(is_at_rest());
   run_for(1min + 1s);
   expect_fill(kA, kC, {0, 900}, FillPriority::kFullCopy);

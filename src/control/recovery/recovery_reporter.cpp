@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/quantities.h"
+
 namespace buddy {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr double kPayloadShare = 0.92;
 constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {
     "unconfirmed", "no_member", "missing_data", "new_buddy", "absent_copy", "no_space"};
 constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
-    "service restoration", "urgent repair", "replay", "full copy", "drain", "rebalancing move"};
+    "service restoration", "urgent repair",        "replay",
+    "full copy",           "pre-copy for a drain", "pre-copy for rebalancing"};
 
 }  // namespace
 
@@ -83,8 +86,8 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
     case WaitReason::kAbsentCopy:
       return describe_absence(plan.target);
     case WaitReason::kNoSpace:
-      return fmt::format("a server with {} bytes of space above its free-space floor",
-                         volume.size_bytes);
+      return fmt::format("a server with {} of space above its free-space floor",
+                         format_size(volume.size_bytes));
   }
   return {};
 }
@@ -92,12 +95,12 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
 std::string RecoveryReporter::describe_absence(DiskId disk) const {
   const std::string& name = get_server_name(disk);
   const MonotonicTime deadline = inputs_.disks.get_deadline(disk);
-  const double seconds =
-      std::max(0.0, to_seconds(deadline - inputs_.context.get_runtime().get_time()));
+  const std::string remaining_time = format_duration(std::chrono::round<std::chrono::seconds>(
+      std::max(Duration::zero(), deadline - inputs_.context.get_runtime().get_time())));
   if (inputs_.disks.get_availability(disk).is_writable) {
-    return fmt::format("{} to stay stable for another {:.0f} s", name, seconds);
+    return fmt::format("{} to stay stable for another {}", name, remaining_time);
   }
-  return fmt::format("{} to return; otherwise a full copy starts in {:.0f} s", name, seconds);
+  return fmt::format("{} to return; otherwise a full copy starts in {}", name, remaining_time);
 }
 
 bool RecoveryReporter::is_paused() const {
@@ -136,8 +139,10 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
         fmt::format("{} volumes wait for space above the free-space floor: add servers", count));
   }
   if (inputs_.disks.is_mass_outage()) {
-    status.add_warnings(fmt::format("mass outage: absent servers are awaited for {} s",
-                                    inputs_.context.get_state().settings.outage_wait_seconds()));
+    status.add_warnings(fmt::format(
+        "mass outage: absent servers are awaited for {}",
+        format_duration(
+            std::chrono::seconds(inputs_.context.get_state().settings.outage_wait_seconds()))));
   }
 }
 

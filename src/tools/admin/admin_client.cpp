@@ -1,7 +1,7 @@
 #include "tools/admin/admin_client.h"
 
+#include "common/quantities.h"
 #include "tools/config/client_config.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

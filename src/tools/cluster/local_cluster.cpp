@@ -8,12 +8,12 @@
 #include <fstream>
 #include <set>
 
+#include "common/quantities.h"
 #include "control/etcd/member_launcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 #include "tools/cluster/background_process.h"
 #include "tools/cluster/deployment.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "common/quantities.h"
 #include "control/etcd/etcd_api.h"
 #include "control/etcd/https.h"
 #include "tools/admin/admin_client.h"
 #include "tools/cluster/background_process.h"
 #include "tools/cluster/deployment.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

@@ -7,8 +7,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "common/quantities.h"
 #include "control/settings.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

@@ -9,10 +9,10 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include "common/quantities.h"
 #include "control/validation.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "common/quantities.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
 #include "tools/config/cluster_settings.h"
-#include "tools/config/quantities.h"
 
 namespace buddy {
 namespace {

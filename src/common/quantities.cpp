@@ -1,4 +1,4 @@
-#include "tools/config/quantities.h"
+#include "common/quantities.h"
 
 #include <array>
 #include <charconv>
