@@ -31,7 +31,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
 add_library(Buddy::client ALIAS buddy_public)
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
 
-# tests/test_client_library.py builds this program. The target is for the compilation database.
-add_library(client_library_check OBJECT EXCLUDE_FROM_ALL
-            ${PROJECT_SOURCE_DIR}/tests/client_library_check.cpp)
-target_link_libraries(client_library_check PRIVATE Buddy::client)
+# The end-to-end tests build these programs themselves. The target is for the compilation database.
+file(GLOB_RECURSE test_program_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/*.cpp)
+add_library(test_programs OBJECT EXCLUDE_FROM_ALL ${test_program_sources})
+target_link_libraries(test_programs PRIVATE Buddy::client)
