@@ -68,12 +68,18 @@ void check_damaged_store(ByteSpan input) {
   if (!fixture.open_store() || fixture.store->get_position() < image.position) return;
 
   for (size_t index = 0; index < kBlocks.size() && !fixture.failure; ++index) {
+    const Buffer expected = make_data(kBlocks[index], 1, index + 1);
+    // A watermark takes no position, so losing its batch leaves the entry in the tail.
+    if (const CopyState& copy = *fixture.store->find_copy(kVolume); index >= copy.watermark) {
+      CHECK(are_equal(copy.tail.at(index - copy.watermark).data.span(), expected.span()));
+      continue;
+    }
     result.reset();
     fixture.store->read_blocks(kVolume, kBlocks[index], 1,
                                [&](ReadResult value) { result = std::move(value); });
     fixture.wait_until([&] { return result || fixture.failure; });
     if (!result || !result->damaged_blocks.empty()) continue;
-    CHECK(are_equal(result->data.span(), make_data(kBlocks[index], 1, index + 1).span()));
+    CHECK(are_equal(result->data.span(), expected.span()));
   }
 }
 
