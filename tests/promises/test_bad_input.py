@@ -44,6 +44,7 @@ def list_native_addresses(cluster):
 
 def open_channel(address, level, key):
     connection = socket.create_connection(address, timeout=30)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     hello = struct.pack("<HBx", 1, level) + os.urandom(16)
     connection.sendall(encode_frame(HELLO_TYPE, hello))
     challenge = connection.makefile("rb", buffering=0).read(24 + 36)[24:]
