@@ -17,8 +17,8 @@
 
 ## Bugs found
 
-No schedule has lost or reverted a write, served a stale read or exceeded a budget. Bugs 1 to 9 each have a test in
-`src/simulator/scenarios/regression_test.cpp`.
+No schedule has lost or reverted a write, served a stale read or exceeded a budget. All bugs but 12 and 14
+have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
 
 | | symptom | cause | fix | seeds that failed |
 | --- | --- | --- | --- | --- |
@@ -31,13 +31,20 @@ No schedule has lost or reverted a write, served a stale read or exceeded a budg
 | 7 | Endless stall with a healthy buddy. | The primary lost the controllers between its commit and the reply. The buddy saw a committed configuration and a live partner. | A client that is refused persistently asks the buddy to take over. | 1 in 8,000 |
 | 8 | Stall with both members up. | A replacement for a slow member failed after the epoch had ended, and the controller assumed that the pair still served. | The request says whether the epoch has ended. | 2 in 20,000 |
 | 9 | A volume never converged. | The planner kept directing a member to pair with another event loop of its own server. The release rule also counted two loops of one server as two copies, although they share a device; no schedule lost data through that. | The planner and the release rule go by server. | 4 in 10,000 |
-| 10 | The simulator's profile showed `Buffer::copy_from` and the frame decoder. | GCC 12 compiles `std::ranges::copy` from a const span into a loop over single bytes. Every payload passed through it. | `copy_bytes`. | |
+| 10 | Stall of up to 10 s beside a hung buddy. | "Hung" and "recently slow" were one condition. So a recently slow primary did not propose, a recently slow disk did not replace a hung one, and replacing a hung member needed a token. | A separate hung condition. | about 1 in 50,000 |
+| 11 | Stall of 5 s with one candidate. | A candidate that failed once stayed excluded for as long as the stall bound. | Excluded candidates are the last fallback. | about 1 in 100,000 |
+| 12 | Stall of 5 s with two event loops per server. | The replacement for a hung loop was the other loop of the same server, which had not yet noticed. | That server is the last choice. | about 1 in 50,000 |
+| 13 | The test for bug 7 failed. | The controller refused a handover unless it heard the primary itself. | It is enough that the buddy reaches the primary. | |
+| 14 | The simulator's profile showed `Buffer::copy_from` and the frame decoder. | GCC 12 compiles `std::ranges::copy` from a const span into a loop over single bytes. Every payload passed through it. | `copy_bytes`. | |
 
 ## Wrong guesses
 
 - The first network model let one direction of a connection stay in retransmission backoff for 10 s
   while the other delivered. Real TCP cannot, because acknowledgements share the path. It produced a
   false stall, and arriving data now ends the opposite backoff.
+- A removal request that was delayed also removed the disk that the server had formatted in the
+  meantime, and the checker reported an intact disk as lost. The system had done as ordered. A pending
+  removal now counts as an unrepaired loss.
 - The stall clock first ran from a request's submission. A queue of overlapping requests on a slow
   link then looked like a stall, so the clock now restarts when the oldest request succeeds.
 - Eight of the first 40 seeded bugs survived 500 schedules and the scenario written for them. In each
