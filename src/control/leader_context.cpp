@@ -8,6 +8,15 @@ namespace {
 constexpr Duration kGrantLifetime = 10s;
 constexpr int kTokenCapacity = 10;
 constexpr Duration kTokenInterval = 60s;
+constexpr size_t kCacheLineBytes = 64;
+
+template <typename Object>
+void prefetch_object(const Object* object) {
+  if (object == nullptr) return;
+  for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(object) + offset);
+  }
+}
 
 }  // namespace
 
@@ -18,7 +27,10 @@ LeaderContext::LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMoni
       queue(log.get_queue()),
       state(log.get_state()),
       monitor(monitor),
-      connections(connections) {}
+      connections(connections) {
+  // Rehashing would otherwise happen during the failovers that follow a takeover.
+  volume_activities_.reserve(state.volumes.size());
+}
 
 Epoch LeaderContext::allocate_epoch() {
   CHECK_LT(++epoch_counter_, uint64_t{1} << kEpochCounterBits);
@@ -33,6 +45,11 @@ DiskActivity& LeaderContext::get_activity(const Disk& disk) {
 const VolumeActivity* LeaderContext::find_activity(VolumeId volume) const {
   const auto entry = volume_activities_.find(volume);
   return entry == volume_activities_.end() ? nullptr : &entry->second;
+}
+
+void LeaderContext::prefetch_volume(VolumeId volume) const {
+  prefetch_object(state.volumes.find(volume));
+  prefetch_object(find_activity(volume));
 }
 
 void LeaderContext::add_volume_entry(VolumeId volume, proto::LogEntry entry) {

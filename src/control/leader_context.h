@@ -69,6 +69,8 @@ class LeaderContext {
   DiskActivity& get_activity(const Disk& disk);
   const VolumeActivity* find_activity(VolumeId volume) const;
   void erase_activity(VolumeId volume) { volume_activities_.erase(volume); }
+  // Call for a whole batch before handling it, so that its cache misses overlap.
+  void prefetch_volume(VolumeId volume) const;
 
   // Queues a change of `volume`, which then gets no epoch and no release until it is applied.
   void add_volume_entry(VolumeId volume, proto::LogEntry entry);

@@ -56,6 +56,10 @@ void Reconfigurator::handle_message(const Disk& sender, const proto::ServerMessa
       context_.get_activity(volume).grant.reset();
     }
   }
+  for (const auto& request : message.commit_requests())
+    context_.prefetch_volume(VolumeId{request.volume()});
+  for (const auto& request : message.partner_requests())
+    context_.prefetch_volume(VolumeId{request.volume()});
   for (const proto::CommitRequest& request : message.commit_requests()) {
     handle_commit_request(sender, request);
   }
