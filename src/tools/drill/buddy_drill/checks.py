@@ -117,6 +117,21 @@ def measure_stalls(measurements: Measurements) -> Iterator[Figure]:
         yield Figure("resume_seconds", title, max(delay, 0), "s", notes)
 
 
+def measure_failover(measurements: Measurements) -> Iterator[Figure]:
+    """Uses the controller's counts, which include the quiet volumes that had no probe."""
+    status, fault_time = measurements.status, measurements.run.fault_time
+    if fault_time is None:
+        return
+    affected_count = sum(volume.is_affected for volume in measurements.bench.volumes)
+    is_finished = (
+        (status.times > fault_time)
+        & (status.get_series("degraded") >= affected_count)
+        & (status.get_series("unavailable") == 0)
+    )
+    seconds = min(status.times[is_finished], default=math.inf) - fault_time
+    yield Figure("failover_seconds", "Failover of all volumes, by status", seconds, "s")
+
+
 def find_worst_p99_ms(measurements: Measurements, group: int, start: float, end: float) -> float:
     """Returns 0 if the period has no writes."""
     windows = measurements.bench.compute_p99_ms(group, start, end, WINDOW_SECONDS)
@@ -210,7 +225,7 @@ def measure_recovery(measurements: Measurements) -> Iterator[Figure]:
 
 def evaluate_run(measurements: Measurements, scenario: Scenario) -> list[Verdict]:
     verdicts = [Verdict(figure, 0, is_required=True) for figure in measure_failures(measurements)]
-    measures = (measure_stalls, measure_budget, measure_latency, measure_recovery)
+    measures = (measure_stalls, measure_failover, measure_budget, measure_latency, measure_recovery)
     figures = [figure for measure in measures for figure in measure(measurements)]
     for thresholds, is_required in ((scenario.get_limits(), True), (scenario.get_goals(), False)):
         for figure in figures:

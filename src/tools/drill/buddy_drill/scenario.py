@@ -20,6 +20,7 @@ DEFAULT_LIMITS: Thresholds = {"stall_seconds": 5, "resume_seconds": 5, "budget_p
 DEFAULT_GOALS: Thresholds = {
     "stall_seconds": 2,
     "stall_p99_seconds": 1.5,
+    "failover_seconds": False,
     "write_p99_ms": 5,
     "write_p99_ratio": 1.2,
     "heal_seconds": True,
