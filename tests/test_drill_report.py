@@ -72,13 +72,13 @@ def records():
 def run_report(tmp_path, records):
     """Returns the required verdicts that are not met, and every measured value by title."""
 
-    def run():
+    def run(*arguments):
         for name, content in records.items():
             (tmp_path / name).parent.mkdir(exist_ok=True)
             lines = content if isinstance(content, list) else [content]
             (tmp_path / name).write_text("".join(json.dumps(line) + "\n" for line in lines))
         command = [BUDDY, "drill", "report", tmp_path, "--fault-time=10", "--heal-time=20"]
-        process = subprocess.run(command, capture_output=True, text=True)
+        process = subprocess.run([*command, *arguments], capture_output=True, text=True)
         assert process.stderr == ""
         verdicts = json.loads((tmp_path / "report.json").read_text())["verdicts"]
         broken = {item["key"] for item in verdicts if item["is_required"] and not item["is_met"]}
@@ -123,6 +123,15 @@ def test_exempt_volume_must_resume_after_heal(run_report, records):
     records["a/run.json"] = {"exempt_volumes": ["v0"]}
     records["a/bench.json"] = make_bench_result([["v0", 1, 16_000, 10_000, 0]])
     assert run_report()[0] == {"resume_seconds"}
+
+
+def test_unavailable_volume_without_probe_breaks_failover_limit(run_report, records, tmp_path):
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text("[limits]\nfailover_seconds = 5\n")
+    assert run_report("--scenario", scenario_path)[0] == set()
+    for sample in records["a/status.jsonl"][11:16]:
+        sample["unavailable"] = 1
+    assert run_report("--scenario", scenario_path)[0] == {"failover_seconds"}
 
 
 def test_missing_link_samples_do_not_pass(run_report, records):
