@@ -36,16 +36,17 @@ void ConnectionTable::set_leadership(bool is_leader, uint64_t term) {
 
 void ConnectionTable::send_message(ConnectionId id, FrameType type,
                                    const google::protobuf::MessageLite& message) {
-  const auto entry = channels_.find(id);
-  if (entry == channels_.end()) return;
-  if (entry->second->get_unsent_bytes() > kMaxUnsentBytes) return close(id, "send queue is full");
-  entry->second->send_message(type, message);
+  const auto* entry = channels_.find(id);
+  if (entry == nullptr) return;
+  if ((*entry)->get_unsent_bytes() > kMaxUnsentBytes) return close(id, "send queue is full");
+  (*entry)->send_message(type, message);
 }
 
 void ConnectionTable::close(ConnectionId id, std::string_view reason) {
   log_event(LogLevel::kDebug, "control_connection_closed", "connection={} reason=\"{}\"", id,
             reason);
-  if (channels_.erase(id) == 0) return;
+  if (channels_.find(id) == nullptr) return;
+  channels_.erase(id);
   closed_ids_.push_back(id);
   close_timer_->start(0s);
 }
@@ -58,7 +59,7 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
       {.on_ready = [this, id] { send_message(id, FrameType::kLeadership, leadership_); },
        .on_frame =
            [this, id](Frame& frame) {
-             handlers_.on_frame(id, channels_.at(id)->get_peer_access(), frame);
+             handlers_.on_frame(id, (*channels_.find(id))->get_peer_access(), frame);
            },
        .on_closed = [this, id](const Error& error) { close(id, error.message); }});
 }

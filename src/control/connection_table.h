@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 
+#include "control/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
 
@@ -45,7 +45,7 @@ class ConnectionTable {
   Handlers handlers_;
   proto::Leadership leadership_;
   ConnectionId last_id_{};
-  std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
+  IndexedMap<ConnectionId, std::unique_ptr<Channel>> channels_;
   std::vector<ConnectionId> closed_ids_;
   std::unique_ptr<Timer> announcement_timer_;
   std::unique_ptr<Timer> close_timer_;

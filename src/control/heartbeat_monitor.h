@@ -1,9 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
+
+#include <boost/unordered/unordered_map.hpp>
 
 #include "control/connection_table.h"
 #include "control/recovery_planner.h"
@@ -57,7 +58,7 @@ class HeartbeatMonitor {
   const ConnectionTable& connections_;
   std::function<void(DiskId)> on_changed_;
   std::vector<Entry> entries_;  // By Disk::index.
-  std::map<ConnectionId, uint32_t> disk_indexes_;
+  boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   uint32_t reachable_count_ = 0;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;

@@ -56,8 +56,8 @@ ConnectionId ServerSessions::get_connection(const Disk& disk) const {
 }
 
 const Disk* ServerSessions::find_disk(ConnectionId connection) const {
-  const auto entry = disks_by_connection_.find(connection);
-  return entry == disks_by_connection_.end() ? nullptr : entry->second;
+  const Disk* const* disk = disks_by_connection_.find(connection);
+  return disk == nullptr ? nullptr : *disk;
 }
 
 proto::ControllerMessage& ServerSessions::get_outbox(const Disk& disk) {

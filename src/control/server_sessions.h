@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -52,7 +51,7 @@ class ServerSessions {
 
   LeaderContext& context_;
   std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
-  std::map<ConnectionId, const Disk*> disks_by_connection_;
+  IndexedMap<ConnectionId, const Disk*> disks_by_connection_;
   std::vector<uint32_t> pending_indexes_;
   std::deque<const Disk*> view_queue_;
   std::unique_ptr<Timer> flush_timer_;

@@ -32,8 +32,8 @@ uint64_t CopySizes::estimate_missing_bytes(const Volume& volume, DiskId target) 
 // Without its report, each log entry counts as one block.
 uint64_t CopySizes::estimate_changed_bytes(const Volume& volume,
                                            const SequenceRanges& ranges) const {
-  const VolumeSizes* sizes = volumes_.find(volume.id);
-  const Sequence last_sequence = sizes == nullptr ? 0 : sizes->last_sequence;
+  const auto entry = volumes_.find(volume.id);
+  const Sequence last_sequence = entry == volumes_.end() ? 0 : entry->second.last_sequence;
   SequenceRanges unreported =
       ranges.intersect({{0, std::max(last_sequence, volume.start_sequence)}});
   uint64_t bytes = 0;
@@ -60,10 +60,11 @@ CopySizes::CopySize& CopySizes::add_copy(const Volume& volume, DiskId disk) {
 }
 
 const CopySizes::CopySize* CopySizes::find_copy(VolumeId volume, DiskId disk) const {
-  const VolumeSizes* sizes = volumes_.find(volume);
-  if (sizes == nullptr) return nullptr;
-  const auto size = std::ranges::find(sizes->copies, disk, &CopySize::disk);
-  return size != sizes->copies.end() ? &*size : nullptr;
+  const auto entry = volumes_.find(volume);
+  if (entry == volumes_.end()) return nullptr;
+  const auto& copies = entry->second.copies;
+  const auto size = std::ranges::find(copies, disk, &CopySize::disk);
+  return size != copies.end() ? &*size : nullptr;
 }
 
 uint64_t CopySizes::estimate_volume_bytes(const Volume& volume) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "control/cluster_state.h"
 #include "rpc/control.pb.h"
@@ -43,7 +44,7 @@ class CopySizes {
   const CopySize* find_copy(VolumeId volume, DiskId disk) const;
   uint64_t estimate_volume_bytes(const Volume& volume) const;
 
-  IndexedMap<VolumeId, VolumeSizes> volumes_;
+  boost::unordered_flat_map<VolumeId, VolumeSizes> volumes_;
 };
 
 }  // namespace buddy
