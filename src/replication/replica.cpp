@@ -259,7 +259,8 @@ bool Replica::is_buddy_of(const PeerLink& link, Epoch epoch) const {
 std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
   if (!is_member() || host_.is_isolated()) return std::nullopt;
   if (view_.epoch == Epoch{}) {
-    return view_.primary == disk_ ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
+    const bool is_starter = view_.primary == disk_ || view_.is_partner_lost;
+    return is_starter ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
   }
   const bool is_awaiting_commit = buddy_ && last_role_epoch_ > view_.epoch;
   if (is_awaiting_commit && buddy_->get_link().is_reachable() &&

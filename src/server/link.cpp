@@ -51,7 +51,8 @@ void Link::discount_pause(Duration pause) {
 }
 
 bool Link::is_unused(MonotonicTime now) const {
-  return !is_needed_ && now > last_needed_time_ + kUnusedTimeout;
+  // Nobody reconnects a link that is not needed, so its peer would stay listed as unreachable.
+  return !is_needed_ && (!is_reachable_ || now > last_needed_time_ + kUnusedTimeout);
 }
 
 void Link::adopt_connection(std::unique_ptr<Connection> connection) {

@@ -108,6 +108,18 @@ TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 
+TEST_F(RegressionTest, NewVolumeStartsAfterItsPlannedPrimaryIsLost) {
+  start_cluster();
+  cluster->get_administrator().submit_request(make_create_request("added", kGiB));
+  const ClusterState& state = cluster->get_state();
+  ASSERT_TRUE(cluster->run_until([&] { return state.volume_ids.contains("added"); }));
+  volume = state.volume_ids.at("added");
+  cluster->wipe_server(get_primary());
+  get_primary().start();
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->get_administrator().is_idle(); }));
+  expect_convergence();
+}
+
 TEST_F(RegressionTest, CopiesOnTwoLoopsOfOneServerCountAsOne) {
   ClusterOptions options = make_options();
   options.loop_count = 2;
