@@ -37,6 +37,18 @@ have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers on
 | 13 | The test for bug 7 failed. | The controller refused a handover unless it heard the primary itself. | It is enough that the buddy reaches the primary. | |
 | 14 | The simulator's profile showed `Buffer::copy_from` and the frame decoder. | GCC 12 compiles `std::ranges::copy` from a const span into a loop over single bytes. Every payload passed through it. | `copy_bytes`. | |
 
+A run of 1,013,040 schedules then failed 12 times, never on durability or consistency:
+
+- Five: a new volume lost its planned primary and never started. The planned buddy now starts it.
+- Four: a stall while the only candidate stayed listed as unreachable, because nothing reconnects a
+  link that nobody needs. Such a link is now discarded. This has no directed test.
+- One: a stall beside a full buddy while the only candidate had recently been slow. That candidate is
+  now taken. This has no directed test.
+- One, not fixed: with the budget at 0, a target sent 112 bytes of refusals for fill data that had
+  been held in the network for 20 s. Replies are not paced.
+- One, not fixed: an attach was refused as already attached to the same client. Apparently a create
+  request that is repeated after its volume was deleted creates the name again.
+
 ## Wrong guesses
 
 - The first network model let one direction of a connection stay in retransmission backoff for 10 s

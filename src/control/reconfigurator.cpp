@@ -267,8 +267,9 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
 // A slow buddy is better than none, and the condition outlasts the slowness by several seconds.
 const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
   const Disk& other = proposal.other;
+  const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
   if (context_.monitor.is_alive(other) && !proposal.is_unreachable(other) &&
-      context_.monitor.get_status(other).condition != proto::CONDITION_HUNG_DISK) {
+      condition != proto::CONDITION_HUNG_DISK && condition != proto::CONDITION_FULL_DISK) {
     return nullptr;
   }
   for (const Disk* disk : context_.state.disks_by_index) {
