@@ -30,3 +30,10 @@ No product bug, in about 870,000 requests over seven runs: two complete ones, th
 faults between them, and two of 40 rounds of overlapping faults each. Budget use peaked at 94%. The
 longest stall was 3.18 s, after SIGKILL of every process, because a new gateway waits about 3 s
 before it takes over its predecessor's attachments.
+
+## Review of the relaxed error rule
+
+The rule that dates a closed connection from the worker's previous request was reviewed apart from its
+author. It admits only a session that ended inside an exempt fault and was noticed later. Timeouts are
+still dated from their own start, and no read or write is exempted, so it is as strict as before for
+everything that the product controls.
