@@ -28,7 +28,10 @@ Polling saves a wake-up per hop, but under a deep queue it would burn the CPU ti
 saved. The loop therefore polls only while its mean wait is under 250 us and a wait carries under
 6 KiB of socket traffic.
 
-The thresholds are estimates, and the gain is not yet established. Three alternating runs of
+The thresholds are estimates, and the first comparison showed no gain. Three alternating runs of
 `buddy bench --queue-depth 1` against 3 servers gave a write p50 of 6.7, 1.2 and 1.5 ms with polling
 and 1.8, 1.2 and 1.1 ms without, but other work kept the 32-vCPU machine at a load of 40 to 70. To
 repeat the comparison on a quiet machine, set `kPollingDuration` to zero.
+
+On an idle machine, polling lowered the NBD write p50 from 0.59 to 0.35 ms; see
+[data-path.md](data-path.md).
