@@ -40,3 +40,18 @@ Trusting the backup would promote a member that was replaced since. Trusting the
 accept a prepare that never committed. The rule that remains needs both members to promise exactly a
 committed epoch. A server keeps its view in memory only, so a volume that was reconfigured after the
 backup stays unavailable once both members have restarted. Storing the view would lift that limit.
+
+## Profile of a failover
+
+The profile is flat and dominated by cache misses: no function of the controller takes over 6%. The
+allocator takes a fifth of `control_test`, probably for the scripted servers, since the controller reuses
+its messages. Old and new builds ran side by side at a load average of 50 to 100.
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| Prefetch a batch's volumes, and size the activity table at takeover | `ZoneOutageAtFullScale`, median of 3 | 1.15 s | 1.02 s |
+| That, and hash lookups for connections and copy sizes | `failover.toml --charge-controller-time`, controller CPU, 2 runs | 5.5, 5.7 s | 4.0, 4.1 s |
+| Both | The longest stall in those runs | 3.0, 3.8 s | 2.1, 2.2 s |
+| Both | `ZoneOutageAtFiveTimesFullScale`, 1 run | 9.1 s | 7.5 s |
+
+500,000 failovers therefore still exceed the 5 s bound on one core.

@@ -70,6 +70,11 @@ The review was independent of the changes.
 | `full-scale` has 6 partners, and half of its first draft's volume size, request rate and zone budget | The same limits, and the same number of failovers, on a lighter load. It does not test the default of 16 partners, which one machine cannot run |
 | `full-fleet` loses two racks of one zone | As strict. Racks of two zones held both copies of 8 volumes, which no system with two copies survives. The same capacity is lost, the limits are the same, and no volume is exempt from the stall bound any more |
 
+With the sample, the stall was 4.45 s and `status` showed the failover complete after 3.9 s, so the burst
+explained only part of the 7.55 s. That run broke the replay limit instead, with 1.58 against 1.5: the
+probes of all volumes had added to both sides of the ratio. The limit stands, and the heal's rate of about
+770 volumes per second is the open defect.
+
 ## Causes of four missed goals
 
 - **`fast-writers` stalled for 3.7 s with no fault.** The stall began 10 s after another drill had started
