@@ -93,6 +93,8 @@ probes of all volumes had added to both sides of the ratio. The limit stands, an
 - **`server-remove` is near 90%.** With `budget set --server 10MiB/s` on 9 servers, the last flow raised
   `full_copy_bytes` by 9.46 MiB/s, and the busiest link peaked at 94.6%. The margin stays: at an MTU of
   1,500, headers take 4.4% of a link and the pacer's burst 1%, so a larger lease could exceed the budget.
+  The larger risk is the feedback: latency that fluctuates around its threshold never outlasts seven
+  back-offs, and a later run used a median of 48%.
 
 ## Results of the first complete version
 
