@@ -53,3 +53,10 @@ under 2 s in all on the lightly loaded machines. Not yet tried:
   grants.
 - Heal with fewer lease updates. After the 30 s cut, small replays finished at about 800 volumes/s and
   used under a tenth of the budget.
+
+## A mistake in the hour's method
+
+To avoid a burst of 375,000 probes/s on the small cluster, the probes were spread over 20 s. The bench
+dates a probe that takes over 100 ms from the fault, which is right only when probes follow the fault
+closely. Thirteen volumes were recorded with stalls of 5 to 16 s, all starting exactly at the fault.
+`--probe-fraction` with the default spread is the right tool, and the later runs use it.
