@@ -258,6 +258,8 @@ bool Replica::is_buddy_of(const PeerLink& link, Epoch epoch) const {
 
 std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
   if (!is_member() || host_.is_isolated()) return std::nullopt;
+  // A hung disk cannot record the promise, and its grant would exclude the other member.
+  if (host_.get_condition() == proto::CONDITION_HUNG_DISK) return std::nullopt;
   if (view_.epoch == Epoch{}) {
     const bool is_starter = view_.primary == disk_ || view_.is_partner_lost;
     return is_starter ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;

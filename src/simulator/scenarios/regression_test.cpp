@@ -41,6 +41,18 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(RegressionTest, HungDiskTakesNoGrant) {
+  start_cluster();
+  isolate_from_controllers(*old_buddy);
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(2s);
+  cluster->crash_server(*old_buddy);
+  EXPECT_FALSE(cluster->run_until_step(ProtocolStep::kGrant));
+  set_disk_conditions(*old_primary, {});
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
 TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
   start_cluster(make_options(900, /*server_count=*/3));
   cluster->crash_server(*old_buddy);
