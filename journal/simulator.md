@@ -71,3 +71,10 @@ but no controller. A restarted member cannot do so safely, since its disk may ha
 and only restarted proposers are ever refused. That volume waits until the partner reaches the
 leader. Likewise, a server that reaches two standbys but not a working leader gets no service. Both
 are conditions of the stall bound.
+
+## A hung disk proposed
+
+Three of 1,001,000 schedules stalled past 5 s in the same way: a member's disk hung, its replacement
+hung too, and a hung member that had lost its role asked for a grant. It could not record the promise,
+and its hold kept the working member out for 1.5 s. A hung disk no longer proposes; the same million
+seeds then had no such stall.
