@@ -6,7 +6,7 @@ namespace buddy {
 namespace {
 
 // How long an attached client has to find a new primary before it counts as absent.
-constexpr Duration kReconnectTimeout = 3 * kClientKeepaliveInterval;
+constexpr Duration kPrimaryDiscoveryTimeout = 3 * kClientKeepaliveInterval;
 constexpr size_t kMaxRecordedClients = 64;
 
 }  // namespace
@@ -67,7 +67,7 @@ std::variant<ReplyStatus, Attachment> AttachFence::decide_attach(
     const ClientPresence presence = get_presence_(newest_.client);
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
     if (presence == ClientPresence::kRecentlyConnected ||
-        runtime_.get_time() < start_time_ + kReconnectTimeout) {
+        runtime_.get_time() < start_time_ + kPrimaryDiscoveryTimeout) {
       return ReplyStatus::kUnavailable;
     }
   }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPresenceTimeout = 3 * kClientKeepaliveInterval;
 // After its channel has closed, a live client reconnects within this time.
-constexpr Duration kReconnectTimeout = 2 * kClientKeepaliveInterval;
+constexpr Duration kClosedSessionGracePeriod = 2 * kClientKeepaliveInterval;
 constexpr Duration kSilentSessionTimeout = 2min;
 constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 5ms;
@@ -100,8 +100,9 @@ ClientPresence ClientSessions::get_presence(ClientId client) const {
 
 void ClientSessions::maintain() {
   const MonotonicTime now = runtime_.get_time();
-  std::erase_if(close_times_,
-                [now](const auto& entry) { return now > entry.second + kReconnectTimeout; });
+  std::erase_if(close_times_, [now](const auto& entry) {
+    return now > entry.second + kClosedSessionGracePeriod;
+  });
   std::erase_if(sessions_, [now](const auto& entry) {
     return now > entry.second->get_channel().get_last_receive_time() + kSilentSessionTimeout;
   });

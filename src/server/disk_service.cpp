@@ -174,12 +174,12 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   }
   replicas_.handle_controller_message(message);
   for (const auto& cancellation : message.fill_cancellations()) {
-    fill_sender_.cancel_orders(VolumeId{cancellation.volume()}, Epoch{cancellation.number()});
+    fill_sender_.cancel_order(Epoch{cancellation.number()});
   }
   for (const auto& release : message.releases()) {
     const VolumeId volume{release.volume()};
     if (replicas_.release_copy(volume, Epoch{release.number()})) {
-      fill_sender_.cancel_orders(volume, Epoch{std::numeric_limits<uint64_t>::max()});
+      fill_sender_.cancel_volume_orders(volume);
     }
   }
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);

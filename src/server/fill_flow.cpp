@@ -34,12 +34,17 @@ bool FillFlow::is_idle() const {
 void FillFlow::add_order(const proto::FillOrder& order) {
   const FillKey key{order.priority(), Epoch{order.number()}};
   if (fills_.contains(key)) return;
-  cancel_order(VolumeId{order.volume()}, key.second);
+  cancel_orders_through(VolumeId{order.volume()}, key.second);
   fills_[key].order = order;
   schedule_advance();
 }
 
-void FillFlow::cancel_order(VolumeId volume, Epoch number) {
+void FillFlow::cancel_order(Epoch number) {
+  const auto is_cancelled = [&](const auto& entry) { return entry.first.second == number; };
+  if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
+}
+
+void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
   const auto is_cancelled = [&](const auto& entry) {
     return VolumeId{entry.second.order.volume()} == volume && entry.first.second <= number;
   };

@@ -32,8 +32,9 @@ class FillFlow : private Connection::Handler {
 
   // Replaces the volume's lower-numbered order.
   void add_order(const proto::FillOrder& order);
-  // Drops the volume's order if its number is at most `number`.
-  void cancel_order(VolumeId volume, Epoch number);
+  void cancel_order(Epoch number);
+  // Drops the volume's orders numbered up to `number`.
+  void cancel_orders_through(VolumeId volume, Epoch number);
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
 
   // Call about once a second. Reports progress, adapts the rate, and reopens a silent channel.

@@ -1,6 +1,7 @@
 #include "server/fill_sender.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace buddy {
 
@@ -18,8 +19,13 @@ void FillSender::add_order(const proto::FillOrder& order) {
   report.set_has_failed(true);
 }
 
-void FillSender::cancel_orders(VolumeId volume, Epoch number) {
-  for (auto& [target, flow] : flows_) flow.cancel_order(volume, number);
+void FillSender::cancel_order(Epoch number) {
+  for (auto& [target, flow] : flows_) flow.cancel_order(number);
+}
+
+void FillSender::cancel_volume_orders(VolumeId volume) {
+  constexpr Epoch kMaxNumber{std::numeric_limits<uint64_t>::max()};
+  for (auto& [target, flow] : flows_) flow.cancel_orders_through(volume, kMaxNumber);
 }
 
 void FillSender::cancel_all_orders() {

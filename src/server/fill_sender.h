@@ -15,8 +15,8 @@ class FillSender {
   uint64_t get_lease_number() const { return lease_number_; }
 
   void add_order(const proto::FillOrder& order);
-  // Drops the volume's orders numbered up to `number`.
-  void cancel_orders(VolumeId volume, Epoch number);
+  void cancel_order(Epoch number);
+  void cancel_volume_orders(VolumeId volume);
   void cancel_all_orders();
   // Returns whether a flow's rate fell, which frees budget once the controller hears of it.
   bool apply_lease(const proto::RateLease& lease);

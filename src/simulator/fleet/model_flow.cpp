@@ -27,7 +27,11 @@ MonotonicTime ModelFlow::get_source_time() const {
 }
 
 void ModelFlow::add_order(const proto::FillOrder& order) {
-  cancel_orders(order.volume(), order.number());
+  update_progress();
+  std::erase_if(orders_, [&](const auto& entry) {
+    return entry.second.volume->id == VolumeId{order.volume()} &&
+           entry.first.second <= order.number();
+  });
   ModelVolume& volume = model_.get_volume(order.volume());
   volume.advance_log(model_.get_world().get_time());
   const SequenceRange range = {order.ranges(0).after(), order.ranges(0).through()};
@@ -39,11 +43,9 @@ void ModelFlow::add_order(const proto::FillOrder& order) {
   update_progress();
 }
 
-void ModelFlow::cancel_orders(uint64_t volume, uint64_t number) {
+void ModelFlow::cancel_order(uint64_t number) {
   update_progress();
-  std::erase_if(orders_, [&](const auto& entry) {
-    return entry.second.volume->id == VolumeId{volume} && entry.first.second <= number;
-  });
+  std::erase_if(orders_, [&](const auto& entry) { return entry.first.second == number; });
 }
 
 void ModelFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {

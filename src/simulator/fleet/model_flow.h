@@ -12,9 +12,9 @@ class ModelFlow {
  public:
   ModelFlow(FleetModel& model, DiskId source, DiskId target);
 
+  // Replaces the volume's lower-numbered order.
   void add_order(const proto::FillOrder& order);
-  // Drops the volume's orders numbered up to `number`.
-  void cancel_orders(uint64_t volume, uint64_t number);
+  void cancel_order(uint64_t number);
   bool has_orders() const { return !orders_.empty(); }
   bool is_idle() const { return orders_.empty() && pacer_.get_rate(get_source_time()) == 0; }
 

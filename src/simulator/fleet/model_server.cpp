@@ -147,8 +147,7 @@ void ModelServer::handle_message(const proto::ControllerMessage& message) {
   for (const auto& refusal : message.refusals()) model_.handle_refusal(refusal);
   for (const auto& directive : message.directives()) model_.handle_directive(disk_, directive);
   for (const auto& cancellation : message.fill_cancellations()) {
-    for (auto& [target, flow] : flows_)
-      flow.cancel_orders(cancellation.volume(), cancellation.number());
+    for (auto& [target, flow] : flows_) flow.cancel_order(cancellation.number());
   }
   for (const auto& release : message.releases()) model_.handle_release(disk_, release);
   for (const auto& order : message.fill_orders()) get_flow(DiskId{order.target()}).add_order(order);
