@@ -14,6 +14,12 @@ def test_bench_uses_temporary_volumes_by_default(cluster):
     assert cluster.run_json("volume", "list") == []
 
 
+def test_bench_refuses_probes_long_after_the_fault(cluster):
+    process = cluster.run("bench", "--probe-at", 1, "--probe-spread", "20s", check=False)
+    assert process.returncode != 0
+    assert "--probe-fraction" in process.stderr
+
+
 def test_bench_detects_data_changed_by_another_client(cluster):
     cluster.create_volume("disk", "1M")
     arguments = ("bench", "--volume", "disk", "--duration", 0, "--verify", "all")

@@ -114,6 +114,17 @@ TEST_F(ClientAttachTest, SendsKeepalivesWhileIdle) {
   }
 }
 
+TEST_F(ClientAttachTest, SendsNoKeepalivesBetweenRequests) {
+  attach_volume();
+  primary.on_request = [](const ReceivedRequest& request) { request.reply(); };
+  const size_t ping_count = primary.ping_count;
+  for (int index = 0; index < 10; ++index) {
+    volume->write(0, Buffer::allocate_zeroed(kBlockBytes), [](const Result<>&) {});
+    world.run_for(kClientKeepaliveInterval / 2);
+  }
+  EXPECT_EQ(primary.ping_count, ping_count);
+}
+
 TEST_F(ClientAttachTest, BatchesLookupsAndSharesChannels) {
   primary.on_request = [](const ReceivedRequest& request) { request.reply(); };
   std::deque<Outcome<std::shared_ptr<AttachedVolume>>> attaches(500);

@@ -56,6 +56,11 @@ Result<> validate_options(const BenchOptions& options) {
   if (!is_fraction(options.probes.volume_fraction)) {
     return reject("the probe fraction", options.probes.volume_fraction, "0 to 1");
   }
+  // A slow probe counts from the fault time, which would make a late one a long stall.
+  if (const Duration last_delay = options.probes.delay + options.probes.spread; last_delay > 1s) {
+    return reject("the probe delay plus spread", to_seconds(last_delay),
+                  "at most 1 s; lower --probe-fraction to send fewer probes");
+  }
   if (traffic.request_bytes == 0 || traffic.request_bytes % kBenchSectorBytes != 0 ||
       traffic.request_bytes > 32 * kMiB) {
     return reject("the block size", traffic.request_bytes, "a multiple of 512 up to 32 MiB");
