@@ -58,6 +58,7 @@ Result<FleetScenario> load_scenario(const std::string& path) {
   table.read_count("servers_per_rack", scenario.servers_per_rack, 1, kMaxCount);
   table.read_count("controller_count", scenario.controller_count, 1, 3);
   table.read_duration("heartbeat_interval", scenario.heartbeat_interval);
+  table.read_duration("controller_packet_time", scenario.controller_packet_time);
   table.read_count("volume_count", scenario.volume_count, 1, 10'000'000);
   table.read_size("min_volume_size", scenario.min_volume_bytes);
   table.read_size("max_volume_size", scenario.max_volume_bytes);
@@ -109,6 +110,7 @@ nlohmann::ordered_json summarize_report(const FleetReport& report) {
        recopy.has_seconds_to_heal() ? nlohmann::ordered_json(recopy.seconds_to_heal()) : nullptr},
       {"final_leader_term", report.final_status.control().term()},
       {"controller_cpu_seconds", report.controller_cpu_seconds},
+      {"controller_packets", report.controller_packet_count},
       {"controller_peak_cpu_share", report.controller_peak_cpu_share},
       {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},
       {"controller_memory_bytes", report.controller_memory_bytes},

@@ -72,8 +72,8 @@ class FleetSimulation {
       SimulatedHost& host = world_.add_host(fmt::format("controller-{}", index));
       hosts.push_back(&host);
       addresses_.push_back(host.get_name() + ":7000");
-      controllers_.push_back(
-          {std::make_unique<MeteredRuntime>(world_, host, scenario_.is_controller_time_charged)});
+      controllers_.push_back({std::make_unique<MeteredRuntime>(
+          world_, host, scenario_.is_controller_time_charged, scenario_.controller_packet_time)});
     }
     log_.set_member_hosts(hosts);
     for (uint32_t index = 0; index < controllers_.size(); ++index) start_controller_process(index);
@@ -283,6 +283,7 @@ class FleetSimulation {
     recorder_->complete_report(report_);
     for (const ControllerHost& controller : controllers_) {
       const ProcessorUse& use = controller.runtime->get_use();
+      report_.controller_packet_count = std::max(report_.controller_packet_count, use.packet_count);
       report_.controller_cpu_seconds =
           std::max(report_.controller_cpu_seconds, to_seconds(use.total));
       report_.controller_longest_callback_seconds =
@@ -337,9 +338,10 @@ void scale_scenario(FleetScenario& scenario, uint32_t percent) {
 
 Result<FleetReport> run_fleet_simulation(const FleetScenario& scenario) {
   RETURN_IF_ERROR(merge_settings(make_default_settings(), scenario.settings));
-  if (scenario.min_volume_bytes < kMiB || scenario.min_volume_bytes > scenario.max_volume_bytes) {
+  if (scenario.min_volume_bytes < 64 * kKiB ||
+      scenario.min_volume_bytes > scenario.max_volume_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "min_volume_size is {} bytes, expected 1 MiB to max_volume_size ({} bytes)",
+                      "min_volume_size is {} bytes, expected 64 KiB to max_volume_size ({} bytes)",
                       scenario.min_volume_bytes, scenario.max_volume_bytes);
   }
   if (std::min({scenario.disk_bytes_per_second, scenario.rack_bytes_per_second,

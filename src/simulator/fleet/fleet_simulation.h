@@ -59,6 +59,8 @@ struct FleetScenario {
   Duration heartbeat_interval = kHeartbeatInterval;
   // Pauses a controller for the processor time that it uses. Runs are then not reproducible.
   bool is_controller_time_charged = false;
+  // Delays a controller for each packet that it sends or receives.
+  Duration controller_packet_time{};
 
   uint32_t volume_count = 150'000;
   uint64_t min_volume_bytes = 50'000'000'000;
@@ -128,6 +130,7 @@ struct FleetReport {
 
   // The busiest controller, from the start of the run. These depend on the machine.
   double controller_cpu_seconds = 0;
+  uint64_t controller_packet_count = 0;
   double controller_peak_cpu_share = 0;  // In one second.
   double controller_longest_callback_seconds = 0;
   uint64_t controller_memory_bytes = 0;  // The leader's heap, at the end.

@@ -43,11 +43,16 @@ void MeteredRuntime::record_callback(std::chrono::steady_clock::time_point start
   }
   use_.total += elapsed;
   use_.longest_callback = std::max(use_.longest_callback, elapsed);
-  if (!is_time_charged_) return;
-  uncharged_time_ += elapsed;
+  ++callback_count_;
+  if (is_time_charged_) uncharged_time_ += elapsed;
   if (uncharged_time_ < kMinPause) return;
   host_.pause();
   world_.schedule(std::exchange(uncharged_time_, {}), [this] { host_.resume(); });
+}
+
+void MeteredRuntime::record_packet() {
+  ++use_.packet_count;
+  uncharged_time_ += packet_time_;
 }
 
 class MeteredRuntime::MeteredStream final : public Stream {
@@ -56,19 +61,35 @@ class MeteredRuntime::MeteredStream final : public Stream {
       : runtime_(runtime), stream_(std::move(stream)) {}
 
   void set_handlers(Handlers handlers) override {
+    handlers.on_data = [&runtime = runtime_, on_data = std::move(handlers.on_data)](auto data) {
+      runtime.record_packet();
+      on_data(std::move(data));
+    };
     stream_->set_handlers({runtime_.wrap_callback(std::move(handlers.on_data)),
                            runtime_.wrap_callback(std::move(handlers.on_drained)),
                            runtime_.wrap_callback(std::move(handlers.on_closed))});
   }
-  void send(Buffer buffer) override { stream_->send(std::move(buffer)); }
-  void send_copy(ByteSpan bytes) override { stream_->send_copy(bytes); }
+  void send(Buffer buffer) override {
+    record_send();
+    stream_->send(std::move(buffer));
+  }
+  void send_copy(ByteSpan bytes) override {
+    record_send();
+    stream_->send_copy(bytes);
+  }
   size_t get_unsent_bytes() const override { return stream_->get_unsent_bytes(); }
   bool has_peer_closed() const override { return stream_->has_peer_closed(); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
 
  private:
+  void record_send() {
+    const uint64_t number = runtime_.callback_count_;
+    if (std::exchange(send_callback_number_, number) != number) runtime_.record_packet();
+  }
+
   MeteredRuntime& runtime_;
   std::unique_ptr<Stream> stream_;
+  uint64_t send_callback_number_ = 0;
 };
 
 class MeteredRuntime::MeteredLog final : public DurableLog {

@@ -10,15 +10,19 @@ namespace buddy::fleet {
 struct ProcessorUse {
   Duration total{};
   Duration longest_callback{};
+  // Each delivery counts as one, and so does all that one callback sends on one stream.
+  uint64_t packet_count = 0;
 };
 
 // A controller's runtime, which measures the processor time of its callbacks. That includes the
 // simulated network's sends in place of system calls.
 class MeteredRuntime final : public Runtime {
  public:
-  // With `is_time_charged`, the host pauses for the time that it has used.
-  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host, bool is_time_charged)
-      : world_(world), host_(host), is_time_charged_(is_time_charged) {}
+  // With `is_time_charged`, the host pauses for the time that it has used. It always
+  // pauses for `packet_time` per packet.
+  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host, bool is_time_charged,
+                 Duration packet_time)
+      : world_(world), host_(host), is_time_charged_(is_time_charged), packet_time_(packet_time) {}
 
   SimulatedHost& get_host() { return host_; }
   ProcessorUse& get_use() { return use_; }
@@ -45,10 +49,13 @@ class MeteredRuntime final : public Runtime {
   template <typename... Arguments>
   std::function<void(Arguments...)> wrap_callback(std::function<void(Arguments...)> callback);
   void record_callback(std::chrono::steady_clock::time_point start_time);
+  void record_packet();
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
   bool is_time_charged_;
+  Duration packet_time_;
+  uint64_t callback_count_ = 0;
   ProcessorUse use_;
   Duration uncharged_time_{};
   // When the thread's processor time was last read, and its value.
