@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kAdmittedSeconds = 4;
 constexpr double kMinAdmittedCount = 3;
 constexpr double kMaxAdmittedCount = 32;
+// A batch may exceed that load, and is limited to this much work at the server budget.
+constexpr uint64_t kBatchSeconds = 1;
+constexpr size_t kMaxBatchCount = 32;
 // Covers a fill's fixed cost, and estimates that are too low.
 constexpr uint64_t kMinWeight = 64 * kKiB;
 // A flow with a lower rate may send no block for a long time without having stalled.
@@ -89,7 +92,7 @@ bool FillQueue::is_admitted(VolumeId volume) const {
   return entry != entries_.end() && entry->second.stage != Stage::kQueued;
 }
 
-std::optional<VolumeId> FillQueue::admit_next() {
+std::vector<VolumeId> FillQueue::admit_batch() {
   while (!admission_candidates_.empty()) {
     // Round robin, so that every endpoint starts before any is fully loaded.
     auto candidate = admission_candidates_.upper_bound(last_admission_endpoint_);
@@ -103,18 +106,29 @@ std::optional<VolumeId> FillQueue::admit_next() {
       if (best != nullptr && *best->queued.begin() < *flow.queued.begin()) continue;
       if (has_room(id, std::get<FillPriority>(*flow.queued.begin()))) best = &flow;
     }
-    if (best == nullptr) {
-      admission_candidates_.erase(candidate);
-      continue;
-    }
-    const VolumeId volume = std::get<VolumeId>(*best->queued.begin());
-    best->queued.erase(best->queued.begin());
+    if (best != nullptr) return admit_requests(*best);
+    admission_candidates_.erase(candidate);
+  }
+  return {};
+}
+
+std::vector<VolumeId> FillQueue::admit_requests(Flow& flow) {
+  const FillPriority first_priority = std::get<FillPriority>(*flow.queued.begin());
+  std::vector<VolumeId> batch;
+  uint64_t batch_bytes = 0;
+  while (!flow.queued.empty() && batch.size() < kMaxBatchCount) {
+    const auto [priority, size_bytes, volume] = *flow.queued.begin();
+    batch_bytes += size_bytes;
+    const bool is_fitting =
+        priority == first_priority && batch_bytes <= kBatchSeconds * server_budget_;
+    if (!batch.empty() && !is_fitting) break;
+    flow.queued.erase(flow.queued.begin());
     Entry& entry = entries_.at(volume);
     entry.stage = Stage::kAdmitted;
     add_admitted_load(entry, 1);
-    return volume;
+    batch.push_back(volume);
   }
-  return std::nullopt;
+  return batch;
 }
 
 // The two loads are summed, so that an idle endpoint can start although its peer is fully loaded.

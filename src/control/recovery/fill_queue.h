@@ -40,8 +40,9 @@ class FillQueue {
   bool submit(VolumeId volume, const FillRequest& request);
   void remove(VolumeId volume);
   bool is_admitted(VolumeId volume) const;
-  // Admits one request for which there is room.
-  std::optional<VolumeId> admit_next();
+  // Admits the first request of a flow that has room, and the small ones that follow it. A batch
+  // shares its control messages, disk flushes and connection. Empty if no flow has room.
+  std::vector<VolumeId> admit_batch();
 
   // Whether the admitted request's fill has been ordered, so that its flow needs a rate.
   void set_running(VolumeId volume, bool is_running, MonotonicTime now);
@@ -101,6 +102,7 @@ class FillQueue {
   void insert_entry(VolumeId volume, const FillRequest& request, Stage stage);
   void add_remaining_bytes(Entry& entry, int64_t bytes);
   void add_admitted_load(const Entry& entry, int64_t sign);
+  std::vector<VolumeId> admit_requests(Flow& flow);
   bool has_room(FlowId flow, FillPriority priority) const;
   void publish_demand(FlowId id, const Flow& flow);
 

@@ -14,7 +14,8 @@ constexpr Duration kMaxBackoff = 20s;
 constexpr Duration kDirectiveTimeout = 6s;
 // Each directive pauses its volume until the commit. Bounding those in flight keeps the commits
 // fast, and so the pauses short. One that has been ignored for kRecentDirectiveAge is not counted.
-constexpr size_t kMaxRecentDirectives = 256;
+constexpr size_t kMinDirectiveLimit = 256;
+constexpr size_t kVolumesPerDirective = 256;
 constexpr Duration kRecentDirectiveAge = 500ms;
 // A search for space that finds none has examined every disk; this many cost as much as one plan.
 constexpr size_t kSearchedDisksPerPlan = 32;
@@ -72,10 +73,12 @@ void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
   }
   std::erase_if(recent_directives_,
                 [&](const auto& entry) { return now >= entry.second + kRecentDirectiveAge; });
-  while (work_count_ < end && recent_directives_.size() < kMaxRecentDirectives) {
-    const std::optional<VolumeId> volume = queue_.admit_next();
-    if (!volume) return;
-    advance_volume(*volume, now);
+  const size_t max_directive_count =
+      std::max(kMinDirectiveLimit, context_.get_state().volumes.size() / kVolumesPerDirective);
+  while (work_count_ < end && recent_directives_.size() < max_directive_count) {
+    const std::vector<VolumeId> batch = queue_.admit_batch();
+    if (batch.empty()) return;
+    for (const VolumeId volume : batch) advance_volume(volume, now);
   }
 }
 
