@@ -23,6 +23,10 @@ constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 constexpr Duration kMinAllocationInterval = 20ms;
 constexpr Duration kAllocationIntervalPerFlow = 20us;
 constexpr int kUpdatesPerAllocation = 4;
+// Every allocation changes nearly every rate a little. Passing on changes below kLargeChangeFactor
+// only at this interval bounds them to 1,000 leases per second.
+constexpr Duration kAdjustmentIntervalPerSource = 1ms;
+constexpr uint64_t kLargeChangeFactor = 2;
 
 }  // namespace
 
@@ -141,11 +145,24 @@ void BudgetAllocator::compute_fair_rates() {
   }
 }
 
+bool BudgetAllocator::has_large_change(const Source& source) const {
+  return std::ranges::any_of(source.flows, [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    if (flow.fair_rate <= flow.leased_rate)
+      return flow.fair_rate * kLargeChangeFactor < flow.leased_rate;
+    // Many flows compete for each released rate, and a small part of it is not worth a lease.
+    const uint64_t rate = std::min(flow.fair_rate, flow.reserved_rate + get_available_rate(flow));
+    return rate > flow.leased_rate * kLargeChangeFactor &&
+           rate * kLargeChangeFactor >= flow.fair_rate;
+  });
+}
+
 // Lowers rates at once, and raises them as far as the unreserved capacity allows.
 void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime now) {
   const bool is_renewal_due = now >= source.renewal_time;
   // Awaiting the acknowledgement keeps a stream of decreases from postponing the release for ever.
   if (source.lowering_number != 0 && !is_renewal_due) return;
+  if (!is_renewal_due && now < source.adjustment_time && !has_large_change(source)) return;
 
   bool is_lowered = false;
   bool is_raised = false;
@@ -187,6 +204,8 @@ void BudgetAllocator::send_lease(DiskId disk, Source& source, MonotonicTime now)
   }
   last_lease_number_ = number;
   source.renewal_time = now + kRateLeaseDuration / 3;
+  source.adjustment_time =
+      now + kAdjustmentIntervalPerSource * static_cast<int64_t>(sources_.size());
   source.expiry_time = now + add_drift_margin(kRateLeaseDuration);
 }
 

@@ -83,6 +83,8 @@ class BudgetAllocator {
   struct Source {
     boost::container::flat_map<DiskId, Flow> flows;
     MonotonicTime renewal_time;
+    // Until then, only a large change of a rate causes a new lease.
+    MonotonicTime adjustment_time;
     MonotonicTime expiry_time;
     // While a decrease is unacknowledged: the lowest lease number that includes it, and when the
     // lease before it expires. Otherwise 0.
@@ -93,6 +95,7 @@ class BudgetAllocator {
   std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
   void compute_capacities(const std::vector<uint32_t>& flow_counts);
   void compute_fair_rates();
+  bool has_large_change(const Source& source) const;
   void update_lease(DiskId disk, Source& source, MonotonicTime now);
   void send_lease(DiskId disk, Source& source, MonotonicTime now);
   uint64_t get_available_rate(const Flow& flow) const;
