@@ -1,6 +1,7 @@
 // Measures one store on a real disk, without the network or replication. Every read is verified.
 //
 //   store_benchmark --path /var/tmp/store --volume-size 2GiB --seconds 10
+//   store_benchmark --path /var/tmp/store --volume-size 512KiB --seconds 30 --lone-writes 500
 
 #include <sys/resource.h>
 
@@ -20,7 +21,6 @@ namespace {
 constexpr VolumeId kMainVolume{1};
 constexpr VolumeId kProbeVolume{2};
 constexpr uint64_t kCopyCount = 150;
-constexpr Duration kProbeInterval = 2ms;
 
 struct Workload {
   std::string name;
@@ -28,6 +28,13 @@ struct Workload {
   bool is_random = false;
   uint64_t block_count = 1;
   uint64_t queue_depth = 1;
+};
+
+// Open-loop 4 KiB writes to random blocks of the volumes from kProbeVolume on.
+struct Probe {
+  Duration interval = 2ms;
+  uint64_t volume_count = 1;
+  uint64_t block_count = 1024;
 };
 
 struct CpuTime {
@@ -46,8 +53,8 @@ double get_milliseconds(const LatencyHistogram& histogram, double quantile) {
   return to_seconds(histogram.get_quantile(quantile)) * 1e3;
 }
 
-// The main workload is a closed loop. Beside it, a probe writes 4 KiB to another volume at a fixed
-// rate, and its latency counts from the intended time.
+// The main workload is a closed loop. The probe runs beside it, and its latency counts from the
+// intended time.
 class Benchmark {
  public:
   Benchmark(EventLoop& loop, StoreOptions options, uint64_t volume_bytes)
@@ -58,7 +65,7 @@ class Benchmark {
     std::ranges::generate(pattern_.span(), [this] { return static_cast<std::byte>(random_()); });
     std::memcpy(pattern_.data() + kMiB, pattern_.data(), kMiB);
     open_store();
-    for (uint64_t volume = 1; volume <= kCopyCount; ++volume) {
+    for (uint64_t volume = 1; volume <= kCopyCount + 1; ++volume) {
       store_->record_promise(VolumeId{volume}, Epoch{1});
     }
   }
@@ -118,6 +125,49 @@ class Benchmark {
     std::fflush(stdout);
   }
 
+  // Runs only the probe, over kCopyCount copies.
+  void run_lone_writes(const Probe& probe, Duration duration) {
+    probe_ = probe;
+    workload_ = {.queue_depth = 0};
+    probe_latencies_ = {};
+    const CpuTime start_cpu = get_cpu_time();
+    const auto get_counters = [this] {
+      return std::array{get_metric("written_bytes_total"), get_metric("read_bytes_total"),
+                        get_metric("flushes_total")};
+    };
+    const auto start_counters = get_counters();
+    next_probe_time_ = loop_.get_time();
+    end_time_ = next_probe_time_ + duration;
+    probe_timer_->start(0s);
+    loop_.run();
+
+    const auto count = static_cast<double>(probe_latencies_.get_count());
+    const auto counters = get_counters();
+    const CpuTime cpu = get_cpu_time();
+    fmt::print(
+        "lone writes {:>5.0f}/s  p50 {:.2f} p99 {:5.2f} p99.9 {:5.2f} ms  each: CPU user {:4.1f} "
+        "system {:4.1f} us  written {:.1f} read {:.1f} KiB  flushes {:.2f}  file {:.0f} MiB\n",
+        count / to_seconds(duration), get_milliseconds(probe_latencies_, 0.5),
+        get_milliseconds(probe_latencies_, 0.99), get_milliseconds(probe_latencies_, 0.999),
+        (cpu.user_seconds - start_cpu.user_seconds) / count * 1e6,
+        (cpu.system_seconds - start_cpu.system_seconds) / count * 1e6,
+        (counters[0] - start_counters[0]) / count / kKiB,
+        (counters[1] - start_counters[1]) / count / kKiB, (counters[2] - start_counters[2]) / count,
+        get_metric("file_bytes") / kMiB);
+    std::fflush(stdout);
+  }
+
+  // Writes up to 1 MiB at the start of each of the probe's volumes.
+  void prefill_probe_volumes(const Probe& probe) {
+    for (uint64_t index = 0; index < probe.volume_count; ++index) {
+      const VolumeId volume{to_integer(kProbeVolume) + index};
+      for (uint64_t block = 0; block < std::min<uint64_t>(probe.block_count, 256); block += 64) {
+        append_write(volume, block, 64, loop_.get_time());
+      }
+      loop_.run();
+    }
+  }
+
  private:
   struct PendingWrite {
     StorePosition position;
@@ -170,14 +220,16 @@ class Benchmark {
       }
     }
     if (remaining_count_ > 0 || running_count_ > 0) return;
+    if (workload_.queue_depth == 0 && now < end_time_) return;
     probe_timer_->stop();
     if (pending_writes_.empty()) loop_.stop();
   }
 
   void write_probes() {
     for (; next_probe_time_ <= loop_.get_time() && store_->can_write(kBlockBytes);
-         next_probe_time_ += kProbeInterval) {
-      append_write(kProbeVolume, random_() % 1024, 1, next_probe_time_);
+         next_probe_time_ += probe_.interval) {
+      const VolumeId volume{to_integer(kProbeVolume) + random_() % probe_.volume_count};
+      append_write(volume, random_() % probe_.block_count, 1, next_probe_time_);
     }
     probe_timer_->start(std::max<Duration>(next_probe_time_ - loop_.get_time(), 100us));
   }
@@ -205,6 +257,7 @@ class Benchmark {
   std::vector<uint8_t> versions_;
   std::unique_ptr<Store> store_;
   Workload workload_;
+  Probe probe_;
   MonotonicTime end_time_;
   uint64_t remaining_count_ = 0;
   uint64_t running_count_ = 0;
@@ -244,6 +297,15 @@ void run_workloads(EventLoop& loop, const StoreOptions& options, uint64_t volume
   fmt::print("peak memory: {} MiB\n", usage.ru_maxrss / 1024);
 }
 
+// The first period lets the file grow to its steady size.
+void run_lone_writes(EventLoop& loop, const StoreOptions& options, uint64_t volume_bytes,
+                     double rate, Duration duration) {
+  Benchmark benchmark(loop, options, kMiB);
+  const Probe probe{from_seconds(1 / rate), kCopyCount, volume_bytes / kBlockBytes};
+  benchmark.prefill_probe_volumes(probe);
+  for (int period = 0; period < 2; ++period) benchmark.run_lone_writes(probe, duration);
+}
+
 }  // namespace
 }  // namespace buddy
 
@@ -252,17 +314,26 @@ int main(int argc, char** argv) {
   StoreOptions options{.capacity_bytes = 4 * kTiB};
   uint64_t volume_bytes = 2 * kGiB;
   double seconds = 10;
+  double lone_write_rate = 0;
   CLI::App app("Measures the storage engine on a real disk.");
   app.add_option("--path", options.path, "A file to create and delete")
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--volume-size", volume_bytes)
       ->transform(CLI::AsSizeValue(false))
-      ->check(CLI::Range(kMiB, kTiB));
+      ->check(CLI::Range(256 * kKiB, kTiB));
   app.add_option("--seconds", seconds, "The duration of each workload");
+  app.add_option("--lone-writes", lone_write_rate,
+                 "Only write 4 KiB this many times a second, over 150 volumes")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   const auto loop = create_event_loop();
   if (!loop) fail_check(__FILE__, __LINE__, loop.error().message);
-  run_workloads(**loop, options, volume_bytes / kMiB * kMiB, from_seconds(seconds));
+  if (lone_write_rate > 0) {
+    run_lone_writes(**loop, options, volume_bytes, lone_write_rate, from_seconds(seconds));
+  } else {
+    run_workloads(**loop, options, divide_rounding_up(volume_bytes, kMiB) * kMiB,
+                  from_seconds(seconds));
+  }
   std::filesystem::remove(options.path);
 }
