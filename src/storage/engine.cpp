@@ -16,8 +16,7 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       reader(device, cache, log) {}
 
 void Engine::commit_changes(std::span<Change> changes, Commit commit) {
-  const VolumeId volume = changes.front().operation.volume;
-  if (unlogged_watermarks.erase(volume) > 0) log_watermark(volume);
+  log_watermarks();
   changes.back().operation.commit = commit;
   for (Change& change : changes) {
     CHECK(change.operation.is_valid());
@@ -37,14 +36,17 @@ void Engine::advance_watermark(VolumeId volume, Sequence watermark) {
   unlogged_watermarks.insert(volume);
 }
 
-void Engine::log_watermark(VolumeId volume) {
-  const Sequence watermark = copies.find_copy(volume)->state.watermark;
-  log.append_operation(make_change(OperationCode::kAdvanceWatermark, volume, watermark).operation,
-                       {});
+void Engine::log_watermarks() {
+  for (const VolumeId volume : unlogged_watermarks) {
+    const Sequence watermark = copies.find_copy(volume)->state.watermark;
+    log.append_operation(make_change(OperationCode::kAdvanceWatermark, volume, watermark).operation,
+                         {});
+  }
+  unlogged_watermarks.clear();
 }
 
-void Engine::log_watermarks() {
-  for (const VolumeId volume : std::exchange(unlogged_watermarks, {})) log_watermark(volume);
+void Engine::confirm_log() {
+  log_watermarks();
   log.append_operation({.commit = Commit::kBackground}, {});
 }
 

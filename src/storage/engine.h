@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <boost/container/flat_set.hpp>
 
 #include "storage/block_reader.h"
 #include "storage/index_writer.h"
@@ -17,12 +17,12 @@ struct Engine {
 
   Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& handlers);
 
-  // Logs and applies one atomic group, after any unlogged watermark of its volume.
+  // Logs and applies one atomic group, after all unlogged watermarks.
   void commit_changes(std::span<Change> changes, Commit commit);
   // Applies the watermark now, and leaves it to be logged later.
   void advance_watermark(VolumeId volume, Sequence watermark);
-  // Logs the remaining watermarks. Writes a batch even if there are none.
-  void log_watermarks();
+  // Writes a batch that confirms the earlier ones and holds the unlogged watermarks.
+  void confirm_log();
 
   // Increases the generation, and writes the copies one after the other.
   Task<> write_superblocks();
@@ -41,10 +41,10 @@ struct Engine {
   BlockReader reader;
   CopyTable copies;
   std::vector<BlockPointer> table_pages;
-  std::set<VolumeId> unlogged_watermarks;
+  boost::container::flat_set<VolumeId> unlogged_watermarks;
 
  private:
-  void log_watermark(VolumeId volume);
+  void log_watermarks();
 };
 
 }  // namespace buddy::storage

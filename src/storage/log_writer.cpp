@@ -82,12 +82,16 @@ LogCursor LogWriter::close_batch() {
   if (!std::exchange(has_open_batch_, false)) return cursor_;
   BatchHeader& header = batches_.back().header;
   const uint64_t block_count = kMetadataCopies + header.checksums.size();
-  ++segment_batch_count_;
+  if (++segment_batch_count_ == kSmallBatchesPerSegment) {
+    pool_.set_zeroing_enabled(true);
+    batches_.back().starts_maintenance = true;
+  }
   if (geometry_.get_remaining_blocks(cursor_.location) - block_count > kMetadataCopies) {
     cursor_.location += block_count;
   } else {
     pool_.set_zeroing_enabled(std::exchange(segment_batch_count_, 0) >= kSmallBatchesPerSegment);
-    segments_.push_back(pool_.take_segment());
+    segments_.push_back(pool_.take_log_segment());
+    batches_.back().starts_maintenance = true;
     cursor_.location = geometry_.get_first_location(segments_.back());
   }
   header.fields.next_location = cursor_.location;
@@ -116,6 +120,7 @@ Task<> LogWriter::write_batch(Batch& batch) {
   co_await device_.write(batch.location, std::move(buffers), /*is_durable=*/true);
 
   batch.is_durable = true;
+  if (batch.starts_maintenance) pool_.start_maintenance();
   if (!batches_.front().is_durable) co_return;
   while (!batches_.empty() && batches_.front().is_durable) {
     durable_position_ = batches_.front().position;

@@ -50,6 +50,7 @@ class LogWriter {
     BatchHeader header;
     std::vector<Buffer> data;
     StorePosition position = 0;
+    bool starts_maintenance = false;
     bool is_durable = false;
   };
 

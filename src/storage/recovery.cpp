@@ -1,5 +1,7 @@
 #include "storage/recovery.h"
 
+#include <set>
+
 #include "storage/checkpoint.h"
 #include "storage/log_replay.h"
 

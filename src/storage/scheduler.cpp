@@ -18,12 +18,18 @@ constexpr uint64_t kMaxPendingBlocks = 4 * kMiB / kBlockBytes;
 }  // namespace
 
 Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_progress)
-    : engine_(engine),
+    : runtime_(runtime),
+      engine_(engine),
       on_progress_(std::move(on_progress)),
       tick_timer_(runtime.create_timer([this] { handle_tick(); })),
       pacing_timer_(runtime.create_timer(on_progress_)),
       checkpoint_position_(engine.superblock.log_start.position),
       live_blocks_(engine.table.get_live_blocks()) {
+  record_activity();
+}
+
+void Scheduler::record_mutation() {
+  confirmation_time_ = runtime_.get_time() + kTickInterval;
   record_activity();
 }
 
@@ -35,9 +41,15 @@ void Scheduler::record_activity() {
 void Scheduler::handle_tick() {
   if (engine_.device.has_failed()) return;
   const LogWriter& log = engine_.log;
+  // While mutations continue, their batches confirm the log and carry the watermarks.
+  const Duration remaining = confirmation_time_ - runtime_.get_time();
+  if (remaining > 0s) {
+    tick_timer_->start(remaining);
+    return start_checkpoint_if_needed();
+  }
   if (!engine_.unlogged_watermarks.empty() ||
       log.get_confirmed_position() < log.get_durable_position()) {
-    engine_.log_watermarks();
+    engine_.confirm_log();
   }
   if (log.get_durable_position() == log.get_position()) ++idle_tick_count_;
   if (idle_tick_count_ < kTicksUntilIdle) {

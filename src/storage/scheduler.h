@@ -11,7 +11,8 @@ class Scheduler {
   // `on_progress` reports that admit_write may have become true.
   Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_progress);
 
-  // Call it after a mutation or a watermark change.
+  void record_mutation();
+  // Call it after a watermark change.
   void record_activity();
   void start_checkpoint_if_needed();
 
@@ -32,11 +33,14 @@ class Scheduler {
   uint64_t estimate_checkpoint_work() const;
   bool has_log_space();
 
+  Runtime& runtime_;
   Engine& engine_;
   std::function<void()> on_progress_;
   // Runs once a second while the store is active, and a few times afterwards.
   std::unique_ptr<Timer> tick_timer_;
   int idle_tick_count_ = 0;
+  // One tick interval after the latest mutation.
+  MonotonicTime confirmation_time_;
 
   std::unique_ptr<Timer> pacing_timer_;
   bool is_checkpoint_running_ = false;

@@ -57,12 +57,22 @@ Task<> SegmentPool::start() {
   start_maintenance();
 }
 
-SegmentIndex SegmentPool::take_segment() {
-  SegmentSet& ready = written_.empty() ? allocated_ : written_;
+SegmentIndex SegmentPool::take_segment(SegmentSet& ready) {
   const Run run = ready.empty() ? take_unallocated(1) : ready.take_lowest(1);
   ++used_count_;
-  start_maintenance();
   return run.first;
+}
+
+SegmentIndex SegmentPool::take_log_segment() {
+  return take_segment(written_.empty() ? allocated_ : written_);
+}
+
+SegmentIndex SegmentPool::take_checkpoint_segment() {
+  // Large writes gain nothing from zeroing, so the last written segments are left to the log.
+  const bool uses_written = written_.size() > kZeroedSegmentCount || allocated_.empty();
+  const SegmentIndex segment = take_segment(uses_written ? written_ : allocated_);
+  start_maintenance();
+  return segment;
 }
 
 void SegmentPool::release_segment(SegmentIndex segment) {

@@ -19,10 +19,14 @@ class SegmentPool {
   // Allocates the first segments, or finds the file system full, and then continues by itself.
   Task<> start();
 
-  // Never fails: without a ready segment it returns an unallocated one, and as the last resort one
-  // beyond the capacity. Admission control prevents both.
-  SegmentIndex take_segment();
+  // These never fail: without a ready segment they return an unallocated one, and as the last
+  // resort one beyond the capacity. Admission control prevents both.
+  SegmentIndex take_log_segment();
+  SegmentIndex take_checkpoint_segment();
   void release_segment(SegmentIndex segment);
+  // Replaces the segments that were taken. The log calls it after a write instead of before, so
+  // that the write does not wait for an allocation or for zeroing.
+  void start_maintenance();
 
   // Sets how much to keep ready, and the file size above which free segments are deallocated.
   void set_limits(uint64_t ready_blocks, uint64_t footprint_blocks);
@@ -68,7 +72,7 @@ class SegmentPool {
   uint64_t get_excess_count() const;
   bool needs_zeroing() const;
   Run take_unallocated(uint64_t max_count);
-  void start_maintenance();
+  SegmentIndex take_segment(SegmentSet& ready);
   Task<> run_maintenance();
   Task<> allocate_run();
   Task<> retry_allocation();

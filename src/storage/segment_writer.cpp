@@ -32,7 +32,7 @@ void SegmentWriter::reserve_blocks(uint64_t block_count) {
   if (is_segment_full || blocks_.size() >= kWriteBlocks) submit_blocks();
   if (!is_segment_full) return;
   if (end_location_ != 0) filled_segments_.push_back(geometry_.get_segment(end_location_ - 1));
-  next_location_ = geometry_.get_first_location(pool_.take_segment());
+  next_location_ = geometry_.get_first_location(pool_.take_checkpoint_segment());
   end_location_ = next_location_ + geometry_.get_segment_blocks();
 }
 

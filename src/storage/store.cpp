@@ -158,7 +158,7 @@ class LogStructuredStore final : public Store {
 
   void commit_changes(std::span<Change> changes) {
     engine_->commit_changes(changes, Commit::kMutation);
-    scheduler_->record_activity();
+    scheduler_->record_mutation();
   }
 
   template <typename Value>

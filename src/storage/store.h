@@ -176,7 +176,7 @@ class Store {
 
   // Applies the tail through `watermark`, which is at most get_last_sequence(); a lower value than
   // the current one changes nothing. An entry overwrites only lower block versions. This takes no
-  // position: it is durable with the copy's next mutation, or about a second later.
+  // position: it is durable with the store's next mutation, or about a second later.
   virtual void advance_watermark(VolumeId volume, Sequence watermark) = 0;
 
   // The proposer's step: records `epoch` as the promise, with the current watermark. Creates an

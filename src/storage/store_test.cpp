@@ -58,6 +58,21 @@ TEST_F(StoreTest, CommitsSimultaneousWritesWithOneDeviceWrite) {
   EXPECT_EQ(get_operation_count(), operation_count + 1);
 }
 
+TEST_F(StoreTest, LoneWritesNeedNoExtraBatchForWatermarks) {
+  format_store(kGiB);
+  store->record_promise(kOtherVolume, Epoch{1});
+  write_blocks(kOtherVolume, 0, 1);
+  wait_until_durable();
+  const uint64_t operation_count = get_operation_count();
+  for (uint64_t block = 0; block < 10; ++block) {
+    write_blocks(kVolume, block, 1);
+    world.run_for(700ms);
+  }
+  EXPECT_EQ(get_operation_count(), operation_count + 10);
+  restart_after_power_loss();
+  EXPECT_EQ(store->find_copy(kOtherVolume)->watermark, 1U);
+}
+
 TEST_F(StoreTest, PersistsWatermarkWithoutAdvancingPosition) {
   store->append_entry(kVolume, make_write(1, 0, 1));
   wait_until_durable();
