@@ -8,8 +8,6 @@
 namespace buddy {
 namespace {
 
-// An idle leader appends an empty record this often, which proves that it is alive.
-constexpr Duration kLivenessInterval = 100ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kDamageRetryInterval = 1s;
@@ -175,9 +173,11 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const MonotonicTime now = runtime_.get_time();
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
-  return has_no_other_leader || takeover_policy_.is_leader_silent(read_start_time, now) ||
-         takeover_policy_.is_leader_isolated(leader_disk_count_,
-                                             handlers_.get_reachable_disk_count(), now);
+  const uint32_t disk_count = handlers_.get_reachable_disk_count();
+  const bool is_outage = uint64_t{disk_count} * 10 < uint64_t{leader_disk_count_} * 9;
+  return has_no_other_leader ||
+         takeover_policy_.is_leader_silent(read_start_time, now, is_outage) ||
+         takeover_policy_.is_leader_isolated(leader_disk_count_, disk_count, now);
 }
 
 bool ReplicatedLog::contains_seen_position() const {
@@ -187,6 +187,9 @@ bool ReplicatedLog::contains_seen_position() const {
 
 void ReplicatedLog::take_over() {
   const ClusterState& state = get_state();
+  log_event(LogLevel::kInfo, "takeover_started", "silence_ms={} disks={} leader_disks={}",
+            takeover_policy_.get_silence() / 1ms, handlers_.get_reachable_disk_count(),
+            leader_disk_count_);
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());

@@ -10,6 +10,8 @@ constexpr Duration kSilenceTimeout = 450ms;
 constexpr Duration kStaggerInterval = 75ms;
 // Added to the timeout before a leader counts as isolated. It outlasts a reconnection.
 constexpr Duration kIsolationDelay = 1s;
+// Leaves a live leader one liveness interval and one poll to append after the log has recovered.
+constexpr Duration kMaxBackdating = 300ms;
 constexpr Duration kNewLeaderPeriod = 3s;
 constexpr Duration kNewLeaderTimeoutPerVolume = 15us;
 constexpr Duration kContentionWindow = 20s;
@@ -38,7 +40,11 @@ Duration get_doubled_timeout(std::deque<MonotonicTime>& event_times, MonotonicTi
 
 void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
   const Duration silence = std::exchange(silence_, {});
+  // The leader's last record may become readable only after etcd's election. Dating it from then
+  // would make the two timeouts run one after the other.
+  head_time_ = is_same_leader ? head_time_ + kLivenessInterval : now;
   progress_time_ = now;
+  backdating_ = std::clamp<Duration>(now - head_time_, 0s, kMaxBackdating);
   if (is_same_leader && (silence >= longest_silence_ || now >= longest_silence_expiry_time_)) {
     longest_silence_ = silence;
     longest_silence_expiry_time_ = now + kSilenceWindow;
@@ -55,10 +61,13 @@ void TakeoverPolicy::record_contention(MonotonicTime now) {
   isolation_start_time_.reset();
 }
 
-bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTime now) {
+bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTime now,
+                                      bool is_outage) {
+  head_time_ = read_start_time;
   silence_ = read_start_time - progress_time_;
   // A log that reads slowly also delays the leader's appends.
-  return silence_ >= get_timeout(now) + 2 * (now - read_start_time);
+  return silence_ + (is_outage ? backdating_ : 0s) >=
+         get_timeout(now, is_outage) + 2 * (now - read_start_time);
 }
 
 bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count,
@@ -68,13 +77,13 @@ bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own
     return false;
   }
   if (!isolation_start_time_) isolation_start_time_ = now;
-  return now - *isolation_start_time_ >= get_timeout(now) + kIsolationDelay;
+  return now - *isolation_start_time_ >= get_timeout(now, /*is_outage=*/false) + kIsolationDelay;
 }
 
-Duration TakeoverPolicy::get_timeout(MonotonicTime now) {
+Duration TakeoverPolicy::get_timeout(MonotonicTime now, bool is_outage) {
   const Duration timeout = std::max(
       {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
-       kSilenceFactor * longest_silence_,
+       (is_outage ? 1 : kSilenceFactor) * longest_silence_,
        progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
   const Duration overload_timeout =
       get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);

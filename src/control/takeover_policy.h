@@ -8,12 +8,15 @@
 
 namespace buddy {
 
+// An idle leader appends an empty record this often, which proves that it is alive.
+inline constexpr Duration kLivenessInterval = 100ms;
+
 // Decides when a standby replaces the leader. Safety does not depend on it: the log's
 // compare-and-swap fences the old leader.
 class TakeoverPolicy {
  public:
   TakeoverPolicy(uint32_t controller_index, MonotonicTime now)
-      : controller_index_(controller_index), progress_time_(now) {}
+      : controller_index_(controller_index), progress_time_(now), head_time_(now) {}
 
   // Restarts the timeout. `is_same_leader` says that the leader has ended its own silence. Such
   // silences lengthen the timeout for a while, because that leader is slow and not dead.
@@ -28,16 +31,23 @@ class TakeoverPolicy {
   // and lengthen the timeout beyond its usual maximum until one has time to catch up.
   void record_return(MonotonicTime now) { return_times_.push_back(now); }
 
-  // A read between the two times has found the head unchanged.
-  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now);
+  // A read between the two times has found the head unchanged. `is_outage` says that many of the
+  // disks that the leader last heard have fallen silent since, so volumes are waiting.
+  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, bool is_outage = false);
+  // As of the last call of is_leader_silent.
+  Duration get_silence() const { return silence_; }
   // Whether the leader has for some time heard far fewer disks than this standby.
   bool is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count, MonotonicTime now);
 
  private:
-  Duration get_timeout(MonotonicTime now);
+  Duration get_timeout(MonotonicTime now, bool is_outage);
 
   uint32_t controller_index_;
   MonotonicTime progress_time_;
+  // When the head was last read, plus kLivenessInterval for each record since.
+  MonotonicTime head_time_;
+  // How long before progress_time_ the last record was probably appended.
+  Duration backdating_{};
   Duration silence_{};
   // The longest recent silence of a live leader, and when it is forgotten.
   Duration longest_silence_{};

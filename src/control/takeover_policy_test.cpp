@@ -18,5 +18,31 @@ TEST(TakeoverPolicyTest, ToleratesALongerSilenceOnlyFromANewLeader) {
   EXPECT_TRUE(policy.is_leader_silent(kStart + 10500ms, kStart + 10500ms));
 }
 
+TEST(TakeoverPolicyTest, CountsAnEtcdElectionAsSilenceDuringAnOutage) {
+  TakeoverPolicy policy(0, kStart);
+  EXPECT_FALSE(policy.is_leader_silent(kStart, kStart));
+  policy.record_progress(kStart + 500ms, /*is_same_leader=*/true);
+  EXPECT_FALSE(policy.is_leader_silent(kStart + 600ms, kStart + 600ms, /*is_outage=*/true));
+  EXPECT_TRUE(policy.is_leader_silent(kStart + 700ms, kStart + 700ms, /*is_outage=*/true));
+  EXPECT_FALSE(policy.is_leader_silent(kStart + 700ms, kStart + 700ms));
+}
+
+TEST(TakeoverPolicyTest, DoesNotBackdateTheRecordsOfALeaderThatKeptAppending) {
+  TakeoverPolicy policy(0, kStart);
+  EXPECT_FALSE(policy.is_leader_silent(kStart, kStart));
+  for (int count = 0; count < 20; ++count) {
+    policy.record_progress(kStart + 2s, /*is_same_leader=*/true);
+  }
+  EXPECT_FALSE(policy.is_leader_silent(kStart + 2400ms, kStart + 2400ms, /*is_outage=*/true));
+}
+
+TEST(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
+  TakeoverPolicy policy(0, kStart);
+  EXPECT_FALSE(policy.is_leader_silent(kStart + 400ms, kStart + 400ms));
+  policy.record_progress(kStart + 400ms, /*is_same_leader=*/true);
+  EXPECT_FALSE(policy.is_leader_silent(kStart + 1s, kStart + 1s));
+  EXPECT_TRUE(policy.is_leader_silent(kStart + 1s, kStart + 1s, /*is_outage=*/true));
+}
+
 }  // namespace
 }  // namespace buddy
