@@ -6,6 +6,8 @@ namespace buddy {
 namespace {
 
 constexpr Duration kAnnouncementInterval = 1s;
+// One burst to thousands of connections would delay the packets to etcd behind it.
+constexpr Duration kMinAnnouncementSliceInterval = 20ms;
 constexpr size_t kMaxConnectionCount = 200'000;
 constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
@@ -15,7 +17,7 @@ ConnectionTable::ConnectionTable(Runtime& runtime, const Credential& credential,
     : runtime_(runtime),
       credential_(credential),
       handlers_(std::move(handlers)),
-      announcement_timer_(runtime.create_timer([this] { announce_leadership(); })),
+      announcement_timer_(runtime.create_timer([this] { repeat_announcement(); })),
       close_timer_(runtime.create_timer([this] { report_closed_connections(); })) {
   announcement_timer_->start(kAnnouncementInterval);
 }
@@ -31,7 +33,7 @@ Result<> ConnectionTable::listen(const std::string& address) {
 void ConnectionTable::set_leadership(bool is_leader, uint64_t term) {
   leadership_.set_is_leader(is_leader);
   leadership_.set_term(term);
-  announce_leadership();
+  for (const auto& [id, channel] : channels_) announce_leadership(*channel);
 }
 
 void ConnectionTable::send_message(ConnectionId id, FrameType type,
@@ -64,11 +66,24 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
        .on_closed = [this, id](const Error& error) { close(id, error.message); }});
 }
 
-void ConnectionTable::announce_leadership() {
-  for (const auto& [id, channel] : channels_) {
-    if (channel->is_ready()) channel->send_message(FrameType::kLeadership, leadership_);
+void ConnectionTable::announce_leadership(Channel& channel) {
+  if (channel.is_ready()) channel.send_message(FrameType::kLeadership, leadership_);
+}
+
+// The position in the round follows the clock, so that late timers do not lengthen the round.
+void ConnectionTable::repeat_announcement() {
+  const MonotonicTime now = runtime_.get_time();
+  const Duration interval_per_channel =
+      kAnnouncementInterval / std::max<size_t>(channels_.size(), 1);
+  announcement_time_ = std::max(announcement_time_, now - kAnnouncementInterval);
+  for (; announcement_time_ <= now && channels_.size() > 0;
+       announcement_time_ += interval_per_channel) {
+    auto entry = channels_.upper_bound(last_announced_id_);
+    if (entry == channels_.end()) entry = channels_.begin();
+    last_announced_id_ = entry->first;
+    announce_leadership(*entry->second);
   }
-  announcement_timer_->start(kAnnouncementInterval);
+  announcement_timer_->start(std::max(interval_per_channel, kMinAnnouncementSliceInterval));
 }
 
 void ConnectionTable::report_closed_connections() {

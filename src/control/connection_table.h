@@ -37,7 +37,9 @@ class ConnectionTable {
 
  private:
   void accept_stream(std::unique_ptr<Stream> stream);
-  void announce_leadership();
+  void announce_leadership(Channel& channel);
+  // Announces to the next channels in turn, so that each gets one announcement per interval.
+  void repeat_announcement();
   void report_closed_connections();
 
   Runtime& runtime_;
@@ -45,6 +47,8 @@ class ConnectionTable {
   Handlers handlers_;
   proto::Leadership leadership_;
   ConnectionId last_id_{};
+  ConnectionId last_announced_id_{};
+  MonotonicTime announcement_time_{};
   IndexedMap<ConnectionId, std::unique_ptr<Channel>> channels_;
   std::vector<ConnectionId> closed_ids_;
   std::unique_ptr<Timer> announcement_timer_;
