@@ -10,6 +10,11 @@ namespace {
 constexpr Duration kRegistrationRetryDelay = 1s;
 // A new term is saved at once, a new index at most this often.
 constexpr Duration kSaveInterval = 10s;
+// The prepares of many grants finish one candidate at a time. For a while after such grants, a
+// batch waits for the other commit requests, because each message costs the leader two packets.
+constexpr int kMinGrantCountForBatchDelay = 24;
+constexpr Duration kBatchDelay = 30ms;
+constexpr Duration kBatchDelayPeriod = 1s;
 
 }  // namespace
 
@@ -36,7 +41,9 @@ uint64_t ControlSession::get_session() const {
 }
 
 proto::ServerMessage& ControlSession::get_batch() {
-  if (!batch_timer_->is_started()) batch_timer_->start(Duration::zero());
+  if (!batch_timer_->is_started()) {
+    batch_timer_->start(runtime_.get_time() < batch_delay_end_time_ ? kBatchDelay : 0s);
+  }
   return batch_;
 }
 
@@ -60,6 +67,8 @@ void ControlSession::start_session() {
   ++session_count_;
   is_refused_ = false;
   batch_.Clear();
+  batch_timer_->stop();
+  batch_delay_end_time_ = {};
   registration_timer_->stop();
   handlers_.on_session_started();
   send_registration();
@@ -108,6 +117,9 @@ void ControlSession::handle_frame(const Frame& frame) {
   }
   if (is_deposed || get_session() == 0) return;
   remember_position(message.position());
+  if (message.grants_size() >= kMinGrantCountForBatchDelay) {
+    batch_delay_end_time_ = runtime_.get_time() + kBatchDelayPeriod;
+  }
   handlers_.on_message(message);
 }
 

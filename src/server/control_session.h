@@ -31,7 +31,7 @@ class ControlSession {
   // 0 without a session, or before the first acceptance.
   uint64_t get_session() const;
 
-  // Leaves at the end of this loop iteration.
+  // Leaves at the end of this loop iteration, or 30 ms later just after many grants.
   proto::ServerMessage& get_batch();
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
@@ -66,6 +66,7 @@ class ControlSession {
   DurableRecord record_;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;
+  MonotonicTime batch_delay_end_time_{};
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> registration_timer_;
   std::unique_ptr<ControllerConnection> connection_;
