@@ -25,6 +25,8 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   // An epoch has one primary, so only the guessed buddy can change within it.
   if (epoch == epoch_ && primary != primary_->get_disk()) return;
   if (primary == DiskId{}) return;
+  // A new leader repeats every route.
+  if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk()) return;
   release_links();
   epoch_ = epoch;
   primary_ = acquire_link(primary);

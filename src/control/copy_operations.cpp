@@ -19,11 +19,13 @@ proto::CopyChange make_copy_change(VolumeId volume, const Disk& disk) {
 }  // namespace
 
 CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
-                               Placement& placement, Reconfigurator& reconfigurator)
+                               Placement& placement, Reconfigurator& reconfigurator,
+                               const RouteService& routes)
     : context_(context),
       sessions_(sessions),
       placement_(placement),
       reconfigurator_(reconfigurator),
+      routes_(routes),
       event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
       recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {}
 
@@ -67,9 +69,8 @@ bool CopyOperations::is_volume_busy(VolumeId id) const {
 }
 
 std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
-  const VolumeActivity* activity = context_.find_activity(volume.id);
-  const bool is_client_zone_known = activity != nullptr && !activity->client_zone.empty();
-  return is_client_zone_known ? activity->client_zone : volume.preferred_zone;
+  const std::string_view client_zone = routes_.get_client_zone(volume.id);
+  return client_zone.empty() ? volume.preferred_zone : client_zone;
 }
 
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {

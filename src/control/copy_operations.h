@@ -13,13 +13,14 @@
 
 #include "control/reconfigurator.h"
 #include "control/recovery_planner.h"
+#include "control/route_service.h"
 
 namespace buddy {
 
 class CopyOperations final : public RecoveryContext {
  public:
   CopyOperations(LeaderContext& context, ServerSessions& sessions, Placement& placement,
-                 Reconfigurator& reconfigurator);
+                 Reconfigurator& reconfigurator, const RouteService& routes);
 
   // Call it before any other method.
   void set_planner(RecoveryPlanner& planner) { planner_ = &planner; }
@@ -78,6 +79,7 @@ class CopyOperations final : public RecoveryContext {
   ServerSessions& sessions_;
   Placement& placement_;
   Reconfigurator& reconfigurator_;
+  const RouteService& routes_;
   RecoveryPlanner* planner_ = nullptr;
 
   std::map<FillKey, Fill> fills_;

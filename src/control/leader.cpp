@@ -1,5 +1,8 @@
 #include "control/leader.h"
 
+#include "common/log.h"
+#include "control/prefetch.h"
+
 namespace buddy {
 namespace {
 
@@ -7,6 +10,7 @@ namespace {
 constexpr Duration kSettingsDelay = 200ms;
 constexpr Duration kProgressInterval = 250ms;
 constexpr size_t kPositionsPerInterval = 500;
+constexpr uint64_t kMinLoggedRequestCount = 1000;
 
 }  // namespace
 
@@ -18,8 +22,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       placement_(context_),
       registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
       reconfigurator_(context_, sessions_, placement_),
-      copies_(context_, sessions_, placement_, reconfigurator_),
       routes_(context_),
+      copies_(context_, sessions_, placement_, reconfigurator_, routes_),
       confirmer_(context_),
       creator_(context_, placement_),
       admin_(context_, placement_, registrar_, creator_, queries),
@@ -79,7 +83,13 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     routes_.announce_address(context_.get_disk(disk));
   }
   for (const DiskId disk : changes.disks) planner_->on_disk_changed(disk);
-  for (const StateChanges::ChangedVolume& change : changes.volumes) handle_volume_change(change);
+  for (size_t index = 0; index < changes.volumes.size(); ++index) {
+    prefetch_group(index, changes.volumes.size(), [&](size_t next_index) {
+      prefetch_object(context_.state.volumes.find(changes.volumes[next_index].id));
+      routes_.prefetch_subscribers(changes.volumes[next_index].id);
+    });
+    handle_volume_change(changes.volumes[index]);
+  }
   if (changes.are_settings_changed) planner_->on_settings_changed();
   // A primary should learn of its epoch before its clients do.
   sessions_.flush_outboxes();
@@ -93,7 +103,13 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
   }
   if (volume != nullptr) {
     sessions_.send_view(context_.get_disk(volume->primary), change.id, volume);
-    sessions_.send_view(context_.get_disk(volume->buddy), change.id, volume);
+    // Each proposer has several new buddies, so their views would be most of a failover's packets.
+    const Disk& buddy = context_.get_disk(volume->buddy);
+    if (change.is_buddy_empty) {
+      sessions_.send_deferred_view(buddy, *volume);
+    } else {
+      sessions_.send_view(buddy, change.id, volume);
+    }
   } else {
     copies_.handle_deleted_volume(change.id,
                                   {change.former_disks.data(), change.former_disks.size()});
@@ -134,8 +150,21 @@ void Leader::send_settings(const Disk& disk) {
   *sessions_.get_outbox(disk).mutable_settings() = std::move(settings);
 }
 
+void Leader::log_reconfiguration_counts() {
+  const proto::ControlStatus& counts = context_.counts;
+  const uint64_t request_count = counts.partner_request_count() + counts.commit_count();
+  if (request_count - std::exchange(previous_request_count_, request_count) <
+      kMinLoggedRequestCount)
+    return;
+  log_event(LogLevel::kInfo, "mass_reconfiguration",
+            "requests={} grants={} refusals={} commits={} route_lookups={} appends={}",
+            counts.partner_request_count(), counts.grant_count(), counts.refusal_count(),
+            counts.commit_count(), counts.route_lookup_count(), counts.append_count());
+}
+
 void Leader::record_progress() {
   progress_timer_->start(kProgressInterval);
+  log_reconfiguration_counts();
   if (context_.queue.get_record_count() > 1) return;
   proto::LogEntry entry;
   *entry.mutable_add_counters() = traffic_.take_counters();

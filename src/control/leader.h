@@ -31,6 +31,8 @@ class Leader {
   void schedule_settings_update();
   // Sends ServerSettings unless the session already has the same.
   void send_settings(const Disk& disk);
+  // Logs the term's totals if many requests have arrived since the last call.
+  void log_reconfiguration_counts();
   // Records the cumulative counters, and the heartbeat positions of some of the disks.
   void record_progress();
 
@@ -40,8 +42,8 @@ class Leader {
   Placement placement_;
   Registrar registrar_;
   Reconfigurator reconfigurator_;
-  CopyOperations copies_;
   RouteService routes_;
+  CopyOperations copies_;
   VolumeConfirmer confirmer_;
   VolumeCreator creator_;
   AdminService admin_;
@@ -50,6 +52,7 @@ class Leader {
   QueryService::LeaderSources query_sources_;
 
   std::vector<std::string> sent_settings_;  // Serialized, by Disk::index.
+  uint64_t previous_request_count_ = 0;
   size_t position_cursor_ = 0;
   std::unique_ptr<Timer> settings_timer_;
   std::unique_ptr<Timer> progress_timer_;

@@ -1,6 +1,7 @@
 #include "control/leader_context.h"
 
 #include "common/check.h"
+#include "control/prefetch.h"
 
 namespace buddy {
 namespace {
@@ -8,15 +9,6 @@ namespace {
 constexpr Duration kGrantLifetime = 10s;
 constexpr int kTokenCapacity = 10;
 constexpr Duration kTokenInterval = 60s;
-constexpr size_t kCacheLineBytes = 64;
-
-template <typename Object>
-void prefetch_object(const Object* object) {
-  if (object == nullptr) return;
-  for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(object) + offset);
-  }
-}
 
 }  // namespace
 

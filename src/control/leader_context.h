@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "control/heartbeat_monitor.h"
 #include "control/replicated_log.h"
@@ -41,9 +42,6 @@ struct VolumeActivity {
   MonotonicTime yield_reset_time{};
   // The token bucket, as the time at which it is full again.
   MonotonicTime bucket_full_time{};
-  bool lacks_candidate = false;
-  // The zone that the volume's longest-subscribed client has announced.
-  std::string client_zone;
 };
 
 // The effect of queued changes on a disk.
@@ -68,7 +66,10 @@ class LeaderContext {
   VolumeActivity& get_activity(VolumeId volume) { return volume_activities_[volume]; }
   DiskActivity& get_activity(const Disk& disk);
   const VolumeActivity* find_activity(VolumeId volume) const;
-  void erase_activity(VolumeId volume) { volume_activities_.erase(volume); }
+  void erase_activity(VolumeId volume) {
+    volume_activities_.erase(volume);
+    volumes_without_candidate.erase(volume);
+  }
   // Call for a whole batch before handling it, so that its cache misses overlap.
   void prefetch_volume(VolumeId volume) const;
 
@@ -97,6 +98,8 @@ class LeaderContext {
   HeartbeatMonitor& monitor;
   ConnectionTable& connections;
   proto::ControlStatus counts;
+  // Those whose last request for a new buddy found no disk.
+  boost::unordered_flat_set<VolumeId> volumes_without_candidate;
 
  private:
   uint64_t epoch_counter_ = 0;

@@ -228,9 +228,9 @@ Reconfigurator::Decision Reconfigurator::choose_replacement(const Proposal& prop
       volume, proposer, [&proposal](const Disk& disk) { return !proposal.is_excluded(disk); });
   if (candidate == nullptr) candidate = choose_retained_copy(proposal, /*is_last_resort=*/true);
   if (candidate == nullptr) candidate = choose_slow_disk(proposal);
-  context_.get_activity(volume.id).lacks_candidate = candidate == nullptr;
-  if (candidate == nullptr) return tl::unexpected(kNoCandidateRetryDelay);
-  return candidate;
+  if (candidate != nullptr) return candidate;
+  context_.volumes_without_candidate.insert(volume.id);
+  return tl::unexpected(kNoCandidateRetryDelay);
 }
 
 const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool is_last_resort) {
@@ -336,9 +336,8 @@ void Reconfigurator::issue_grant(const Proposal& proposal, const Disk& candidate
     grant.hold_end_time = previous->hold_end_time;
     grant.is_contested = true;
   }
-  VolumeActivity& activity = context_.get_activity(proposal.volume.id);
-  activity.grant = grant;
-  activity.lacks_candidate = false;
+  context_.get_activity(proposal.volume.id).grant = grant;
+  context_.volumes_without_candidate.erase(proposal.volume.id);
   context_.counts.set_grant_count(context_.counts.grant_count() + 1);
   log_event(LogLevel::kDebug, "epoch_granted", "volume={} epoch={} proposer={} candidate={}",
             proposal.volume.id, grant.epoch, grant.proposer->server->name, candidate.server->name);

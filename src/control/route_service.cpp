@@ -1,5 +1,6 @@
 #include "control/route_service.h"
 
+#include "control/prefetch.h"
 #include "control/validation.h"
 
 namespace buddy {
@@ -7,11 +8,19 @@ namespace {
 
 constexpr int kMaxRoutesPerMessage = 10'000;
 constexpr int kNamePageSize = 1000;
+// After a push of many routes to many sessions, the next one waits, so that a failover does not
+// send a packet to every client for every log record.
+constexpr Duration kPushIntervalPerSession = 500us;
+constexpr Duration kPushIntervalPerRoute = 40us;
+constexpr Duration kMaxPushInterval = 100ms;
 
 }  // namespace
 
 RouteService::RouteService(LeaderContext& context)
-    : context_(context), flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })) {}
+    : context_(context), flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })) {
+  // Every client subscribes again during the failovers that follow a takeover.
+  subscribers_.reserve(context.state.volumes.size());
+}
 
 void RouteService::handle_request(ConnectionId connection, const proto::RouteRequest& request) {
   const ClusterState& state = context_.state;
@@ -23,7 +32,11 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   for (const std::string& name : request.names()) {
     if (!answer_lookup(session, name)) confirm_unknown_name(connection, name);
   }
-  for (const uint64_t id : request.volumes()) {
+  for (int index = 0; index < request.volumes_size(); ++index) {
+    prefetch_group(index, request.volumes_size(), [&](int next_index) {
+      prefetch_object(state.volumes.find(VolumeId{request.volumes(next_index)}));
+    });
+    const uint64_t id = request.volumes(index);
     if (const Volume* volume = state.volumes.find(VolumeId{id})) {
       subscribe(session, volume->id);
       add_route(session, *volume, /*includes_name=*/false);
@@ -66,6 +79,7 @@ void RouteService::handle_closed_connection(ConnectionId connection) {
 void RouteService::push_route(VolumeId id, const Volume* volume) {
   const auto entry = subscribers_.find(id);
   if (entry == subscribers_.end()) return;
+  ++unpushed_route_count_;
   for (Session* session : entry->second) {
     if (volume != nullptr) {
       add_route(*session, *volume, /*includes_name=*/false);
@@ -84,6 +98,17 @@ void RouteService::announce_address(const Disk& disk) {
   }
 }
 
+std::string_view RouteService::get_client_zone(VolumeId volume) const {
+  const auto entry = subscribers_.find(volume);
+  return entry == subscribers_.end() ? std::string_view() : entry->second.front()->zone;
+}
+
+void RouteService::prefetch_subscribers(VolumeId volume) const {
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    prefetch_object(&*entry);
+  }
+}
+
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
   const proto::RouteUpdate& outbox = session.outbox;
   if (outbox.routes_size() + outbox.unknown_names_size() + outbox.deleted_volumes_size() >=
@@ -91,23 +116,20 @@ proto::RouteUpdate& RouteService::get_outbox(Session& session) {
     flush_outbox(session);
   }
   if (!std::exchange(session.is_listed, true)) {
-    if (pending_connections_.empty()) flush_timer_->start(0s);
+    if (pending_connections_.empty())
+      flush_timer_->start(std::max<Duration>(next_push_time_ - context_.runtime.get_time(), 0s));
     pending_connections_.push_back(session.connection);
   }
   return session.outbox;
 }
 
 void RouteService::subscribe(Session& session, VolumeId volume) {
-  if (!session.volumes.insert(volume).second) return;
-  auto& subscribers = subscribers_[volume];
-  subscribers.push_back(&session);
-  context_.get_activity(volume).client_zone = subscribers.front()->zone;
+  if (session.volumes.insert(volume).second) subscribers_[volume].push_back(&session);
 }
 
 void RouteService::remove_subscriber(Session& session, VolumeId volume) {
   auto& subscribers = subscribers_[volume];
   subscribers.erase(std::ranges::find(subscribers, &session));
-  context_.get_activity(volume).client_zone = subscribers.empty() ? "" : subscribers.front()->zone;
   if (subscribers.empty()) subscribers_.erase(volume);
 }
 
@@ -142,6 +164,11 @@ void RouteService::flush_outbox(Session& session) {
 }
 
 void RouteService::flush_outboxes() {
+  next_push_time_ =
+      context_.runtime.get_time() +
+      std::min<Duration>({kPushIntervalPerSession * pending_connections_.size(),
+                          kPushIntervalPerRoute * std::exchange(unpushed_route_count_, 0),
+                          kMaxPushInterval});
   for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
     const auto entry = sessions_.find(connection);
     if (entry != sessions_.end()) flush_outbox(entry->second);

@@ -22,6 +22,9 @@ class RouteService {
   // `volume` is null if it has been deleted.
   void push_route(VolumeId id, const Volume* volume);
   void announce_address(const Disk& disk);
+  // The zone that the volume's longest-subscribed client has announced, or an empty one.
+  std::string_view get_client_zone(VolumeId volume) const;
+  void prefetch_subscribers(VolumeId volume) const;
 
  private:
   struct Session {
@@ -48,6 +51,8 @@ class RouteService {
   std::map<ConnectionId, Session> sessions_;
   boost::unordered_flat_map<VolumeId, boost::container::small_vector<Session*, 1>> subscribers_;
   std::vector<ConnectionId> pending_connections_;
+  size_t unpushed_route_count_ = 0;
+  MonotonicTime next_push_time_{};
   std::unique_ptr<Timer> flush_timer_;
 };
 

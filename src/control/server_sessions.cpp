@@ -5,6 +5,10 @@ namespace {
 
 // Keeps a message far below the frame limit.
 constexpr int kMaxViewsPerMessage = 10'000;
+// A round over all sessions takes 0.8 s at most, well within a buddy's wait for its commit.
+constexpr Duration kDeferredFlushInterval = 20ms;
+constexpr size_t kDeferredFlushesPerRound = 40;
+constexpr size_t kMinDeferredFlushCount = 20;
 constexpr size_t kPacedViewCount = 2000;
 constexpr Duration kPacedViewInterval = 5ms;
 // In a large cluster, the paced views wait until the failovers after a takeover have committed.
@@ -16,6 +20,7 @@ constexpr Duration kMaxPacedViewDelay = 1500ms;
 ServerSessions::ServerSessions(LeaderContext& context)
     : context_(context),
       flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
+      deferred_timer_(context.runtime.create_timer([this] { flush_deferred_outboxes(); })),
       view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
 
 ServerSessions::~ServerSessions() {
@@ -88,9 +93,26 @@ void ServerSessions::announce_address(const Disk& disk) {
 
 void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume* volume) {
   if (!has_session(recipient) || (volume != nullptr && volume->is_unconfirmed)) return;
-  proto::ControllerMessage& outbox = get_outbox(recipient);
-  if (outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(*sessions_[recipient.index]);
-  proto::VolumeView& view = *outbox.add_views();
+  get_outbox(recipient);
+  add_view(*sessions_[recipient.index], recipient.id, id, volume);
+}
+
+void ServerSessions::send_deferred_view(const Disk& recipient, const Volume& volume) {
+  if (!has_session(recipient) || volume.is_unconfirmed) return;
+  Session& session = *sessions_[recipient.index];
+  add_view(session, recipient.id, volume.id, &volume);
+  if (std::exchange(session.is_deferred, true)) return;
+  deferred_indexes_.push_back(recipient.index);
+  if (!deferred_timer_->is_started()) deferred_timer_->start(kDeferredFlushInterval);
+}
+
+void ServerSessions::add_view(Session& session, DiskId recipient, VolumeId id,
+                              const Volume* volume) {
+  if (session.outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(session);
+  const auto add_named_disk = [&](DiskId disk) {
+    session.addresses.add_address(context_.get_disk(disk), session.outbox);
+  };
+  proto::VolumeView& view = *session.outbox.add_views();
   view.set_volume(to_integer(id));
   if (volume == nullptr) return;
 
@@ -100,14 +122,14 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
   view.set_is_primary_complete(volume->is_complete(volume->primary));
   view.set_is_buddy_complete(volume->is_complete(volume->buddy));
   view.set_size_bytes(volume->size_bytes);
-  view.set_is_partner_lost(volume->is_member(recipient.id) &&
-                           volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
-  add_address(recipient, volume->primary);
-  add_address(recipient, volume->buddy);
+  view.set_is_partner_lost(volume->is_member(recipient) &&
+                           volume->find_copy(volume->get_other_member(recipient)) == nullptr);
+  add_named_disk(volume->primary);
+  add_named_disk(volume->buddy);
   for (const Copy& copy : volume->copies) {
     if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
     view.add_retained(to_integer(copy.disk));
-    add_address(recipient, copy.disk);
+    add_named_disk(copy.disk);
   }
 }
 
@@ -123,6 +145,19 @@ void ServerSessions::flush_outbox(Session& session) {
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
                                     session.outbox);
   session.outbox.Clear();
+}
+
+void ServerSessions::flush_deferred_outboxes() {
+  size_t count =
+      std::max(kMinDeferredFlushCount, disks_by_connection_.size() / kDeferredFlushesPerRound);
+  for (; count > 0 && !deferred_indexes_.empty(); --count) {
+    Session* session = sessions_[deferred_indexes_.front()].get();
+    deferred_indexes_.pop_front();
+    if (session == nullptr) continue;
+    session->is_deferred = false;
+    if (!session->outbox.views().empty()) flush_outbox(*session);
+  }
+  if (!deferred_indexes_.empty()) deferred_timer_->start(kDeferredFlushInterval);
 }
 
 size_t ServerSessions::send_membership_views(const Disk& disk) {

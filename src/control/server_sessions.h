@@ -34,6 +34,9 @@ class ServerSessions {
 
   // Does nothing without a session. `volume` is null if it has been deleted.
   void send_view(const Disk& recipient, VolumeId id, const Volume* volume);
+  // The same, for a view that nothing waits for. It joins the session's next message, and
+  // otherwise leaves within about a second.
+  void send_deferred_view(const Disk& recipient, const Volume& volume);
   void flush_outboxes();
 
  private:
@@ -41,11 +44,14 @@ class ServerSessions {
     ConnectionId connection{};
     AddressTracker addresses;
     proto::ControllerMessage outbox;
-    bool is_listed = false;  // In pending_indexes_.
+    bool is_listed = false;    // In pending_indexes_.
+    bool is_deferred = false;  // In deferred_indexes_.
     bool needs_views = false;
   };
 
+  void add_view(Session& session, DiskId recipient, VolumeId id, const Volume* volume);
   void flush_outbox(Session& session);
+  void flush_deferred_outboxes();
   size_t send_membership_views(const Disk& disk);
   void send_paced_views();
 
@@ -53,8 +59,10 @@ class ServerSessions {
   std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
   IndexedMap<ConnectionId, const Disk*> disks_by_connection_;
   std::vector<uint32_t> pending_indexes_;
+  std::deque<uint32_t> deferred_indexes_;
   std::deque<const Disk*> view_queue_;
   std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> deferred_timer_;
   std::unique_ptr<Timer> view_timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "control/prefetch.h"
 #include "control/settings.h"
 #include "rpc/range_codec.h"
 
@@ -148,6 +149,9 @@ Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
     return make_error(ErrorCode::kDamaged, "a batch of {} commits has unequal arrays", count);
   }
   for (int index = 0; index < count; ++index) {
+    prefetch_group(index, count, [&](int next_index) {
+      prefetch_object(state_.volumes.find(VolumeId{batch.volumes(next_index)}));
+    });
     Disk* primary = find_disk(batch.primaries(index));
     Disk* buddy = find_disk(batch.buddies(index));
     if (primary == nullptr || buddy == nullptr) return make_disk_index_error(batch.volumes(index));
@@ -172,6 +176,8 @@ void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& prima
       erase_copy(volume, replaced);
     }
   }
+  changes_.volumes.back().is_buddy_empty =
+      volume.has_started() && volume.find_copy(buddy.id) == nullptr;
   if (!buddy.is_lost) get_or_add_copy(volume, buddy).keep_through = 0;
   add_coverage(volume, buddy, {{start_sequence, kMaxSequence}});
   set_primary(volume, primary.id);

@@ -25,6 +25,8 @@ struct StateChanges {
     // A replaced member, or every disk that held a deleted volume.
     boost::container::small_vector<DiskId, 2> former_disks;
     bool is_route_changed = false;
+    // A commit has added a buddy that held no copy.
+    bool is_buddy_empty = false;
   };
 
   std::vector<ChangedVolume> volumes;

@@ -117,8 +117,7 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
 VolumeHealth QueryService::get_health(const Volume& volume) const {
   const VolumeHealth health = assess_volume(state_, monitor_, volume, false);
   if (health.state != proto::VOLUME_UNAVAILABLE || leader_ == nullptr) return health;
-  const VolumeActivity* activity = leader_->context.find_activity(volume.id);
-  if (activity == nullptr || !activity->lacks_candidate) return health;
+  if (!leader_->context.volumes_without_candidate.contains(volume.id)) return health;
   return assess_volume(state_, monitor_, volume, true);
 }
 
