@@ -14,6 +14,7 @@
 
 #include "common/identifiers.h"
 #include "common/sequence_ranges.h"
+#include "control/control_log.pb.h"
 #include "control/indexed_map.h"
 #include "rpc/admin.pb.h"
 
@@ -142,8 +143,10 @@ struct ClusterState {
   std::vector<std::string> zone_names;
   std::vector<std::string> rack_names;
 
-  // The latest administrative requests that changed the state, oldest first.
-  std::deque<uint64_t> applied_request_ids;
+  // The latest administrative changes, oldest first.
+  std::deque<proto::RecordedRequest> recent_requests;
+  // The highest ticket_number that has left recent_requests.
+  uint64_t expired_ticket_number = 0;
 
   bool is_same_server(DiskId first, DiskId second) const {
     return disks.find(first)->server == disks.find(second)->server;

@@ -95,6 +95,7 @@ TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLos
   ASSERT_EQ(
       call("set_server_mode <name: '{}' mode: MODE_REMOVED>", buddy.host.get_name()).error_code(),
       0U);
+  world.run_for(10ms);
   EXPECT_TRUE(primary.views.at(1).is_partner_lost());
   const proto::Grant grant = request_grant(primary, "is_restarted: true");
   EXPECT_FALSE(grant.is_other_member());
@@ -163,6 +164,7 @@ TEST_F(ReconfigurationTest, TokenBucketLimitsReplacementsOfSlowMember) {
 TEST_F(ReconfigurationTest, WaitPolicyRefusesReplacement) {
   call("update_settings <recovery_policy: POLICY_WAIT_FOR_BUDDY server_wait_seconds: 3>");
   buddy.stop();
+  world.run_for(10ms);
   EXPECT_EQ(request_grant(primary).epoch(), 0U);
   world.run_for(3s);
   EXPECT_NE(request_grant(primary).epoch(), 0U);

@@ -141,7 +141,7 @@ Result<> Registrar::register_new_disk(ConnectionId connection,
       retire_disk(old_disk, {}, "a new disk has registered under its name");
     }
     if (server->second.mode == proto::MODE_REMOVED) {
-      set_server_mode(server->second, proto::MODE_ACTIVE, 0);
+      set_server_mode(server->second, proto::MODE_ACTIVE, {});
     }
   }
   record_process(connection, message);
@@ -218,9 +218,7 @@ void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std
 }
 
 void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mode,
-                                uint64_t request_id) {
-  proto::LogEntry entry;
-  entry.set_request_id(request_id);
+                                proto::LogEntry entry) {
   entry.mutable_set_server_mode()->set_name(server.name);
   entry.mutable_set_server_mode()->set_mode(mode);
   entry.mutable_set_server_mode()->set_is_replaceable(

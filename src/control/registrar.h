@@ -27,8 +27,8 @@ class Registrar {
   void retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat);
   void handle_closed_connection(ConnectionId connection);
 
-  // Queues a change of mode. MODE_REMOVED retires the server's disks.
-  void set_server_mode(const ServerRecord& server, proto::ServerMode mode, uint64_t request_id);
+  // Queues a change of mode. MODE_REMOVED retires the server's disks. `entry` has no change yet.
+  void set_server_mode(const ServerRecord& server, proto::ServerMode mode, proto::LogEntry entry);
   bool has_pending_change(const std::string& server_name) const {
     return pending_counts_.contains(server_name);
   }

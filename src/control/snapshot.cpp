@@ -26,7 +26,8 @@ proto::HistoryEntry encode_history(const ClusterState& state) {
     term_entry->set_nonce(record.nonce);
     term_entry->set_first_index(record.first_index);
   }
-  for (const uint64_t id : state.applied_request_ids) entry.add_applied_request_ids(id);
+  for (const auto& request : state.recent_requests) *entry.add_recent_requests() = request;
+  entry.set_expired_ticket_number(state.expired_ticket_number);
   return entry;
 }
 

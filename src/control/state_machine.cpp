@@ -10,12 +10,21 @@ namespace buddy {
 namespace {
 
 constexpr size_t kMaxRecentTermCount = 1024;
-constexpr size_t kMaxAppliedRequestCount = 4096;
+constexpr size_t kMaxRecentRequestCount = 4096;
 
 uint32_t intern_name(std::vector<std::string>& names, const std::string& name) {
   const auto index = static_cast<size_t>(std::ranges::find(names, name) - names.begin());
   if (index == names.size()) names.push_back(name);
   return static_cast<uint32_t>(index);
+}
+
+void add_recent_request(ClusterState& state, const proto::RecordedRequest& request) {
+  auto& requests = state.recent_requests;
+  requests.push_back(request);
+  if (requests.size() <= kMaxRecentRequestCount) return;
+  state.expired_ticket_number =
+      std::max(state.expired_ticket_number, requests.front().ticket_number());
+  requests.pop_front();
 }
 
 auto make_disk_index_error(uint64_t volume) {
@@ -76,10 +85,7 @@ Result<> StateMachine::apply_entries(const proto::LogRecord& record) {
   }
   for (const proto::LogEntry& entry : record.entries()) {
     RETURN_IF_ERROR(apply_entry(entry));
-    if (entry.request_id() == 0) continue;
-    auto& request_ids = state_.applied_request_ids;
-    request_ids.push_back(entry.request_id());
-    if (request_ids.size() > kMaxAppliedRequestCount) request_ids.pop_front();
+    if (entry.request().id() != 0) add_recent_request(state_, entry.request());
   }
   const int position_count = std::min(record.positions_size(), record.position_disks_size());
   for (int index = 0; index < position_count; ++index) {
@@ -343,8 +349,8 @@ void StateMachine::put_history(const proto::HistoryEntry& entry) {
     state_.recent_terms[term.term()] = {term.nonce(), term.first_index()};
     state_.term = std::max(state_.term, term.term());
   }
-  state_.applied_request_ids.assign(entry.applied_request_ids().begin(),
-                                    entry.applied_request_ids().end());
+  state_.recent_requests.assign(entry.recent_requests().begin(), entry.recent_requests().end());
+  state_.expired_ticket_number = entry.expired_ticket_number();
 }
 
 void StateMachine::clear_cluster() {

@@ -22,7 +22,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : Deployment(std::move(options)),
       reply_checker_(*this),
       budget_checker_(*this),
-      stall_checker_(*this) {
+      stall_checker_(*this),
+      volume_set_checker_(*this) {
   get_frame_monitor().add_observer([this](const ObservedFrame& frame) { handle_frame(frame); });
   add_state_observer([this] { handle_state_change(); });
   const size_t disk_count = get_options().server_count * get_options().loop_count;
@@ -200,6 +201,10 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
     run_for(kConvergencePollInterval);
   }
   get_observations().record_result(check_convergence(*this));
+  // Another client's attach would compete with the final requests.
+  if (!run_until([this] { return !has_unfinished_attach(); })) {
+    get_observations().record_result(make_violation("convergence: an attach never finishes"));
+  }
   for (const auto& [name, volume] : std::map(get_state().volume_ids)) {
     // The client learns only from a request that an earlier attach has fenced it.
     Result<> result = execute_io(volume, VolumeHistory::Kind::kRead, 0, 1);
@@ -212,6 +217,13 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   run_for(kWatermarkDelay);
   check_all_copies();
   return get_verdict();
+}
+
+bool SimulatedCluster::has_unfinished_attach() {
+  return std::ranges::any_of(get_clients(), [](const SimulatedClient& client) {
+    return std::ranges::any_of(client.get_attachments(),
+                               [](const auto& entry) { return !entry.second.handle; });
+  });
 }
 
 void SimulatedCluster::handle_frame(const ObservedFrame& frame) {

@@ -6,6 +6,7 @@
 #include "simulator/checkers/budget_checker.h"
 #include "simulator/checkers/reply_checker.h"
 #include "simulator/checkers/stall_checker.h"
+#include "simulator/checkers/volume_set_checker.h"
 #include "simulator/cluster/deployment.h"
 #include "simulator/cluster/protocol_step.h"
 
@@ -47,6 +48,8 @@ class SimulatedCluster : public Deployment {
   const Volume& get_volume(VolumeId volume) const;
   ServerPair get_pair(VolumeId volume);
   bool is_synchronized(VolumeId volume) const;
+
+  bool has_unfinished_attach();
 
   // These attach the client by force if it is not attached. The checkers verify what a read
   // returns.
@@ -90,6 +93,7 @@ class SimulatedCluster : public Deployment {
   ReplyChecker reply_checker_;
   BudgetChecker budget_checker_;
   StallChecker stall_checker_;
+  VolumeSetChecker volume_set_checker_;
   double record_sample_probability_ = 1;
   std::map<VolumeId, std::string> volume_descriptions_;
   std::vector<StepTrigger> triggers_;

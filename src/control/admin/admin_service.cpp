@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/quantities.h"
+#include "control/admin/request_ticket.h"
 #include "control/last_copy_check.h"
 #include "control/settings.h"
 #include "control/validation.h"
@@ -18,20 +19,9 @@ constexpr Duration kRetryInterval = 5ms;
 constexpr size_t kBackupChunkBytes = 4 * kMiB;
 constexpr size_t kMaxBackupCount = 4;
 
-// The volume that the request changes, or null.
-const std::string* get_changed_volume_name(const Request& request) {
-  if (request.has_resize_volume()) return &request.resize_volume().name();
-  if (request.has_set_volume_limits()) return &request.set_volume_limits().name();
-  return request.has_delete_volume() ? &request.delete_volume().name() : nullptr;
-}
-
-bool is_cluster_change(const Request& request) {
-  return request.has_set_server_mode() || request.update_settings().ByteSizeLong() != 0;
-}
-
 proto::LogEntry make_entry(const Request& request) {
   proto::LogEntry entry;
-  entry.set_request_id(request.request_id());
+  *entry.mutable_request() = make_request_record(request);
   return entry;
 }
 
@@ -67,9 +57,7 @@ void AdminService::execute_waiting_calls() {
   if (context_.log.is_leadership_confirmed()) {
     waiting_calls_.remove_if([this](const Call& call) {
       if (must_wait(call.request)) return false;
-      if (const Result<> result = execute_call(call); !result) {
-        send_admin_result(context_.connections, call.connection, call.request.request_id(), result);
-      }
+      if (const Result<> result = execute_call(call); !result) send_result(call, result);
       waiting_bytes_ -= call.size_bytes;
       return true;
     });
@@ -78,6 +66,8 @@ void AdminService::execute_waiting_calls() {
 }
 
 bool AdminService::must_wait(const Request& request) const {
+  if (!request.has_ticket()) return false;
+  if (pending_request_ids_.contains(request.request_id())) return true;
   if (request.has_create_volumes()) {
     return context_.queue.get_record_count() >= kMaxQueuedRecordCount;
   }
@@ -90,40 +80,65 @@ bool AdminService::must_wait(const Request& request) const {
 
 Result<> AdminService::execute_call(const Call& call) {
   const Request& request = call.request;
-  const ClusterState& state = context_.state;
   if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
-  const bool is_applied = std::ranges::count(state.applied_request_ids, request.request_id()) != 0;
-  if (request.has_restore_backup() && !is_applied) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the control log already holds cluster {:016x}: a restore needs an empty log",
-                      state.cluster_id);
-  }
-  if (request.has_create_volumes()) {
-    return creator_.create_volumes(
-        request.request_id(), request.create_volumes(),
-        [this, connection = call.connection, id = request.request_id()](const Result<>& result) {
-          send_admin_result(context_.connections, connection, id, result);
-        });
-  }
-  if (request.has_read_backup()) {
+  if (needs_ticket(request)) return execute_change(call);
+  if (request.has_restore_backup()) {
+    if (!is_request_applied(context_.state, request.request_id())) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the control log already holds cluster {:016x}: a restore needs an empty log",
+          context_.state.cluster_id);
+    }
+    send_result(call, {});
+  } else if (request.has_read_backup()) {
     read_backup(call);
-  } else if (is_applied) {
-    send_change_reply(call);
-  } else if (get_changed_volume_name(request) == nullptr && !is_cluster_change(request)) {
+  } else {
     context_.connections.send_message(call.connection, FrameType::kAdminReply,
                                       queries_.execute(request));
+  }
+  return {};
+}
+
+Result<> AdminService::execute_change(const Call& call) {
+  const Request& request = call.request;
+  if (!request.has_ticket()) {
+    send_ticket(call);
+  } else if (is_request_applied(context_.state, request.request_id())) {
+    send_change_reply(call);
   } else {
-    RETURN_IF_ERROR(queue_change(request));
+    RETURN_IF_ERROR(check_ticket(context_.state, request));
+    const Result<> result = queue_change(request);
+    if (!result) context_.queue.add_entry(make_refusal_entry(request, result.error()));
+    pending_request_ids_.insert(request.request_id());
     if (is_cluster_change(request)) has_pending_cluster_change_ = true;
-    context_.queue.call_when_applied([this, call] {
+    context_.queue.call_when_applied([this, call, result] {
+      pending_request_ids_.erase(call.request.request_id());
       if (is_cluster_change(call.request)) has_pending_cluster_change_ = false;
+      if (!result) return send_result(call, result);
       send_change_reply(call);
     });
   }
   return {};
 }
 
+void AdminService::send_ticket(const Call& call) {
+  proto::AdminReply reply;
+  reply.set_request_id(call.request.request_id());
+  reply.set_error_code(static_cast<uint32_t>(ErrorCode::kFailedPrecondition));
+  reply.set_error_message("the change has no ticket: use the buddy command of this version");
+  reply.mutable_ticket()->set_number(to_integer(make_epoch(context_.state.term, ++ticket_count_)));
+  reply.mutable_ticket()->set_last_volume_id(to_integer(context_.state.last_volume_id));
+  context_.connections.send_message(call.connection, FrameType::kAdminReply, reply);
+}
+
+void AdminService::send_result(const Call& call, const Result<>& result) {
+  send_admin_result(context_.connections, call.connection, call.request.request_id(), result);
+}
+
 Result<> AdminService::queue_change(const Request& request) {
+  if (request.has_create_volumes()) {
+    return creator_.create_volumes(make_request_record(request), request.create_volumes());
+  }
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_delete_volume()) return delete_volume(request);
@@ -208,7 +223,7 @@ Result<> AdminService::set_server_mode(const Request& request) {
   }
   log_event(LogLevel::kInfo, "server_mode_changed", "server={} mode={} is_forced={}", server.name,
             proto::ServerMode_Name(change.mode()), change.is_forced());
-  registrar_.set_server_mode(server, change.mode(), request.request_id());
+  registrar_.set_server_mode(server, change.mode(), make_entry(request));
   return {};
 }
 
@@ -236,8 +251,8 @@ void AdminService::send_backup_chunk(const Call& call) {
   const uint64_t offset_bytes = call.request.read_backup().offset_bytes();
   const auto backup = backups_.find(call.connection);
   if (backup == backups_.end() || offset_bytes >= backup->second.size()) {
-    return send_admin_result(
-        context_.connections, call.connection, call.request.request_id(),
+    return send_result(
+        call,
         make_error(ErrorCode::kFailedPrecondition,
                    "this session has no backup with offset {}: start again at 0", offset_bytes));
   }
@@ -253,8 +268,14 @@ void AdminService::send_backup_chunk(const Call& call) {
 
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
-  if (request.has_delete_volume() || request.has_restore_backup())
-    return send_admin_result(context_.connections, call.connection, request.request_id(), {});
+  if (request.has_delete_volume()) return send_result(call, {});
+  if (request.has_create_volumes()) {
+    return creator_.call_when_started(
+        request.create_volumes(),
+        [this, connection = call.connection, id = request.request_id()](const Result<>& result) {
+          send_admin_result(context_.connections, connection, id, result);
+        });
+  }
   Request query;
   query.set_request_id(request.request_id());
   if (const std::string* name = get_changed_volume_name(request)) {

@@ -10,6 +10,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "control/admin/query_service.h"
 #include "control/admin/volume_creator.h"
@@ -36,6 +37,7 @@ class AdminService {
   bool must_wait(const proto::AdminRequest& request) const;
   // Unless it fails, it has sent the reply or arranged for it.
   Result<> execute_call(const Call& call);
+  Result<> execute_change(const Call& call);
   Result<> queue_change(const proto::AdminRequest& request);
   Result<> resize_volume(const proto::AdminRequest& request);
   Result<> set_volume_limits(const proto::AdminRequest& request);
@@ -44,6 +46,8 @@ class AdminService {
   Result<> update_settings(const proto::AdminRequest& request);
   void read_backup(const Call& call);
   void send_backup_chunk(const Call& call);
+  void send_ticket(const Call& call);
+  void send_result(const Call& call, const Result<>& result);
   // Replies with the current state of the object that the request changed.
   void send_change_reply(const Call& call);
 
@@ -54,6 +58,9 @@ class AdminService {
   QueryService& queries_;
   std::list<Call> waiting_calls_;
   size_t waiting_bytes_ = 0;
+  uint64_t ticket_count_ = 0;
+  // The changes whose outcome is in the log queue.
+  std::set<uint64_t> pending_request_ids_;
   // A change of the settings or of a server's mode is in the log queue.
   bool has_pending_cluster_change_ = false;
   std::map<ConnectionId, std::string> backups_;

@@ -40,6 +40,87 @@ TEST_F(AdminTest, RepeatedRequestsApplyOnceAcrossLeaders) {
   EXPECT_EQ(get_volume("x").id, VolumeId{3});
 }
 
+class DelayedRequestTest : public AdminTest {
+ protected:
+  static constexpr auto kCreate = "create_volumes <volumes <name: 'x' size_bytes: 512>>";
+  static constexpr auto kDelete = "delete_volume <name: 'x'>";
+
+  // Returns the request as its caller would send it next: with its identifier and ticket.
+  proto::AdminRequest begin_change(const std::string& text) {
+    auto request = parse_message<proto::AdminRequest>("{}", text);
+    admin->is_ticket_returned = true;
+    const proto::AdminReply reply = call(request);
+    admin->is_ticket_returned = false;
+    request.set_request_id(reply.request_id());
+    EXPECT_TRUE(adopt_ticket(request, reply));
+    return request;
+  }
+
+  bool has_volume(const std::string& name) { return get_state().volume_ids.contains(name); }
+};
+
+TEST_F(DelayedRequestTest, RepeatedCreateDoesNotRecreateDeletedVolume) {
+  const proto::AdminRequest create = begin_change(kCreate);
+  call(create);
+  call(kDelete);
+  replace_leader();
+  EXPECT_EQ(call(create).error_message(), "");
+  EXPECT_FALSE(has_volume("x"));
+}
+
+TEST_F(DelayedRequestTest, ChangesSkipLaterVolumeOfSameName) {
+  call(kCreate);
+  const std::vector requests = {
+      begin_change(kDelete), begin_change("resize_volume <name: 'x' size_bytes: 1024>"),
+      begin_change("set_volume_limits <name: 'x' max_operations_per_second: 100>")};
+  call(kDelete);
+  call(kCreate);
+  replace_leader();
+  for (const proto::AdminRequest& request : requests) EXPECT_NE(call(request).error_code(), 0U);
+  const proto::VolumeDescription volume = call("show_volume <name: 'x'>").volume();
+  EXPECT_EQ(volume.size_bytes(), 512U);
+  EXPECT_EQ(volume.limits().max_operations_per_second(), 0U);
+}
+
+TEST_F(DelayedRequestTest, ChangeDoesNotUndoLaterChange) {
+  const std::string mode = fmt::format("set_server_mode <name: '{}' ", buddy.host.get_name());
+  for (const auto& [earlier, later] : std::vector<std::pair<std::string, std::string>>{
+           {mode + "mode: MODE_REMOVED is_forced: true>", mode + "mode: MODE_ACTIVE>"},
+           {"update_settings <zone_bytes_per_second: 0>", "update_settings <partner_count: 9>"},
+           {"set_volume_limits <name: 'v0' max_operations_per_second: 100>",
+            "set_volume_limits <name: 'v0' max_operations_per_second: 0>"},
+           {"create_volumes <volumes <name: 'v0' size_bytes: 512>>",
+            "delete_volume <name: 'v0'>"}}) {
+    const proto::AdminRequest delayed = begin_change(earlier);
+    EXPECT_EQ(call("{}", later).error_message(), "");
+    EXPECT_THAT(call(delayed).error_message(), HasSubstr("a later request has changed")) << earlier;
+  }
+}
+
+TEST_F(DelayedRequestTest, RefusedChangeStaysRefused) {
+  replace_buddy(900);
+  const proto::AdminRequest removal = begin_change(
+      fmt::format("set_server_mode <name: '{}' mode: MODE_REMOVED>", primary.host.get_name()));
+  const uint32_t error_code = call(removal).error_code();
+  ASSERT_NE(error_code, 0U);
+  call("delete_volume <name: 'v0'>");
+  replace_leader();
+  EXPECT_EQ(call(removal).error_code(), error_code);
+  EXPECT_EQ(get_state().servers.at(primary.host.get_name()).mode, proto::MODE_ACTIVE);
+}
+
+TEST_F(DelayedRequestTest, ChangeExpiresWithItsRecord) {
+  const proto::AdminRequest create = begin_change(kCreate);
+  call(create);
+  call(kDelete);
+  while (get_state().expired_ticket_number <= create.ticket().number()) {
+    ASSERT_EQ(call("update_settings <partner_count: 9>").error_message(), "");
+  }
+  replace_leader();
+  EXPECT_THAT(call(create).error_message(), HasSubstr("expired"));
+  EXPECT_FALSE(has_volume("x"));
+}
+
 TEST_F(AdminTest, ClientKeyGetsRoutesAndTheirChangesButNoAdministration) {
   FakeClient client(world.add_host("gateway"), addresses, derive_client_credential({}));
   client.send(parse_message<proto::RouteRequest>("names: ['v0', 'x'] list_names_after: ''"));

@@ -31,35 +31,41 @@ VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
   check_timer_->start(2 * kCheckInterval);
 }
 
-Result<> VolumeCreator::create_volumes(uint64_t request_id, const proto::CreateVolumes& request,
-                                       Callback callback) {
-  Creation creation{.deadline = context_.runtime.get_time() + kStartTimeout,
-                    .callback = std::move(callback)};
-  Result<std::vector<PlannedVolume>> volumes = check_request(request_id, request, creation);
+Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
+                                       const proto::CreateVolumes& request) {
+  Result<std::vector<PlannedVolume>> volumes = check_request(record.id(), request);
   RETURN_IF_ERROR(volumes);
   RETURN_IF_ERROR(place_volumes(*volumes));
   last_volume_id_ = std::max(last_volume_id_, context_.state.last_volume_id);
-  for (const auto& [specification, pair] : *volumes) {
+  for (const PlannedVolume& volume : *volumes) {
     last_volume_id_ = VolumeId{to_integer(last_volume_id_) + 1};
-    proto::VolumeEntry entry;
-    entry.set_id(to_integer(last_volume_id_));
-    *entry.mutable_specification() = *specification;
-    entry.DiscardUnknownFields();
-    entry.set_creation_request_id(request_id);
-    record_volume(std::move(entry), pair);
-    queued_volumes_[specification->name()] = {last_volume_id_, request_id};
-    creation.unstarted_volumes.push_back(last_volume_id_);
+    proto::LogEntry entry;
+    proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
+    volume_entry.set_id(to_integer(last_volume_id_));
+    *volume_entry.mutable_specification() = *volume.specification;
+    volume_entry.DiscardUnknownFields();
+    volume_entry.set_creation_request_id(record.id());
+    if (&volume == &volumes->back()) *entry.mutable_request() = record;
+    record_volume(std::move(entry), volume.pair);
+    queued_volumes_.insert(volume.specification->name());
   }
-  creations_.push_back(std::move(creation));
-  context_.queue.call_when_applied([this, creation = &creations_.back()] {
-    creation->is_recorded = true;
-    finish_timer_->start(0s);
-  });
   return {};
 }
 
+void VolumeCreator::call_when_started(const proto::CreateVolumes& request, Callback callback) {
+  Creation creation{.deadline = context_.runtime.get_time() + kStartTimeout,
+                    .callback = std::move(callback)};
+  const auto& volume_ids = context_.state.volume_ids;
+  for (const proto::VolumeSpecification& specification : request.volumes()) {
+    const auto entry = volume_ids.find(specification.name());
+    if (entry != volume_ids.end()) creation.unstarted_volumes.push_back(entry->second);
+  }
+  creations_.push_back(std::move(creation));
+  finish_timer_->start(0s);
+}
+
 Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
-    uint64_t request_id, const proto::CreateVolumes& request, Creation& creation) const {
+    uint64_t request_id, const proto::CreateVolumes& request) const {
   const ClusterState& state = context_.state;
   if (request.volumes().empty() || request.volumes_size() > kMaxVolumesPerRequest) {
     return make_error(ErrorCode::kInvalidArgument, "the request has {} volumes, expected 1 to {}",
@@ -74,21 +80,13 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
     if (!zone.empty() && std::ranges::find(state.zone_names, zone) == state.zone_names.end()) {
       return make_error(ErrorCode::kNotFound, "zone {} has no server", quote_text(zone));
     }
-    std::pair<VolumeId, uint64_t> existing;
-    if (const auto entry = state.volume_ids.find(name); entry != state.volume_ids.end()) {
-      existing = {entry->second, state.volumes.find(entry->second)->creation_request_id};
-    } else if (const auto queued = queued_volumes_.find(name); queued != queued_volumes_.end()) {
-      existing = queued->second;
-    }
-    const bool exists = existing.first != VolumeId{};
-    if (!names.insert(name).second || (exists && existing.second != request_id)) {
+    const auto entry = state.volume_ids.find(name);
+    const bool exists = entry != state.volume_ids.end();
+    if (!names.insert(name).second || queued_volumes_.contains(name) ||
+        (exists && state.volumes.find(entry->second)->creation_request_id != request_id)) {
       return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
     }
-    if (exists) {
-      creation.unstarted_volumes.push_back(existing.first);
-    } else {
-      volumes.push_back({&specification});
-    }
+    if (!exists) volumes.push_back({&specification});
   }
   if (state.volumes.size() + queued_volumes_.size() + volumes.size() > kMaxVolumeCount) {
     return make_error(ErrorCode::kOutOfRange, "a cluster holds at most {} volumes",
@@ -120,14 +118,13 @@ Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
   return {};
 }
 
-void VolumeCreator::record_volume(proto::VolumeEntry volume_entry, const Placement::Pair& pair) {
+void VolumeCreator::record_volume(proto::LogEntry entry, const Placement::Pair& pair) {
+  proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
   const VolumeId id{volume_entry.id()};
   const uint64_t size_bytes = volume_entry.specification().size_bytes();
   const std::string name = volume_entry.specification().name();
   volume_entry.set_primary(pair.primary->index);
   volume_entry.set_buddy(pair.buddy->index);
-  proto::LogEntry entry;
-  *entry.mutable_put_volume() = std::move(volume_entry);
   context_.add_volume_entry(id, std::move(entry));
   context_.queue.call_when_applied([this, pair, size_bytes, name] {
     placement_.release_pair(pair, size_bytes);
@@ -146,7 +143,6 @@ void VolumeCreator::handle_volume_change(VolumeId id, const Volume* volume) {
 
 void VolumeCreator::finish_creations() {
   creations_.remove_if([this](Creation& creation) {
-    if (!creation.is_recorded) return false;
     std::vector<VolumeId>& ids = creation.unstarted_volumes;
     for (; !ids.empty(); ids.pop_back()) {
       const Volume* volume = context_.state.volumes.find(ids.back());
@@ -189,9 +185,10 @@ void VolumeCreator::move_stranded_volumes() {
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,
               pair->primary->server->name);
     context_.get_activity(id).grant.reset();
-    proto::VolumeEntry entry = encode_volume(context_.state, volume);
-    entry.clear_copies();
-    entry.clear_has_no_copies();
+    proto::LogEntry entry;
+    *entry.mutable_put_volume() = encode_volume(context_.state, volume);
+    entry.mutable_put_volume()->clear_copies();
+    entry.mutable_put_volume()->clear_has_no_copies();
     record_volume(std::move(entry), *pair);
     if (++moved_count == kMovedVolumesPerCheck) return;
   }

@@ -17,17 +17,18 @@ class VolumeCreator {
 
   VolumeCreator(LeaderContext& context, Placement& placement);
 
-  // Unless it fails, `callback` runs when all of the volumes have started, or after a timeout.
-  // Volumes that an earlier attempt of the same request created are kept.
-  Result<> create_volumes(uint64_t request_id, const proto::CreateVolumes& request,
-                          Callback callback);
+  // Queues the volumes, and `record` with the last one. Volumes that an interrupted attempt of the
+  // same request created are kept.
+  Result<> create_volumes(const proto::RecordedRequest& record,
+                          const proto::CreateVolumes& request);
+  // `callback` runs when those of the volumes that exist have started, or after a timeout.
+  void call_when_started(const proto::CreateVolumes& request, Callback callback);
   // `volume` is null if it has been deleted.
   void handle_volume_change(VolumeId id, const Volume* volume);
 
  private:
   struct Creation {
     std::vector<VolumeId> unstarted_volumes;
-    bool is_recorded = false;
     MonotonicTime deadline;
     Callback callback;
   };
@@ -37,12 +38,11 @@ class VolumeCreator {
     Placement::Pair pair;
   };
 
-  // Returns the specifications that are new, and lists the others in `creation`.
+  // Returns the specifications that are new.
   Result<std::vector<PlannedVolume>> check_request(uint64_t request_id,
-                                                   const proto::CreateVolumes& request,
-                                                   Creation& creation) const;
+                                                   const proto::CreateVolumes& request) const;
   Result<> place_volumes(std::vector<PlannedVolume>& volumes);
-  void record_volume(proto::VolumeEntry entry, const Placement::Pair& pair);
+  void record_volume(proto::LogEntry entry, const Placement::Pair& pair);
   void finish_creations();
   void find_unstarted_volumes();
   void move_stranded_volumes();
@@ -50,8 +50,8 @@ class VolumeCreator {
   LeaderContext& context_;
   Placement& placement_;
   VolumeId last_volume_id_{};
-  // The volumes in the log queue, with their requests.
-  std::map<std::string, std::pair<VolumeId, uint64_t>> queued_volumes_;
+  // The names of the new volumes in the log queue.
+  std::set<std::string> queued_volumes_;
   std::list<Creation> creations_;
   absl::btree_set<VolumeId> unstarted_volumes_;
   // An earlier leader's unstarted volumes have been found through this one.

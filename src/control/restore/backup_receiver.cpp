@@ -74,7 +74,7 @@ void BackupReceiver::queue_state(const ClusterState& backup, uint64_t request_id
 
   // The cluster entry comes last, so that an interrupted restore leaves no cluster.
   proto::LogEntry entry;
-  entry.set_request_id(request_id);
+  entry.mutable_request()->set_id(request_id);
   proto::ClusterEntry& cluster = *entry.mutable_put_cluster() = encode_cluster(backup);
   cluster.set_restored_term(
       std::max({backup.term, log_.get_state().term, log_.get_highest_seen_term()}) + kTermMargin);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rpc/admin.pb.h"
+#include "rpc/admin_ticket.h"
 #include "rpc/control.pb.h"
 #include "rpc/controller_connection.h"
 #include "rpc/timing.h"
@@ -147,6 +148,8 @@ class FakeClient {
     connection_->send_to_leader(FrameType::kRouteRequest, request);
   }
 
+  // A ticket counts as the reply, so that a test can delay the change.
+  bool is_ticket_returned = false;
   std::optional<proto::AdminReply> reply;
   proto::RouteUpdate updates;  // Merged.
 
@@ -158,8 +161,14 @@ class FakeClient {
 
   void handle_frame(const Frame& frame) {
     proto::RouteUpdate update;
-    if (frame.type == FrameType::kAdminReply && !frame.decode_message(reply.emplace()))
-      reply.reset();
+    proto::AdminReply received;
+    if (frame.type == FrameType::kAdminReply && frame.decode_message(received)) {
+      if (!received.has_ticket() || is_ticket_returned) {
+        reply = received;
+      } else if (adopt_ticket(*admin_request_, received)) {
+        connection_->send_to_leader(FrameType::kAdminRequest, *admin_request_);
+      }
+    }
     if (frame.type == FrameType::kRouteUpdate && frame.decode_message(update)) {
       updates.MergeFrom(update);
     }

@@ -29,7 +29,8 @@ struct Observations {
   std::set<DiskId> damaged_disks;
   // Errors that an injected fault justifies, besides the retryable ones.
   std::set<ErrorCode> expected_errors;
-  std::set<VolumeId> deleted_volumes;
+  // The volumes whose deletion has been requested, with their names.
+  std::map<VolumeId, std::string> deleted_volumes;
   // When the latest fault began. The stall bound counts from there.
   Duration last_fault_time{};
 

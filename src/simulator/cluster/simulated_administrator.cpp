@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "rpc/admin_ticket.h"
 
 namespace buddy {
 
@@ -28,6 +29,21 @@ bool SimulatedAdministrator::has_pending_removal() const {
   });
 }
 
+bool SimulatedAdministrator::claim_creation(const std::string& volume_name) {
+  return std::ranges::any_of(pending_requests_, [&](auto& entry) {
+    const auto& volumes = entry.second.request.create_volumes().volumes();
+    return std::ranges::count(volumes, volume_name, &proto::VolumeSpecification::name) != 0 &&
+           entry.second.claimed_names.insert(volume_name).second;
+  });
+}
+
+bool SimulatedAdministrator::claim_deletion(const std::string& volume_name) {
+  return std::ranges::any_of(pending_requests_, [&](auto& entry) {
+    return entry.second.request.delete_volume().name() == volume_name &&
+           entry.second.claimed_names.insert(volume_name).second;
+  });
+}
+
 void SimulatedAdministrator::repeat_requests() {
   for (const auto& [request_id, pending] : pending_requests_) {
     connection_->send_to_leader(FrameType::kAdminRequest, pending.request);
@@ -37,8 +53,16 @@ void SimulatedAdministrator::repeat_requests() {
 void SimulatedAdministrator::handle_frame(const Frame& frame) {
   proto::AdminReply reply;
   CHECK(frame.type == FrameType::kAdminReply && frame.decode_message(reply));
-  const auto node = pending_requests_.extract(reply.request_id());
-  if (!node || !node.mapped().callback) return;
+  const auto pending = pending_requests_.find(reply.request_id());
+  if (pending == pending_requests_.end()) return;
+  if (reply.has_ticket()) {
+    proto::AdminRequest& request = pending->second.request;
+    if (adopt_ticket(request, reply))
+      connection_->send_to_leader(FrameType::kAdminRequest, request);
+    return;
+  }
+  const auto node = pending_requests_.extract(pending);
+  if (!node.mapped().callback) return;
   if (reply.error_code() == 0) {
     node.mapped().callback(std::move(reply));
   } else {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "rpc/admin.pb.h"
 #include "rpc/controller_connection.h"
@@ -21,11 +22,15 @@ class SimulatedAdministrator {
   void submit_request(proto::AdminRequest request, Callback callback = {});
   bool is_idle() const { return pending_requests_.empty(); }
   bool has_pending_removal() const;
+  // These return whether an unanswered request asks for the change. Each request justifies it once.
+  bool claim_creation(const std::string& volume_name);
+  bool claim_deletion(const std::string& volume_name);
 
  private:
   struct PendingRequest {
     proto::AdminRequest request;
     Callback callback;
+    std::set<std::string> claimed_names;
   };
 
   void repeat_requests();

@@ -176,5 +176,33 @@ TEST_F(RegressionTest, StoreWithDamagedMetadataIsReplacedWithoutRestart) {
   expect_convergence();
 }
 
+// Seeds 12076149 and 20240413.
+TEST_F(RegressionTest, CreateThatIsRepeatedAfterDeleteCreatesNothing) {
+  start_cluster();
+  const ClusterState& state = cluster->get_state();
+  SimulatedAdministrator& administrator = cluster->get_administrator();
+  administrator.submit_request(make_create_request("added", kGiB));
+  ASSERT_TRUE(cluster->run_until([&] { return state.volume_ids.contains("added"); }));
+  // The volume cannot start, so the creation stays unanswered.
+  for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
+  cluster->run_for(100ms);
+  administrator.submit_request(make_delete_request("added"));
+  ASSERT_TRUE(cluster->run_until([&] { return !state.volume_ids.contains("added"); }));
+  cluster->find_leader()->lose_power();
+  for (SimulatedServer& server : cluster->get_servers()) server.start();
+  EXPECT_TRUE(cluster->run_until([&] { return administrator.is_idle(); }));
+  EXPECT_FALSE(state.volume_ids.contains("added"));
+}
+
+// Seed 20201418.
+TEST_F(RegressionTest, FinalRequestsWaitForCompetingAttach) {
+  for (Duration delay = 0us; delay < 3ms; delay += 250us) {
+    start_cluster();
+    get_client(1).attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
+    cluster->run_for(delay);
+    expect_convergence();
+  }
+}
+
 }  // namespace
 }  // namespace buddy

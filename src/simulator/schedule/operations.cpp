@@ -50,10 +50,22 @@ FaultRepair change_budget(const FaultTarget& target) {
   return {};
 }
 
+// The name of a deleted volume, unless an unfinished request or attach may still refer to that
+// name.
+std::string select_new_name(const FaultTarget& target) {
+  const auto& deleted_volumes = target.cluster.get_observations().deleted_volumes;
+  if (!deleted_volumes.empty() && target.cluster.get_administrator().is_idle() &&
+      !target.cluster.has_unfinished_attach()) {
+    const std::string& name = target.random.select_element(deleted_volumes).second;
+    if (!target.cluster.get_state().volume_ids.contains(name)) return name;
+  }
+  return fmt::format("added-{:x}", target.random.generate());
+}
+
 FaultRepair create_volume(const FaultTarget& target) {
   if (target.cluster.get_state().volumes.size() >= kMaxVolumeCount) return {};
   target.cluster.get_administrator().submit_request(
-      make_create_request(fmt::format("added-{:x}", target.random.generate()), kMiB));
+      make_create_request(select_new_name(target), kMiB));
   return {};
 }
 
@@ -69,7 +81,7 @@ FaultRepair resize_volume(const FaultTarget& target) {
 FaultRepair delete_volume(const FaultTarget& target) {
   if (target.cluster.get_state().volumes.size() < 2) return {};
   const Volume& volume = *select_volume(target);
-  target.cluster.get_observations().deleted_volumes.insert(volume.id);
+  target.cluster.get_observations().deleted_volumes.emplace(volume.id, volume.name);
   target.cluster.get_administrator().submit_request(make_delete_request(volume.name));
   return {};
 }

@@ -1,6 +1,7 @@
 #include "tools/admin/admin_client.h"
 
 #include "common/quantities.h"
+#include "rpc/admin_ticket.h"
 #include "tools/config/client_config.h"
 
 namespace buddy {
@@ -41,7 +42,6 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
   request.set_request_id(loop_->generate_random() | 1);
   request_ = std::move(request);
   reply_.reset();
-  is_request_sent_ = false;
   send_request();
 
   const MonotonicTime start_time = loop_->get_time();
@@ -61,9 +61,9 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
                     "the leader has not answered within " + format_duration(kReplyTimeout)};
     }
   }
-  request_.reset();
+  const bool is_change_sent = std::exchange(request_, {})->has_ticket();
   if (reply_ || !error) return check_reply(std::move(reply_).value_or(proto::AdminReply()));
-  if (is_request_sent_) error->message += "; the request was sent and may still take effect";
+  if (is_change_sent) error->message += "; the request was sent and may still take effect";
   return tl::unexpected(*error);
 }
 
@@ -75,13 +75,16 @@ void AdminClient::pause(Duration duration) {
 void AdminClient::send_request() {
   if (!request_ || !connection_->has_session()) return;
   connection_->send_to_leader(FrameType::kAdminRequest, *request_);
-  is_request_sent_ = true;
 }
 
 void AdminClient::handle_frame(const Frame& frame) {
   proto::AdminReply reply;
   if (frame.type != FrameType::kAdminReply || !frame.decode_message(reply)) return;
   if (!request_ || reply.request_id() != request_->request_id()) return;
+  if (reply.has_ticket()) {
+    if (adopt_ticket(*request_, reply)) send_request();
+    return;
+  }
   reply_ = std::move(reply);
   loop_->stop();
 }

@@ -40,7 +40,6 @@ class AdminClient {
   std::unique_ptr<ControllerConnection> connection_;
   uint64_t session_count_ = 0;
   std::optional<proto::AdminRequest> request_;
-  bool is_request_sent_ = false;
   std::optional<proto::AdminReply> reply_;
 };
 

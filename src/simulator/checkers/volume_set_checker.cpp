@@ -1,0 +1,32 @@
+#include "simulator/checkers/volume_set_checker.h"
+
+#include "simulator/checkers/violation.h"
+
+namespace buddy {
+
+VolumeSetChecker::VolumeSetChecker(Deployment& deployment) : deployment_(deployment) {
+  deployment.add_state_observer(
+      [this] { deployment_.get_observations().record_result(check_changes()); });
+}
+
+Result<> VolumeSetChecker::check_changes() {
+  const auto& volumes = deployment_.get_state().volumes;
+  SimulatedAdministrator& administrator = deployment_.get_administrator();
+  const auto is_deleted = [&](const auto& entry) { return volumes.find(entry.first) == nullptr; };
+  for (const auto& entry : volume_names_) {
+    if (is_deleted(entry) && !administrator.claim_deletion(entry.second)) {
+      return make_violation("requested once: no request justifies the deletion of {}",
+                            entry.second);
+    }
+  }
+  std::erase_if(volume_names_, is_deleted);
+  for (const auto& [id, volume] : volumes) {
+    if (volume_names_.emplace(id, volume.name).second &&
+        !administrator.claim_creation(volume.name)) {
+      return make_violation("requested once: no request justifies the creation of {}", volume.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace buddy

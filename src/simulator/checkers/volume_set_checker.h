@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "simulator/cluster/deployment.h"
+
+namespace buddy {
+
+// Checks that each creation or deletion of a volume is the first effect of a request that is still
+// unanswered.
+class VolumeSetChecker {
+ public:
+  explicit VolumeSetChecker(Deployment& deployment);
+
+ private:
+  Result<> check_changes();
+
+  Deployment& deployment_;
+  std::map<VolumeId, std::string> volume_names_;
+};
+
+}  // namespace buddy
