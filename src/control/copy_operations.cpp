@@ -202,6 +202,7 @@ void CopyOperations::handle_fill_result(const Disk& sender, const proto::FillRes
   const FillKey key{VolumeId{result.volume()}, Epoch{result.number()}};
   const auto fill = fills_.find(key);
   if (fill == fills_.end() || fill->second.target != &sender) return;
+  planner_->on_fill_progress(key.first, key.second, result.received_bytes());
   proto::LogEntry entry;
   *entry.mutable_add_coverage() = make_copy_change(key.first, sender);
   encode_ranges(fill->second.ranges, *entry.mutable_add_coverage()->mutable_ranges());

@@ -91,7 +91,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   if (found == fills_.end()) return;
   Fill& fill = found->second;
   if (reply.is_refused != 0 || (!sent.is_open && reply.next_block == kMaxVolumeBlocks)) {
-    report_fill(fill, reply.is_refused != 0);
+    if (reply.is_refused != 0) report_fill(fill, true);
     fills_.erase(found);
   } else if (sent.is_open) {
     fill.source = std::make_unique<FillSource>(context_.host, fill.order, reply.next_block,

@@ -1,6 +1,7 @@
 #include "server/fill_receiver.h"
 
 #include <deque>
+#include <map>
 
 #include "common/log.h"
 #include "replication/fill_target.h"
@@ -66,6 +67,7 @@ class FillReceiver::Source final : private Connection::Handler {
     FillReply header;
     StorePosition position = 0;
     bool finishes_fill = false;
+    uint64_t received_bytes = 0;
   };
 
   void handle_frame(Connection& /*connection*/, Frame& frame) override { receive_frame(frame); }
@@ -99,6 +101,7 @@ class FillReceiver::Source final : private Connection::Handler {
   // Returns false if the store cannot take the data yet.
   bool try_apply(Request& request) {
     const FillData& header = request.header;
+    const uint64_t data_bytes = count_data_bytes(request.payload.extents);
     const proto::ServerCondition condition = owner_.host_.get_condition();
     Reply reply{{header.volume, header.number, header.next_block, /*is_refused=*/1}};
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK) {
@@ -107,12 +110,15 @@ class FillReceiver::Source final : private Connection::Handler {
       const auto block =
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
       reply.header = {header.volume, header.number, block.value_or(0), block ? 0U : 1U};
-    } else if (!store_.can_write(count_data_bytes(request.payload.extents))) {
+      received_bytes_.erase(header.volume);
+    } else if (!store_.can_write(data_bytes)) {
       return false;
     } else if (store_fill_chunk(store_, header, std::move(request.payload))) {
       reply.header.is_refused = 0;
       reply.position = store_.get_position();
       reply.finishes_fill = header.next_block == kMaxVolumeBlocks;
+      reply.received_bytes = received_bytes_[header.volume] += data_bytes;
+      if (reply.finishes_fill) received_bytes_.erase(header.volume);
     }
     replies_.push_back(reply);
     return true;
@@ -122,10 +128,12 @@ class FillReceiver::Source final : private Connection::Handler {
     reply.header.is_congested = owner_.congestion_.is_congested() ? 1 : 0;
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
-    proto::FillResult& result = *owner_.host_.get_control_batch().add_fill_results();
+    proto::FillResult result;
     result.set_volume(to_integer(reply.header.volume));
     result.set_number(to_integer(reply.header.number));
     result.set_durable_position(store_.get_durable_position());
+    result.set_received_bytes(reply.received_bytes);
+    owner_.results_.add_result(std::move(result));
   }
 
   FillReceiver& owner_;
@@ -134,10 +142,14 @@ class FillReceiver::Source final : private Connection::Handler {
   std::deque<Request> requests_;
   uint64_t waiting_bytes_ = 0;
   std::deque<Reply> replies_;
+  std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
 };
 
 FillReceiver::FillReceiver(ReplicaHost& host, const CongestionDetector& congestion)
-    : host_(host), congestion_(congestion) {}
+    : host_(host),
+      congestion_(congestion),
+      results_(
+          host.get_runtime(), [&host]() -> auto& { return host.get_control_batch(); }) {}
 
 FillReceiver::~FillReceiver() = default;
 

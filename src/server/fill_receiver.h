@@ -6,6 +6,7 @@
 #include "replication/replica_host.h"
 #include "server/congestion_detector.h"
 #include "server/connection.h"
+#include "server/fill_result_batcher.h"
 
 namespace buddy {
 
@@ -26,6 +27,7 @@ class FillReceiver {
 
   ReplicaHost& host_;
   const CongestionDetector& congestion_;
+  FillResultBatcher results_;
   std::list<Source> sources_;
   bool has_received_data_ = false;
 };

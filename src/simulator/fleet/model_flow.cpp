@@ -119,10 +119,11 @@ void ModelFlow::report_progress(const OrderMap::value_type& order) {
 
 void ModelFlow::finish_first_order() {
   const auto& order = *orders_.begin();
-  report_progress(order);
-  proto::FillResult& result = *model_.get_server(target_).get_batch().add_fill_results();
+  proto::FillResult result;
   result.set_volume(to_integer(order.second.volume->id));
   result.set_number(order.first.second);
+  result.set_received_bytes(static_cast<uint64_t>(order.second.sent_bytes));
+  model_.get_server(target_).get_fill_results().add_result(std::move(result));
   orders_.erase(orders_.begin());
 }
 

@@ -8,6 +8,7 @@
 
 #include "rpc/controller_connection.h"
 #include "server/congestion_detector.h"
+#include "server/fill_result_batcher.h"
 #include "simulator/fleet/model_flow.h"
 
 namespace buddy::fleet {
@@ -40,6 +41,7 @@ class ModelServer {
 
   // The next message to the leader.
   proto::ServerMessage& get_batch();
+  FillResultBatcher& get_fill_results() { return fill_results_; }
   // Repeats the volume's proposal for as long as it is this server's.
   void watch_proposal(VolumeId volume) { proposing_volumes_.insert(volume); }
 
@@ -90,9 +92,13 @@ class ModelServer {
   bool is_feedback_enabled_ = true;
   std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
 
-  std::unique_ptr<Timer> tick_timer_;
-  std::unique_ptr<Timer> batch_timer_;
-  std::unique_ptr<ControllerConnection> connection_;
-};
+  FillResultBatcher fill_results_{host_, [this]() -> auto& {return get_batch();
+}
+};  // namespace buddy::fleet
+std::unique_ptr<Timer> tick_timer_;
+std::unique_ptr<Timer> batch_timer_;
+std::unique_ptr<ControllerConnection> connection_;
+}
+;
 
 }  // namespace buddy::fleet
