@@ -8,7 +8,6 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kDamageRetryInterval = 1s;
 constexpr Duration kAppendTimeout = 5s;
@@ -116,12 +115,12 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
     return timer_->start(page.records.empty() ? kRetryInterval : 0s);
   }
   if (should_take_over(start_time)) return take_over();
-  timer_->start(kPollInterval);
+  timer_->start(kLogPollInterval);
 }
 
 void ReplicatedLog::read_snapshot() {
   log_->read_snapshot(bind_callback<LogSnapshot>([this](const auto& snapshot) {
-    if (!snapshot) return timer_->start(kPollInterval);
+    if (!snapshot) return timer_->start(kLogPollInterval);
     Result<StateMachine> machine = load_snapshot(snapshot->data);
     if (!machine) {
       log_event(LogLevel::kError, "control_snapshot_unusable", "index={} error=\"{}\"",
@@ -153,6 +152,10 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   }
   if (contains_position(state, position_file_.get_position())) {
     position_file_.set_position(get_log_position(state));
+  }
+  // The next record is stored while the changes of this one are announced.
+  if (is_leader_ && queue_.get_record_count() > 0 && state.term > state.restored_term) {
+    begin_append(queue_.take_record(), state.term);
   }
   handlers_.on_state_changed(&*changes);
   return {};
@@ -251,10 +254,11 @@ void ReplicatedLog::finish_append() {
   success_time_ = runtime_.get_time();
   bytes_since_snapshot_ += append_->bytes.size();
   ++append_count_;
-  const Result<> result = apply_record(append_->queued.record);
-  if (!result) fail_check(__FILE__, __LINE__, result.error().message);
-  for (const auto& callback : append_->queued.callbacks) callback();
+  const RecordQueue::QueuedRecord stored = std::move(append_->queued);
   append_.reset();
+  const Result<> result = apply_record(stored.record);
+  if (!result) fail_check(__FILE__, __LINE__, result.error().message);
+  for (const auto& callback : stored.callbacks) callback();
   if (state.term <= state.restored_term) return step_down("the restored state needs a higher term");
 
   if (!std::exchange(is_leader_, true)) {
@@ -267,6 +271,7 @@ void ReplicatedLog::finish_append() {
       state.log_index >= snapshot_index_ + options_.snapshot_interval_records ||
       bytes_since_snapshot_ >= kSnapshotIntervalBytes;
   if (is_snapshot_due && !is_storing_snapshot_ && state.cluster_id != 0) take_snapshot({});
+  if (append_) return;
   const Duration idle_delay = confirmation_time_ + kLivenessInterval - runtime_.get_time();
   timer_->start(queue_.get_record_count() > 0 ? 0s : std::max<Duration>(idle_delay, 0s));
 }

@@ -65,9 +65,13 @@ bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTi
                                       bool is_outage) {
   head_time_ = read_start_time;
   silence_ = read_start_time - progress_time_;
-  // A log that reads slowly also delays the leader's appends.
-  return silence_ + (is_outage ? backdating_ : 0s) >=
-         get_timeout(now, is_outage) + 2 * (now - read_start_time);
+  // A log that reads slowly, or whose reads have failed, also delays the leader's appends.
+  const Duration read_duration = now - read_start_time;
+  const Duration read_delay = now - std::exchange(read_end_time_, now) - kLogPollInterval;
+  recent_read_delay_ =
+      std::min(std::max({read_duration, read_delay, recent_read_delay_ * 2 / 3}), kMaxTimeout);
+  const Duration margin = is_outage ? 2 * read_duration - backdating_ : 2 * recent_read_delay_;
+  return silence_ >= get_timeout(now, is_outage) + margin;
 }
 
 bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count,

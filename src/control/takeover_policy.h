@@ -10,13 +10,18 @@ namespace buddy {
 
 // An idle leader appends an empty record this often, which proves that it is alive.
 inline constexpr Duration kLivenessInterval = 100ms;
+// The pause between a standby's reads.
+inline constexpr Duration kLogPollInterval = 50ms;
 
 // Decides when a standby replaces the leader. Safety does not depend on it: the log's
 // compare-and-swap fences the old leader.
 class TakeoverPolicy {
  public:
   TakeoverPolicy(uint32_t controller_index, MonotonicTime now)
-      : controller_index_(controller_index), progress_time_(now), head_time_(now) {}
+      : controller_index_(controller_index),
+        progress_time_(now),
+        head_time_(now),
+        read_end_time_(now) {}
 
   // Restarts the timeout. `is_same_leader` says that the leader has ended its own silence. Such
   // silences lengthen the timeout for a while, because that leader is slow and not dead.
@@ -33,7 +38,7 @@ class TakeoverPolicy {
 
   // A read between the two times has found the head unchanged. `is_outage` says that many of the
   // disks that the leader last heard have fallen silent since, so volumes are waiting.
-  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, bool is_outage = false);
+  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, bool is_outage);
   // As of the last call of is_leader_silent.
   Duration get_silence() const { return silence_; }
   // Whether the leader has for some time heard far fewer disks than this standby.
@@ -49,6 +54,9 @@ class TakeoverPolicy {
   // How long before progress_time_ the last record was probably appended.
   Duration backdating_{};
   Duration silence_{};
+  MonotonicTime read_end_time_;
+  // How long it took to read the head, failed attempts included. It decays with each read.
+  Duration recent_read_delay_{};
   // The longest recent silence of a live leader, and when it is forgotten.
   Duration longest_silence_{};
   MonotonicTime longest_silence_expiry_time_{};

@@ -5,43 +5,54 @@
 namespace buddy {
 namespace {
 
-constexpr MonotonicTime kStart{1h};
-
-TEST(TakeoverPolicyTest, ToleratesALongerSilenceOnlyFromANewLeader) {
-  TakeoverPolicy policy(0, kStart);
-  policy.record_new_leader(kStart, 150'000);
-  policy.record_progress(kStart, /*is_same_leader=*/false);
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 1500ms, kStart + 1500ms));
-  EXPECT_TRUE(policy.is_leader_silent(kStart + 2500ms, kStart + 2500ms));
-
-  policy.record_progress(kStart + 10s, /*is_same_leader=*/false);
-  EXPECT_TRUE(policy.is_leader_silent(kStart + 10500ms, kStart + 10500ms));
-}
-
-TEST(TakeoverPolicyTest, CountsAnEtcdElectionAsSilenceDuringAnOutage) {
-  TakeoverPolicy policy(0, kStart);
-  EXPECT_FALSE(policy.is_leader_silent(kStart, kStart));
-  policy.record_progress(kStart + 500ms, /*is_same_leader=*/true);
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 600ms, kStart + 600ms, /*is_outage=*/true));
-  EXPECT_TRUE(policy.is_leader_silent(kStart + 700ms, kStart + 700ms, /*is_outage=*/true));
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 700ms, kStart + 700ms));
-}
-
-TEST(TakeoverPolicyTest, DoesNotBackdateTheRecordsOfALeaderThatKeptAppending) {
-  TakeoverPolicy policy(0, kStart);
-  EXPECT_FALSE(policy.is_leader_silent(kStart, kStart));
-  for (int count = 0; count < 20; ++count) {
-    policy.record_progress(kStart + 2s, /*is_same_leader=*/true);
+class TakeoverPolicyTest : public testing::Test {
+ protected:
+  // Reads an unchanged head at every poll until the leader counts as silent. Returns the time
+  // taken.
+  Duration poll_until_silent(bool is_outage) {
+    const MonotonicTime start_time = now_;
+    while (!policy_.is_leader_silent(now_, now_, is_outage)) now_ += kLogPollInterval;
+    return now_ - start_time;
   }
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 2400ms, kStart + 2400ms, /*is_outage=*/true));
+
+  // The log is unreadable for `duration`, and then shows `record_count` new records.
+  void read_records_after(Duration duration, int record_count) {
+    now_ += duration;
+    for (; record_count > 0; --record_count) policy_.record_progress(now_, /*is_same_leader=*/true);
+  }
+
+  MonotonicTime now_{1h};
+  TakeoverPolicy policy_{0, now_};
+};
+
+TEST_F(TakeoverPolicyTest, ToleratesALongerSilenceOnlyFromANewLeader) {
+  policy_.record_new_leader(now_, 150'000);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 2250ms);
+  now_ += 10s;
+  policy_.record_progress(now_, /*is_same_leader=*/false);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
 }
 
-TEST(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
-  TakeoverPolicy policy(0, kStart);
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 400ms, kStart + 400ms));
-  policy.record_progress(kStart + 400ms, /*is_same_leader=*/true);
-  EXPECT_FALSE(policy.is_leader_silent(kStart + 1s, kStart + 1s));
-  EXPECT_TRUE(policy.is_leader_silent(kStart + 1s, kStart + 1s, /*is_outage=*/true));
+TEST_F(TakeoverPolicyTest, CountsAnEtcdElectionAsSilenceDuringAnOutage) {
+  read_records_after(500ms, 1);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 150ms);
+}
+
+TEST_F(TakeoverPolicyTest, LetsTheLeaderRecoverFromAnEtcdElectionWithoutAnOutage) {
+  read_records_after(500ms, 0);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/false), 200ms);
+}
+
+TEST_F(TakeoverPolicyTest, DoesNotBackdateTheRecordsOfALeaderThatKeptAppending) {
+  read_records_after(2s, 20);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
+}
+
+TEST_F(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
+  ASSERT_EQ(poll_until_silent(/*is_outage=*/false), 450ms);
+  read_records_after(0ms, 1);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
+  EXPECT_EQ(poll_until_silent(/*is_outage=*/false), 900ms);
 }
 
 }  // namespace
