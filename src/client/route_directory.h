@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/btree_set.h>
+
 #include "client/client.h"
 #include "client/completion_queue.h"
 #include "rpc/control.pb.h"
@@ -69,14 +71,14 @@ class RouteDirectory {
   const Handlers handlers_;
 
   std::map<DiskId, std::string> addresses_;
-  std::set<VolumeId> subscriptions_;
+  absl::btree_set<VolumeId> subscriptions_;
   std::map<std::string, Lookup> lookups_;
   // Only the first is in progress.
   std::list<Listing> listings_;
 
   // What the next message contains.
   std::set<std::string> unsent_names_;
-  std::set<VolumeId> changed_subscriptions_;
+  absl::btree_set<VolumeId> changed_subscriptions_;
 
   bool is_page_requested_ = false;
   // The listing that requested the outstanding page has timed out.

@@ -13,6 +13,8 @@ void prefetch_object(const Object* object) {
   for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
     __builtin_prefetch(reinterpret_cast<const char*>(object) + offset);
   }
+  // GCC removes the call of a function that only prefetches.
+  asm volatile("");
 }
 
 // Call it at the start of each step of a loop over the indexes below `count`. At the start of each
