@@ -3,19 +3,35 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/buffer_pool.h"
 #include "common/check.h"
 #include "common/units.h"
 
 namespace buddy {
+namespace {
+
+bool is_pooled(size_t size) {
+  return size >= BufferPool::kUnitBytes && size <= BufferPool::kSlabBytes;
+}
+
+BufferPool& get_pool() {
+  // Never destroyed, because static objects and detached threads may hold buffers.
+  static auto* const pool = new BufferPool;
+  return *pool;
+}
+
+}  // namespace
 
 static_assert(std::endian::native == std::endian::little, "packed structures are little-endian");
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
+  if (is_pooled(size)) return {get_pool().allocate_bytes(size), size};
   return {std::make_shared_for_overwrite<std::byte[]>(size), size};
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
+  if (is_pooled(size)) return allocate(size);
   const Buffer padded = allocate(size + kBlockBytes - 1);
   return padded.slice(-reinterpret_cast<uintptr_t>(padded.data()) % kBlockBytes, size);
 }

@@ -1,6 +1,5 @@
 #include "tools/daemon/daemon_loop.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include "runtime/daemon_log.h"
@@ -11,19 +10,10 @@ namespace {
 
 constexpr Duration kStartCheckInterval = 20ms;
 
-// By default glibc unmaps freed request buffers, and faults them in again for the next request.
-void retain_freed_buffers() {
-  constexpr int kMinMappedAllocationBytes = 4 * kMiB;
-  constexpr int kMaxRetainedBytes = 32 * kMiB;
-  mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
-  mallopt(M_TRIM_THRESHOLD, kMaxRetainedBytes);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<EventLoop>> create_daemon_loop(const DaemonConfig& config) {
   install_daemon_log(config.log_level);
-  retain_freed_buffers();
   return create_event_loop();
 }
 
