@@ -11,9 +11,11 @@ namespace buddy {
 using ByteSpan = std::span<const std::byte>;
 
 // Returns the end of the copy. Use it for data: GCC 12's std::ranges::copy moves one byte at a time
-// if the source is const.
+// if the source is const. Bytes that are already at `destination` are not copied.
 inline std::byte* copy_bytes(ByteSpan bytes, std::byte* destination) {
-  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
+  if (!bytes.empty() && bytes.data() != destination) {
+    std::memcpy(destination, bytes.data(), bytes.size());
+  }
   return destination + bytes.size();
 }
 

@@ -14,10 +14,13 @@ bool is_multi_connection_enabled(const GatewayOptions& options, const NbdSocket&
 NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
                              std::function<void()> on_finished)
     : context_(context),
-      socket_(std::move(stream),
-              {.consume_input = [this](ByteSpan& input) { consume_input(input); },
-               .on_drained = [this] { handle_drained(); },
-               .on_closed = [this] { finish_if_idle(); }}),
+      socket_(
+          std::move(stream),
+          {.consume_input = [this](ByteSpan& input) { consume_input(input); },
+           .on_drained = [this] { handle_drained(); },
+           .on_closed = [this] { finish_if_idle(); },
+           .get_destination =
+               [this] { return transmission_ ? transmission_->get_missing_payload() : Buffer(); }}),
       handshake_(socket_, context.exports, is_multi_connection_enabled(context.options, socket_)),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),

@@ -10,7 +10,8 @@ NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
     : stream_(std::move(stream)), handlers_(std::move(handlers)) {
   stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
                          .on_drained = [this] { handle_drained(); },
-                         .on_closed = [this](const Error&) { close(); }});
+                         .on_closed = [this](const Error&) { close(); },
+                         .get_destination = [this] { return get_destination(); }});
 }
 
 void NbdSocket::send(Buffer buffer) {
@@ -66,6 +67,10 @@ void NbdSocket::handle_data(ByteSpan bytes) {
 void NbdSocket::handle_drained() {
   if (is_closing_) return close();
   handlers_.on_drained();
+}
+
+Buffer NbdSocket::get_destination() const {
+  return backlog_.empty() ? handlers_.get_destination() : Buffer();
 }
 
 bool PartialRead::fill(std::span<std::byte> destination, ByteSpan& input) {

@@ -20,6 +20,8 @@ class NbdSocket {
     std::function<void()> on_drained;
     // Runs once, also inside close(). Unconsumed input has been discarded.
     std::function<void()> on_closed;
+    // As in Stream::Handlers.
+    std::function<Buffer()> get_destination;
   };
 
   NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers);
@@ -53,6 +55,7 @@ class NbdSocket {
  private:
   void handle_data(ByteSpan bytes);
   void handle_drained();
+  Buffer get_destination() const;
 
   std::unique_ptr<Stream> stream_;
   const Handlers handlers_;
@@ -72,6 +75,8 @@ class PartialRead {
   bool fill_struct(Value& value, ByteSpan& input) {
     return fill(std::as_writable_bytes(std::span(&value, 1)), input);
   }
+
+  size_t get_filled_bytes() const { return filled_bytes_; }
 
  private:
   size_t filled_bytes_ = 0;

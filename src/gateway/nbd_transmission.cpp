@@ -61,6 +61,12 @@ void NbdTransmission::consume_input(ByteSpan& input) {
   }
 }
 
+Buffer NbdTransmission::get_missing_payload() const {
+  if (state_ != State::kPayload) return {};
+  const size_t filled_bytes = partial_read_.get_filled_bytes();
+  return payload_.slice(filled_bytes, payload_.size() - filled_bytes);
+}
+
 void NbdTransmission::release_sent_replies() {
   const uint64_t retained_bytes = std::min(reply_bytes_, socket_.get_unsent_bytes());
   memory_.release(reply_bytes_ - retained_bytes);

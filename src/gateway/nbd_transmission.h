@@ -26,6 +26,8 @@ class NbdTransmission {
 
   // Stops while the memory budget refuses a command, and resumes the socket's input afterwards.
   void consume_input(ByteSpan& input);
+  // The part of the current write's payload that has not arrived.
+  Buffer get_missing_payload() const;
   // Releases the memory of replies that have left the socket's queue.
   void release_sent_replies();
   bool is_idle() const { return commands_.empty(); }

@@ -28,9 +28,11 @@ class StreamChannel final : public Channel {
         handshake_timer_(runtime.create_timer([this] { handle_handshake_timeout(); })),
         last_receive_time_(runtime.get_time()) {
     handshake_timer_->start(kHandshakeTimeout);
-    stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
-                           .on_drained = [this] { send_queued_frames(); },
-                           .on_closed = [this](const Error& error) { close(error); }});
+    stream_->set_handlers(
+        {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
+         .on_drained = [this] { send_queued_frames(); },
+         .on_closed = [this](const Error& error) { close(error); },
+         .get_destination = [this] { return shared_->decoder.get_missing_payload(); }});
   }
 
   ~StreamChannel() override { shared_->is_destroyed = true; }

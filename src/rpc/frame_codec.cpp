@@ -64,6 +64,11 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(ByteSpan& input) {
   return Frame{prefix_.type, header_, std::exchange(payload_, {})};
 }
 
+Buffer FrameDecoder::get_missing_payload() const {
+  if (!is_head_decoded_) return {};
+  return payload_.slice(received_payload_bytes_, payload_.size() - received_payload_bytes_);
+}
+
 std::optional<ByteSpan> FrameDecoder::gather_head(ByteSpan& input, size_t size) {
   if (saved_head_.empty() && input.size() >= size) return input.first(size);
   if (saved_head_.size() < size) {

@@ -31,8 +31,8 @@ class EncodedFrameHead {
   size_t size_;
 };
 
-// Splits a byte stream into frames. It copies each payload once, and keeps no buffer between
-// frames.
+// Splits a byte stream into frames. It copies each payload at most once, and keeps no buffer
+// between frames.
 class FrameDecoder {
  public:
   // Initially frames may have no payload, so an unauthenticated peer cannot cause an allocation
@@ -42,6 +42,9 @@ class FrameDecoder {
   // Consumes `input` through the end of the next frame, or all of it if the frame is incomplete.
   // The frame's header is valid as long as the input, and until the next call. An error is final.
   Result<std::optional<Frame>> decode_frame(ByteSpan& input);
+  // The part of the incomplete frame's payload that has not arrived. Input that has been received
+  // into its front is not copied.
+  Buffer get_missing_payload() const;
 
  private:
   // Returns the first `size` bytes of the prefix and header, if they have arrived.

@@ -115,6 +115,38 @@ TEST_F(EventLoopTest, HandlesTerminationSignal) {
   for (const int signal_number : {SIGTERM, SIGINT}) signal(signal_number, SIG_DFL);
 }
 
+TEST_F(EventLoopTest, ReceivesIntoDestinationsInOrder) {
+  // Large and small messages alternate, so the stream leaves and resumes its multishot receive.
+  const Buffer expected = make_pattern(32 * kMiB, 1);
+  const Buffer actual = Buffer::allocate_zeroed(expected.size());
+  size_t received_bytes = 0;
+  size_t direct_bytes = 0;
+  std::unique_ptr<Stream> receiver;
+  const auto resume_timer = loop_->create_timer([&] { receiver->set_receive_paused(false); });
+  const auto store_bytes = [&](ByteSpan bytes) {
+    if (bytes.data() == actual.data() + received_bytes) direct_bytes += bytes.size();
+    copy_bytes(bytes, actual.data() + received_bytes);
+    received_bytes += bytes.size();
+    if (loop_->generate_random() % 16 != 0) return;
+    receiver->set_receive_paused(true);
+    resume_timer->start(0ms);
+  };
+  const auto get_destination = [&] {
+    const size_t missing_bytes = 2 * kMiB - received_bytes % (2 * kMiB);
+    if (missing_bytes <= kMiB / 2 || received_bytes == actual.size()) return Buffer();
+    return actual.slice(received_bytes, missing_bytes - kMiB / 2);
+  };
+  const auto listener = loop_->listen(address_, [&](std::unique_ptr<Stream> stream) {
+    receiver = std::move(stream);
+    receiver->set_handlers({.on_data = store_bytes, .get_destination = get_destination});
+  });
+  const Endpoint sender(loop_->connect(address_));
+  sender.stream->send(expected);
+  ASSERT_TRUE(run_until([&] { return received_bytes == expected.size(); }));
+  EXPECT_TRUE(std::ranges::equal(actual.span(), expected.span()));
+  EXPECT_GT(direct_bytes, 0U);
+}
+
 TEST_F(EventLoopTest, DeliversMixedSendsInOrder) {
   listen(address_);
   Endpoint client(loop_->connect("localhost" + address_.substr(address_.find(':'))));

@@ -78,9 +78,11 @@ Ring::~Ring() {
   io_uring_queue_exit(&ring_);
 }
 
-void Ring::start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket) {
+void Ring::start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket,
+                           bool is_multishot) {
   start(operation, std::move(owner), [&](io_uring_sqe* entry) {
-    io_uring_prep_recv_multishot(entry, socket, nullptr, 0, 0);
+    io_uring_prep_recv(entry, socket, nullptr, 0, 0);
+    if (is_multishot) entry->ioprio |= IORING_RECV_MULTISHOT;
     entry->flags |= IOSQE_BUFFER_SELECT;
     entry->buf_group = kBufferGroup;
   });

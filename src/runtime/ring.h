@@ -52,8 +52,10 @@ class Ring {
     prepare(entry);
     attach_operation(entry, operation, std::move(owner));
   }
-  // Receives into the shared pool until an error, which is ENOBUFS if the pool is exhausted.
-  void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket);
+  // Receives into the shared pool: once, or with `is_multishot` until an error. The error is
+  // ENOBUFS if the pool is exhausted.
+  void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket,
+                       bool is_multishot);
   // The handler still gets a last completion. Does nothing unless the operation is in flight.
   void cancel(RingOperation& operation);
 

@@ -40,6 +40,9 @@ class Stream {
     std::function<void()> on_drained;
     // The connection attempt failed, the peer closed, or an error occurred. Called at most once.
     std::function<void(const Error&)> on_closed;
+    // Optional, and called only after on_data. Returns the memory to which the next bytes would be
+    // copied, or an empty buffer. The stream may receive into it, and pass that range to on_data.
+    std::function<Buffer()> get_destination;
   };
 
   virtual ~Stream() = default;

@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <array>
+
 #include "runtime/send_queue.h"
 
 namespace buddy {
@@ -16,6 +18,12 @@ constexpr int kUnixSendBufferBytes = kMiB;
 // A last resort that frees connections to vanished hosts. The protocols notice much sooner.
 constexpr int kUnresponsiveTimeoutSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 20;
+// A destination of this size ends the multishot receive, which would fill the pool with its bytes.
+constexpr size_t kMinDirectReceiveBytes = 64 * kKiB;
+// The multishot receive resumes after this many receives without a destination.
+constexpr int kSingleReceiveCount = 4;
+// Received with the end of a destination, so that the next message's header needs no extra receive.
+constexpr size_t kLookaheadBytes = 512;
 
 void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
@@ -26,6 +34,17 @@ bool is_unix_socket(int socket) {
   socklen_t size = sizeof(family);
   return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family == AF_UNIX;
 }
+
+// The memory of a receive that bypasses the pool.
+struct DirectReceive {
+  explicit DirectReceive(Buffer buffer) : destination(std::move(buffer)) {}
+
+  Buffer destination;
+  std::array<std::byte, kLookaheadBytes> lookahead{};
+  std::array<iovec, 2> vectors{
+      {{destination.data(), destination.size()}, {lookahead.data(), lookahead.size()}}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+};
 
 // The state of a stream, which requests in flight keep alive after the stream is destroyed.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -119,12 +138,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return state_ == State::kConnected && !is_receive_paused_ && handlers_.on_data;
   }
 
-  void start_receiving() {
+  void start_receiving(Buffer destination = {}) {
     if (!is_receive_enabled() || receive_.is_in_flight()) return;
-    context_.ring->start_receiving(receive_, shared_from_this(), socket_.get());
+    if (destination.empty()) {
+      return context_.ring->start_receiving(receive_, shared_from_this(), socket_.get(),
+                                            /*is_multishot=*/single_receive_count_ == 0);
+    }
+    direct_receive_ = std::make_unique<DirectReceive>(std::move(destination));
+    context_.ring->start(receive_, shared_from_this(), [&](io_uring_sqe* entry) {
+      io_uring_prep_recvmsg(entry, socket_.get(), &direct_receive_->message, 0);
+    });
   }
 
   void finish_receiving(Completion completion) {
+    const std::unique_ptr<DirectReceive> direct_receive = std::move(direct_receive_);
     if (state_ == State::kClosed) return;
     if (completion.result == -ENOBUFS && is_receive_enabled()) completion = receive_without_pool();
     const int result = completion.result;
@@ -133,11 +160,35 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (result == 0 && is_receive_paused_) return;
     if (result > 0) {
       context_.transferred_bytes += result;
-      handlers_.on_data(completion.received);
+      if (direct_receive) {
+        deliver_direct_bytes(*direct_receive, result);
+      } else {
+        handlers_.on_data(completion.received);
+      }
     } else if (result != -ENOBUFS && result != -ECANCELED && result != -EAGAIN) {
       return fail_transfer(-result);
     }
-    start_receiving();
+    start_receiving(select_destination());
+  }
+
+  void deliver_direct_bytes(const DirectReceive& receive, size_t size_bytes) {
+    const size_t direct_bytes = std::min(size_bytes, receive.destination.size());
+    handlers_.on_data(receive.destination.span().first(direct_bytes));
+    if (size_bytes == direct_bytes || state_ == State::kClosed) return;
+    handlers_.on_data(std::span(receive.lookahead).first(size_bytes - direct_bytes));
+  }
+
+  // Returns an empty buffer if the next receive is to use the pool.
+  Buffer select_destination() {
+    if (!is_receive_enabled() || !handlers_.get_destination) return {};
+    Buffer destination = handlers_.get_destination();
+    if (destination.size() >= kMinDirectReceiveBytes) {
+      if (single_receive_count_ == 0) context_.ring->cancel(receive_);
+      single_receive_count_ = kSingleReceiveCount;
+    } else if (single_receive_count_ > 0 && !receive_.is_in_flight()) {
+      --single_receive_count_;
+    }
+    return single_receive_count_ > 0 ? destination : Buffer();
   }
 
   // Gives every readable socket a turn in each iteration, however many compete for the pool.
@@ -199,6 +250,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
 
   bool is_receive_paused_ = false;
+  // The remaining receives before the multishot receive resumes.
+  int single_receive_count_ = 0;
+  std::unique_ptr<DirectReceive> direct_receive_;  // Null unless one is in flight.
   RingOperation receive_{[this](const Completion& done) { finish_receiving(done); }};
 
   SendQueue send_queue_;
