@@ -46,6 +46,20 @@ def run_fio(uri: str, pattern: str, block_size: str, depth: int, *options: str) 
         "--verify=crc32c", "--verify_interval=4k", "--verify_pattern=0x5aa5c33c",
         "--verify_fatal=1", "--verify_state_save=0", f"--do_verify={int('read' in pattern)}",
         "--lat_percentiles=1", "--output-format=json", *options)
+    return parse_fio_output(output, pattern)
+
+
+def run_disk_fio(path: Path, pattern: str, block_size: str, depth: int, *options: str) -> Figures:
+    """Direct I/O with durable writes. The buffers are in huge pages, like a server's."""
+    output = run_command(
+        "env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", "fio", "--name=disk", f"--filename={path}",
+        "--ioengine=io_uring", "--direct=1", "--sync=dsync", f"--rw={pattern}",
+        f"--bs={block_size}", f"--iodepth={depth}", "--group_reporting", "--lat_percentiles=1",
+        "--output-format=json", *options)
+    return parse_fio_output(output, pattern)
+
+
+def parse_fio_output(output: str, pattern: str) -> Figures:
     job = json.loads(output[output.index("{"):])["jobs"][0]
     result = job["read" if "read" in pattern else "write"]
     percentiles = result["lat_ns"]["percentile"]
@@ -117,11 +131,11 @@ class Cluster:
         raise BenchmarkError(f"none of 50 new volumes was placed on {members}")
 
     def run_bench(self, seconds: float, *options: object) -> Figures:
-        """Returns the figures of the writes."""
+        """Returns the figures of the writes, or of the reads if there is no write."""
         result = self.query("bench", "--duration", seconds, *options)
-        writes = result["writes"]
-        return {"iops": writes["per_second"], "mib_s": result["bytes_per_second"] / MIB,
-                "p50_ms": writes["p50_ms"], "p99_ms": writes["p99_ms"]}
+        requests = result["writes" if result["writes"]["per_second"] else "reads"]
+        return {"iops": requests["per_second"], "mib_s": result["bytes_per_second"] / MIB,
+                "p50_ms": requests["p50_ms"], "p99_ms": requests["p99_ms"]}
 
     def wait_until_healthy(self) -> None:
         deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS

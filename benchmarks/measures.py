@@ -1,8 +1,9 @@
-"""Measures the data path on local clusters of three servers. Every measure verifies its data."""
+"""Measures the data path on local clusters of three servers. Each run verifies its data."""
 
 import argparse
 import os
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,15 +11,16 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, read_kernel_thread_cpu_seconds,
-                     read_process_counter, read_process_cpu_seconds, run_command, run_fio,
-                     start_cluster, time_command)
+                     read_process_counter, read_process_cpu_seconds, run_command, run_disk_fio,
+                     run_fio, start_cluster, time_command)
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
+RANDOM_READS = ("--pattern", "random", "--write-fraction", 0)
 LIGHT_RATE = 200
 
 
 def print_figures(name: str, figures: Figures, *keys: str) -> None:
-    texts = [f"{key}={figures[key]:.{0 if figures[key] >= 100 else 2}f}" for key in keys or figures]
+    texts = [f"{key}={figures[key]:.{0 if figures[key] >= 100 else 3}f}" for key in keys or figures]
     print(name, *texts, flush=True)
 
 
@@ -29,10 +31,8 @@ class Benchmark:
         self.size_bytes: int = options.size_gib * GIB
         self.time_limit = ("--time_based", f"--runtime={int(self.seconds * 1000)}ms")
 
-    def start_cluster(self, server_count: int = 3,
-                      loops: int = 1) -> AbstractContextManager[Cluster]:
-        return start_cluster(self.options.buddy, self.options.directory,
-                             "--servers", server_count, "--loops", loops)
+    def start_cluster(self) -> AbstractContextManager[Cluster]:
+        return start_cluster(self.options.buddy, self.options.directory, "--servers", 3)
 
     def create_prefilled_volume(self, cluster: Cluster) -> str:
         uri = cluster.create_volume("main", self.size_bytes)
@@ -42,9 +42,10 @@ class Benchmark:
     def run_fio_jobs(self, uri: str, server_pids: list[int]) -> None:
         """The jobs that any NBD server can run. `server_pids` may be empty."""
         print_figures("prefill", run_fio(uri, "write", "1M", 16), "mib_s")
+        print_figures("write_1m", run_fio(uri, "write", "1M", 16, *self.time_limit), "mib_s")
+        # With verification, fio ends a sequential read after one pass even if it is time-based.
+        print_figures("read_1m", run_fio(uri, "read", "1M", 16, "--loops=2"), "mib_s")
         for name, pattern, block_size, depth, keys in (
-                ("write_1m", "write", "1M", 16, ["mib_s"]),
-                ("read_1m", "read", "1M", 16, ["mib_s"]),
                 ("read_qd1", "randread", "4k", 1, ["p50_ms", "p99_ms"]),
                 ("read_qd128", "randread", "4k", 128, ["iops"]),
                 ("write_qd1", "randwrite", "4k", 1, ["p50_ms", "p99_ms"])):
@@ -68,6 +69,23 @@ class Benchmark:
             keys += ["per_cpu_s", "amplification"]
         print_figures("write_qd128", figures, *keys)
         print_figures("read_1m_fragmented", run_fio(uri, "read", "1M", 16), "mib_s")
+
+    def measure_disk(self) -> None:
+        """the disk's own limits, with fio on a file; this measure verifies no data"""
+        with tempfile.TemporaryDirectory(dir=self.options.directory) as directory:
+            path = Path(directory) / "file"
+            size = f"--size={self.size_bytes}"
+            print_figures("disk_write_1m_new", run_disk_fio(path, "write", "1M", 8, size), "mib_s")
+            for name, pattern, block_size, depth, job_count, key in (
+                    ("write_1m", "write", "1M", 8, 1, "mib_s"),
+                    ("read_1m", "read", "1M", 8, 1, "mib_s"),
+                    ("write_12k_qd1", "write", "12k", 1, 1, "p50_ms"),
+                    ("write_12k_two_jobs", "randwrite", "12k", 1, 2, "p50_ms"),
+                    ("read_qd1", "randread", "4k", 1, 1, "p50_ms"),
+                    ("read_qd128", "randread", "4k", 128, 1, "iops")):
+                figures = run_disk_fio(path, pattern, block_size, depth, size, *self.time_limit,
+                                       f"--numjobs={job_count}")
+                print_figures(f"disk_{name}", figures, key)
 
     def measure_nbd(self) -> None:
         """fio over NBD: 1 MiB sequential and 4 KiB random I/O, and writes per CPU-second"""
@@ -178,14 +196,17 @@ class Benchmark:
             print_figures("memory", {"server_mib": peak_kib / 1024})
 
     def measure_scaling(self) -> None:
-        """4 KiB random writes to 48 volumes, by the number of servers and of event loops"""
-        figures = {}
-        for server_count, loops in ((3, 1), (3, 2), (6, 1)):
-            with self.start_cluster(server_count, loops) as cluster:
-                figures[f"iops_{server_count}x{loops}"] = cluster.run_bench(
-                    self.seconds, "--count", 48, "--size", "32M", "--prefill", "--threads", 6,
-                    "--queue-depth", 16, *RANDOM_WRITES)["iops"]
-        print_figures("scaling", figures)
+        """4 KiB random I/O on 96 volumes in tmpfs, by the number of servers and of event loops"""
+        for server_count, loop_count in ((3, 1), (3, 2), (3, 4), (6, 1), (12, 1)):
+            with start_cluster(self.options.buddy, self.options.scaling_directory,
+                               "--servers", server_count, "--loops", loop_count) as cluster:
+                cluster.run("volume", "create", "small", "--count", 96, "--size", "16M")
+                volumes = ("--prefix", "small", "--count", 96, "--threads", 12)
+                cluster.run_bench(0, *volumes, "--prefill", "--verify", "none")
+                print_figures(f"scaling_{server_count}x{loop_count}", {
+                    key: cluster.run_bench(self.seconds, *volumes, "--prefilled",
+                                           "--queue-depth", 16, *requests)["iops"]
+                    for key, requests in (("reads_s", RANDOM_READS), ("writes_s", RANDOM_WRITES))})
 
 
 MEASURES: dict[str, Callable[[Benchmark], None]] = {
@@ -202,6 +223,8 @@ def parse_options() -> argparse.Namespace:
                         default=Path(__file__).resolve().parents[1] / "build/release/buddy")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="a directory on the disk to measure (default: /var/tmp)")
+    parser.add_argument("--scaling-directory", type=Path, default=Path("/dev/shm"),
+                        help="the same for `scaling`, which one disk limits (default: /dev/shm)")
     parser.add_argument("--seconds", type=float, default=8, help="length of a job (default: 8)")
     parser.add_argument("--sustained-seconds", type=int, default=60,
                         help="length of the NBD writes at depth 128 (default: 60)")
