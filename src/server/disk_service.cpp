@@ -32,7 +32,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       repairer_(*this),
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_}),
-      fill_receiver_(*this, congestion_),
+      fill_receiver_(*this, feedback_),
       scrubber_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
       copy_reporter_(*this, replicas_),
       acceptor_(runtime, options.credential,
@@ -199,8 +199,8 @@ void DiskService::run_periodic_work() {
   if (++tick_count_ % kTicksPerSecond != 0) return;
 
   const bool was_filling = fill_receiver_.maintain() || fill_sender_.has_orders();
-  congestion_.observe(statistics_.finish_interval(CongestionDetector::kQuantile), was_filling);
-  fill_sender_.maintain(is_feedback_enabled_, congestion_.is_congested());
+  feedback_.observe(statistics_.finish_interval(LatencyFeedback::kQuantile), was_filling);
+  fill_sender_.maintain(is_feedback_enabled_ ? std::optional(feedback_.get_share()) : std::nullopt);
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
   report_statistics();

@@ -74,7 +74,7 @@ class DiskService final : private ReplicaHost {
 
   AddressBook addresses_;
   DiskMonitor disk_monitor_;
-  CongestionDetector congestion_;
+  LatencyFeedback feedback_;
   TrafficStatistics statistics_;
   std::unique_ptr<Timer> poll_timer_;
   std::unique_ptr<Timer> tick_timer_;

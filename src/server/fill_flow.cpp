@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "rpc/range_codec.h"
+#include "server/latency_feedback.h"
 
 namespace buddy {
 namespace {
@@ -56,13 +57,19 @@ void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
   schedule_advance();
 }
 
-void FillFlow::maintain(bool is_feedback_enabled, bool is_source_congested) {
-  const MonotonicTime now = runtime_.get_time();
-  const bool is_congested = std::exchange(is_target_congested_, false) || is_source_congested;
+void FillFlow::apply_feedback() {
   // Backing off would prolong an outage to protect the latency of other volumes.
   const bool is_restoring_service =
       !fills_.empty() && fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
-  pacer_.apply_feedback(is_feedback_enabled && is_congested && !is_restoring_service, now);
+  const std::optional<double> source_share = context_.feedback_share;
+  const bool is_limited = source_share && !is_restoring_service;
+  pacer_.set_share(is_limited ? std::min(*source_share, target_share_) : 1, runtime_.get_time());
+}
+
+void FillFlow::maintain() {
+  const MonotonicTime now = runtime_.get_time();
+  // A higher share may shorten the wait for the next frame.
+  schedule_advance();
   for (const auto& [key, fill] : fills_) {
     if (fill.is_opened) report_fill(fill, false);
   }
@@ -84,7 +91,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.wire_bytes;
-  is_target_congested_ |= reply.is_congested != 0;
+  target_share_ = std::max(1 - reply.backoff_percent / 100.0, LatencyFeedback::kMinShare);
   schedule_advance();
 
   const auto found = fills_.find(sent.key);
@@ -120,6 +127,7 @@ void FillFlow::schedule_advance(Duration delay) {
 }
 
 void FillFlow::advance_fills() {
+  apply_feedback();
   const MonotonicTime now = runtime_.get_time();
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
   if (!connection_) {

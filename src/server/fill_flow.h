@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "replication/fill_source.h"
 #include "server/address_book.h"
@@ -18,6 +19,8 @@ struct FlowContext {
   Credential credential;
   const AddressBook& addresses;
   TrafficStatistics& statistics;
+  // The share that this server's LatencyFeedback allows. Empty if feedback is disabled.
+  std::optional<double> feedback_share;
 };
 
 // Sends this server's fills to one target, in priority order and at the leased rate. The first few
@@ -37,8 +40,8 @@ class FillFlow : private Connection::Handler {
   void cancel_orders_through(VolumeId volume, Epoch number);
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
 
-  // Call about once a second. Reports progress, adapts the rate, and reopens a silent channel.
-  void maintain(bool is_feedback_enabled, bool is_source_congested);
+  // Call about once a second. Reports progress, and reopens a silent channel.
+  void maintain();
 
  private:
   using FillKey = std::pair<uint32_t, Epoch>;  // Priority, then number.
@@ -61,6 +64,7 @@ class FillFlow : private Connection::Handler {
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
   void schedule_advance(Duration delay = Duration::zero());
+  void apply_feedback();
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
   bool advance_fill(const FillKey& key, Fill& fill);
@@ -78,7 +82,7 @@ class FillFlow : private Connection::Handler {
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
-  bool is_target_congested_ = false;
+  double target_share_ = 1;
 };
 
 }  // namespace buddy

@@ -7,8 +7,6 @@
 namespace buddy {
 namespace {
 
-constexpr double kDecreaseFactor = 0.7;
-constexpr double kIncreaseStep = 0.1;
 constexpr Duration kChunkDuration = 2ms;
 constexpr uint64_t kEfficientChunkBytes = 64 * kKiB;
 constexpr uint64_t kMaxChunkBytes = kMiB;
@@ -21,10 +19,9 @@ void FillPacer::set_lease(uint64_t bytes_per_second, MonotonicTime expiry, Monot
   expiry_ = expiry;
 }
 
-void FillPacer::apply_feedback(bool is_congested, MonotonicTime now) {
+void FillPacer::set_share(double share, MonotonicTime now) {
   accrue_tokens(now);
-  share_ = std::clamp(is_congested ? share_ * kDecreaseFactor : share_ + kIncreaseStep,
-                      kMinimumShare, 1.0);
+  share_ = share;
 }
 
 uint64_t FillPacer::get_rate(MonotonicTime now) const {

@@ -11,15 +11,12 @@ namespace buddy {
 class FillPacer {
  public:
   static constexpr Duration kBurstDuration = 100ms;
-  // Back-off never goes below this share of the lease, which guarantees progress.
-  static constexpr double kMinimumShare = 0.1;
 
   // Replaces the lease. Nothing may be sent from `expiry` on.
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime now);
 
-  // Call about once a second. Congestion at either end lowers the share of the lease that is used
-  // multiplicatively; its absence restores the share additively.
-  void apply_feedback(bool is_congested, MonotonicTime now);
+  // Uses only `share` of the lease, at most 1.
+  void set_share(double share, MonotonicTime now);
 
   // The lease times the share; 0 without a lease.
   uint64_t get_rate(MonotonicTime now) const;

@@ -49,13 +49,11 @@ TEST(FillPacerTest, StopsWhenTheLeaseExpires) {
   EXPECT_EQ(pacer.get_rate(kStart + 1s), 0U);
 }
 
-TEST(FillPacerTest, BacksOffToAFloorAndRecovers) {
+TEST(FillPacerTest, UsesOnlyItsShareOfTheLease) {
   FillPacer pacer;
   pacer.set_lease(1000 * kKiB, kStart + 1h, kStart);
-  for (int second = 0; second < 30; ++second) pacer.apply_feedback(true, kStart);
+  pacer.set_share(0.1, kStart);
   EXPECT_EQ(pacer.get_rate(kStart), 100 * kKiB);
-  for (int second = 0; second < 10; ++second) pacer.apply_feedback(false, kStart);
-  EXPECT_EQ(pacer.get_rate(kStart), 1000 * kKiB);
 }
 
 }  // namespace

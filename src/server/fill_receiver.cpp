@@ -1,5 +1,6 @@
 #include "server/fill_receiver.h"
 
+#include <cmath>
 #include <deque>
 #include <map>
 
@@ -125,7 +126,7 @@ class FillReceiver::Source final : private Connection::Handler {
   }
 
   void send_reply(Reply& reply) {
-    reply.header.is_congested = owner_.congestion_.is_congested() ? 1 : 0;
+    reply.header.backoff_percent = std::lround(100 * (1 - owner_.feedback_.get_share()));
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
@@ -145,9 +146,9 @@ class FillReceiver::Source final : private Connection::Handler {
   std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
 };
 
-FillReceiver::FillReceiver(ReplicaHost& host, const CongestionDetector& congestion)
+FillReceiver::FillReceiver(ReplicaHost& host, const LatencyFeedback& feedback)
     : host_(host),
-      congestion_(congestion),
+      feedback_(feedback),
       results_(
           host.get_runtime(), [&host]() -> auto& { return host.get_control_batch(); }) {}
 

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "replication/replica_host.h"
-#include "server/congestion_detector.h"
 #include "server/connection.h"
 #include "server/fill_result_batcher.h"
+#include "server/latency_feedback.h"
 
 namespace buddy {
 
@@ -14,7 +14,7 @@ namespace buddy {
 // reports finished fills to the controller. The sources' windows bound what waits here.
 class FillReceiver {
  public:
-  FillReceiver(ReplicaHost& host, const CongestionDetector& congestion);
+  FillReceiver(ReplicaHost& host, const LatencyFeedback& feedback);
   ~FillReceiver();
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
@@ -26,7 +26,7 @@ class FillReceiver {
   class Source;
 
   ReplicaHost& host_;
-  const CongestionDetector& congestion_;
+  const LatencyFeedback& feedback_;
   FillResultBatcher results_;
   std::list<Source> sources_;
   bool has_received_data_ = false;

@@ -53,9 +53,10 @@ bool FillSender::apply_lease(const proto::RateLease& lease) {
   return has_rate_fallen;
 }
 
-void FillSender::maintain(bool is_feedback_enabled, bool is_congested) {
+void FillSender::maintain(std::optional<double> feedback_share) {
+  context_.feedback_share = feedback_share;
   std::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
-  for (auto& [target, flow] : flows_) flow.maintain(is_feedback_enabled, is_congested);
+  for (auto& [target, flow] : flows_) flow.maintain();
 }
 
 FillFlow& FillSender::get_flow(DiskId target) {

@@ -21,8 +21,8 @@ class FillSender {
   // Returns whether a flow's rate fell, which frees budget once the controller hears of it.
   bool apply_lease(const proto::RateLease& lease);
 
-  // Call about once a second.
-  void maintain(bool is_feedback_enabled, bool is_congested);
+  // Call about once a second with the share of this server's LatencyFeedback, if that is enabled.
+  void maintain(std::optional<double> feedback_share);
 
  private:
   FillFlow& get_flow(DiskId target);

@@ -20,7 +20,9 @@ ModelFlow::ModelFlow(FleetModel& model, DiskId source, DiskId target)
       source_(source),
       target_(target),
       path_(model.get_load().get_path(get_server_index(source), get_server_index(target))),
-      completion_event_(model.get_world(), nullptr, [this] { update_progress(); }) {}
+      completion_event_(model.get_world(), nullptr, [this] { update_progress(); }) {
+  pacer_.set_share(model.get_server(source).get_feedback_share(target), get_source_time());
+}
 
 MonotonicTime ModelFlow::get_source_time() const {
   return model_.get_server(source_).get_host().get_time();
@@ -66,9 +68,9 @@ void ModelFlow::offer_load() {
   if (has_orders()) model_.get_server(target_).record_incoming_fill();
 }
 
-void ModelFlow::apply_feedback(bool is_congested) {
+void ModelFlow::apply_feedback() {
   bytes_per_second_ = model_.get_load().get_fill_rate(path_, offered_rate_);
-  pacer_.apply_feedback(is_congested, get_source_time());
+  pacer_.set_share(model_.get_server(source_).get_feedback_share(target_), get_source_time());
   update_progress();
   if (has_orders()) report_progress(*orders_.begin());
 }

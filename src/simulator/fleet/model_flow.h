@@ -21,7 +21,7 @@ class ModelFlow {
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
   void offer_load();
   // Also reports progress. Call it once a second.
-  void apply_feedback(bool is_congested);
+  void apply_feedback();
   // Accounts for the bytes sent since the last call, and adopts the current rate.
   void update_progress();
 

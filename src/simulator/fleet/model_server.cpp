@@ -193,16 +193,19 @@ void ModelServer::offer_fills() {
 
 void ModelServer::observe_latency(double mean_delay_seconds) {
   const double quantile_seconds = LoadModel::kBaseLatencySeconds -
-                                  mean_delay_seconds * std::log(1 - CongestionDetector::kQuantile);
-  congestion_.observe(from_seconds(mean_delay_seconds > 0 ? quantile_seconds : 0),
-                      std::exchange(is_filling_, false));
+                                  mean_delay_seconds * std::log(1 - LatencyFeedback::kQuantile);
+  feedback_.observe(from_seconds(mean_delay_seconds > 0 ? quantile_seconds : 0),
+                    std::exchange(is_filling_, false));
+}
+
+double ModelServer::get_feedback_share(DiskId target) const {
+  if (!is_feedback_enabled_) return 1;
+  return std::min(feedback_.get_share(), model_.get_server(target).feedback_.get_share());
 }
 
 void ModelServer::apply_feedback() {
   for (auto& [target, flow] : flows_) {
-    flow.apply_feedback(
-        is_feedback_enabled_ &&
-        (congestion_.is_congested() || model_.get_server(target).congestion_.is_congested()));
+    flow.apply_feedback();
   }
   const auto [replay_bytes, full_copy_bytes] = std::exchange(unreported_bytes_, {});
   if (replay_bytes + full_copy_bytes == 0) return;

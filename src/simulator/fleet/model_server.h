@@ -7,8 +7,8 @@
 #include <absl/container/btree_set.h>
 
 #include "rpc/controller_connection.h"
-#include "server/congestion_detector.h"
 #include "server/fill_result_batcher.h"
+#include "server/latency_feedback.h"
 #include "simulator/fleet/model_flow.h"
 
 namespace buddy::fleet {
@@ -45,6 +45,7 @@ class ModelServer {
   // Repeats the volume's proposal for as long as it is this server's.
   void watch_proposal(VolumeId volume) { proposing_volumes_.insert(volume); }
 
+  double get_feedback_share(DiskId target) const;
   void update_flows();
   void count_sent_bytes(bool is_full_copy, double size_bytes);
   // These run once a second, in this order, each for all servers.
@@ -87,7 +88,7 @@ class ModelServer {
   std::map<DiskId, ModelFlow> flows_;
   uint64_t lease_number_ = 0;
   std::map<DiskId, uint64_t> leased_rates_;
-  CongestionDetector congestion_;
+  LatencyFeedback feedback_;
   bool is_filling_ = false;
   bool is_feedback_enabled_ = true;
   std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
