@@ -1,5 +1,7 @@
 #include "control/leader.h"
 
+#include "control/recovery/budget_allocator.h"
+
 #include "common/log.h"
 #include "control/prefetch.h"
 
@@ -144,6 +146,7 @@ void Leader::send_settings(const Disk& disk) {
   for (const DiskId partner : partners) settings.add_partners(to_integer(partner));
   settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
   settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
+  settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;
   for (const DiskId partner : partners) sessions_.add_address(disk, partner);

@@ -45,6 +45,7 @@ class Acceptor : private Connection::Handler {
 
   void accept(std::unique_ptr<Stream> stream);
   void close_silent_connections();
+  void close_all_connections() { connections_.clear(); }
 
  private:
   void handle_frame(Connection& connection, Frame& frame) override;

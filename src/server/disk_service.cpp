@@ -65,7 +65,7 @@ void DiskService::accept_stream(std::unique_ptr<Stream> stream) {
 }
 
 void DiskService::accept_fill_stream(std::unique_ptr<Stream> stream) {
-  if (control_.is_accepted()) fill_acceptor_.accept(std::move(stream));
+  if (fill_receiver_.is_gate_open()) fill_acceptor_.accept(std::move(stream));
 }
 
 void DiskService::start_handover() {
@@ -137,6 +137,7 @@ LinkContext DiskService::make_link_context() {
 ControlSession::Handlers DiskService::make_control_handlers() {
   const auto on_session_started = [this] {
     fill_sender_.cancel_all_orders();
+    is_recopy_paused_ = true;  // Until this session's settings arrive.
     schedule_poll();
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
@@ -171,6 +172,8 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     links_.set_partners(message.settings().partners());
     scrubber_.set_rate_limit(message.settings().scrub_bytes_per_second());
     is_feedback_enabled_ = !message.settings().is_latency_feedback_disabled();
+    is_recopy_paused_ = message.settings().is_recopy_paused();
+    update_fill_port();
   }
   replicas_.handle_controller_message(message);
   for (const auto& cancellation : message.fill_cancellations()) {
@@ -191,6 +194,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
 void DiskService::run_periodic_work() {
   tick_timer_->start(kHeartbeatInterval);
   update_condition();
+  update_fill_port();
   links_.maintain();
   replicas_.poll();
   control_.send_heartbeat();
@@ -204,6 +208,11 @@ void DiskService::run_periodic_work() {
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
   report_statistics();
+}
+
+void DiskService::update_fill_port() {
+  fill_receiver_.update_gate(control_.get_session() != 0 && !is_recopy_paused_);
+  if (!fill_receiver_.is_gate_open()) fill_acceptor_.close_all_connections();
 }
 
 void DiskService::report_statistics() {

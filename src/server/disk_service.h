@@ -58,6 +58,7 @@ class DiskService final : private ReplicaHost {
   void handle_controller_message(const proto::ControllerMessage& message);
   void schedule_poll() { poll_timer_->start(Duration::zero()); }
   void run_periodic_work();
+  void update_fill_port();
   void report_statistics();
   void update_condition();
   std::vector<DiskId> list_other_copies(VolumeId volume) const;
@@ -70,6 +71,7 @@ class DiskService final : private ReplicaHost {
   proto::ServerCondition condition_ = proto::CONDITION_HEALTHY;
   bool is_stopping_ = false;
   bool is_feedback_enabled_ = true;
+  bool is_recopy_paused_ = true;
   uint64_t tick_count_ = 0;
 
   AddressBook addresses_;

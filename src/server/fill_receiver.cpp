@@ -26,6 +26,11 @@ class FillReceiver::Source final : private Connection::Handler {
   // Durable chunks are still reported after the channel has closed.
   bool is_finished() const { return !connection_ && replies_.empty(); }
 
+  void close_connection() {
+    connection_.reset();
+    requests_.clear();
+  }
+
   void close_if_silent(MonotonicTime now) {
     if (connection_ &&
         now > connection_->get_channel().get_last_receive_time() + kSilentSourceTimeout) {
@@ -76,11 +81,6 @@ class FillReceiver::Source final : private Connection::Handler {
     close_connection();
   }
 
-  void close_connection() {
-    connection_.reset();
-    requests_.clear();
-  }
-
   std::optional<Request> decode_request(const Frame& frame) const {
     Request request{.is_open = frame.type == FrameType::kFillOpen,
                     .size_bytes = frame.header.size() + frame.payload.size()};
@@ -126,6 +126,7 @@ class FillReceiver::Source final : private Connection::Handler {
   }
 
   void send_reply(Reply& reply) {
+    if (!owner_.is_gate_open()) close_connection();
     reply.header.backoff_percent = std::lround(100 * (1 - owner_.feedback_.get_share()));
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
@@ -160,6 +161,12 @@ void FillReceiver::accept_connection(std::unique_ptr<Connection> connection, Fra
 
 void FillReceiver::handle_store_progress() {
   for (Source& source : sources_) source.advance();
+}
+
+void FillReceiver::update_gate(bool is_budget_available) {
+  gate_.update(is_budget_available, host_.get_runtime().get_time());
+  if (is_gate_open()) return;
+  for (Source& source : sources_) source.close_connection();
 }
 
 bool FillReceiver::maintain() {

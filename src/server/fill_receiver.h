@@ -5,6 +5,7 @@
 
 #include "replication/replica_host.h"
 #include "server/connection.h"
+#include "server/fill_port_gate.h"
 #include "server/fill_result_batcher.h"
 #include "server/latency_feedback.h"
 
@@ -19,6 +20,9 @@ class FillReceiver {
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
   void handle_store_progress();
+  // See FillPortGate. Closes every channel if the gate is closed.
+  void update_gate(bool is_budget_available);
+  bool is_gate_open() const { return gate_.is_open(host_.get_runtime().get_time()); }
   // Call about once a second. Returns whether data has arrived since the previous call.
   bool maintain();
 
@@ -28,6 +32,7 @@ class FillReceiver {
   ReplicaHost& host_;
   const LatencyFeedback& feedback_;
   FillResultBatcher results_;
+  FillPortGate gate_;
   std::list<Source> sources_;
   bool has_received_data_ = false;
 };

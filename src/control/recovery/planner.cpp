@@ -22,17 +22,6 @@ constexpr Duration kFillStallTimeout = 15s;
 constexpr size_t kMassFailoverVolumeCount = 2000;
 constexpr Duration kMassFailoverDuration = 2s;
 
-Budgets get_budgets(const proto::ClusterSettings& settings) {
-  if (settings.recovery_policy() == proto::POLICY_UNBUDGETED_FULL_COPY) {
-    return {kUnlimitedRate, kUnlimitedRate, kUnlimitedRate};
-  }
-  if (settings.budget_scope() == proto::SCOPE_SERVER_ONLY) {
-    return {settings.server_bytes_per_second(), kUnlimitedRate, kUnlimitedRate};
-  }
-  return {settings.server_bytes_per_second(), settings.rack_bytes_per_second(),
-          settings.zone_bytes_per_second()};
-}
-
 // A first-in, first-out queue without duplicates.
 template <typename Value>
 class UniqueQueue {

@@ -184,14 +184,40 @@ TEST_F(RegressionTest, CreateThatIsRepeatedAfterDeleteCreatesNothing) {
   administrator.submit_request(make_create_request("added", kGiB));
   ASSERT_TRUE(cluster->run_until([&] { return state.volume_ids.contains("added"); }));
   // The volume cannot start, so the creation stays unanswered.
-  for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
+  const ServerPair pair = cluster->get_pair(state.volume_ids.at("added"));
+  cluster->crash_server(pair.primary);
+  cluster->crash_server(pair.buddy);
   cluster->run_for(100ms);
   administrator.submit_request(make_delete_request("added"));
   ASSERT_TRUE(cluster->run_until([&] { return !state.volume_ids.contains("added"); }));
   cluster->find_leader()->lose_power();
-  for (SimulatedServer& server : cluster->get_servers()) server.start();
   EXPECT_TRUE(cluster->run_until([&] { return administrator.is_idle(); }));
   EXPECT_FALSE(state.volume_ids.contains("added"));
+}
+
+// Seed 20979148. The delay outlasts the budget checker's window.
+TEST_F(RegressionTest, FillTargetDoesNotAnswerDelayedDataWithoutBudget) {
+  enum class Delay { kLinkCut, kTargetIsolated, kTargetPaused };
+  for (const Delay delay : {Delay::kLinkCut, Delay::kTargetIsolated, Delay::kTargetPaused}) {
+    start_cluster(make_options(kShortWaitSeconds));
+    SimulatedServer& target = replace_buddy();
+    ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillData));
+    old_primary->get_host().pause();  // The source would otherwise close the channel.
+    if (delay == Delay::kLinkCut) partition_processes(*old_primary, target);
+    if (delay == Delay::kTargetIsolated) cluster->isolate_process(target);
+    if (delay == Delay::kTargetPaused) target.get_host().pause();
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+    cluster->run_for(20s);
+    const uint64_t fill_bytes = cluster->get_fill_bytes();
+    get_network().heal_partitions();
+    target.get_host().resume();
+    cluster->run_for(15s);
+    EXPECT_EQ(cluster->get_fill_bytes(), fill_bytes);
+    old_primary->get_host().resume();
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
+    expect_convergence();
+  }
 }
 
 // Seed 20201418.
