@@ -18,6 +18,7 @@ class PeerLink {
   virtual uint64_t get_session() const = 0;
   // False after kFailureTimeout of silence. A new link starts as reachable.
   virtual bool is_reachable() const = 0;
+  bool is_connecting() const { return get_session() == 0 && is_reachable(); }
   virtual proto::ServerCondition get_condition() const = 0;
 
   // Whether the peer's lease to this server is valid now. If not, asks for a renewal, and the

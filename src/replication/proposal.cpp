@@ -17,7 +17,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       grant_(grant),
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
-      is_restarted_(is_restarted) {
+      is_restarted_(is_restarted),
+      deadline_(host.get_runtime().get_time() + kPrepareTimeout) {
   Store& store = host_.get_store();
   store.record_promise(volume_, get_epoch());
   promise_position_ = store.get_position();
@@ -32,24 +33,23 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
                                                         : Step::kCandidateFailed;
     return;
   }
-  step_ = Step::kAwaitingLeaseEnd;
+  step_ = Step::kAwaitingSync;
   candidate_position_ = reply.durable_position;
   joined_session_ = link_->get_session();
 }
 
 void Proposal::advance(MonotonicTime lease_end) {
   const MonotonicTime now = host_.get_runtime().get_time();
-  if (step_ == Step::kRecordingPromise &&
-      host_.get_store().get_durable_position() >= promise_position_) {
-    step_ = Step::kPreparing;
-    deadline_ = now + kPrepareTimeout;
-  }
   if (step_ == Step::kPreparing) {
     if (!link_->is_reachable() || now >= deadline_) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
       send_prepare();
     }
+  }
+  if (step_ == Step::kAwaitingSync &&
+      host_.get_store().get_durable_position() >= promise_position_) {
+    step_ = Step::kAwaitingLeaseEnd;
   }
   // A member that has accepted the prepare has given up its lease.
   if (step_ == Step::kAwaitingLeaseEnd && (grant_.is_other_member() || now >= lease_end)) {

@@ -15,8 +15,8 @@ namespace buddy {
 class Proposal {
  public:
   enum class Step {
-    kRecordingPromise,
     kPreparing,
+    kAwaitingSync,  // The proposer's log and promise, which are written during the prepare.
     kAwaitingLeaseEnd,
     kCommitting,
     kCandidateFailed,
@@ -45,7 +45,7 @@ class Proposal {
   const VolumeId volume_;
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
-  Step step_ = Step::kRecordingPromise;
+  Step step_ = Step::kPreparing;
   StorePosition promise_position_ = 0;
   StorePosition candidate_position_ = 0;
   Sequence start_sequence_ = 0;
@@ -53,7 +53,7 @@ class Proposal {
   // The link or control session in which the current step's message was sent.
   uint64_t sent_session_ = 0;
   // When the prepare is abandoned, or the commit repeated.
-  MonotonicTime deadline_{};
+  MonotonicTime deadline_;
 };
 
 }  // namespace buddy

@@ -64,6 +64,10 @@ void Replica::poll() {
     requester_.cancel_request();
     return end_role();
   }
+  if (waiting_grant_ && !waiting_grant_->link->is_connecting()) {
+    const std::unique_ptr<ReceivedGrant> received = std::move(waiting_grant_);
+    handle_grant(received->message);
+  }
   if (primary_) primary_->poll();
   if (proposal_) advance_proposal();
   if (proposal_) return;
@@ -149,8 +153,13 @@ void Replica::handle_grant(const proto::Grant& grant) {
     requester_.cancel_request();
     return abandon_grant(epoch);
   }
-  requester_.cancel_request();
   std::shared_ptr<PeerLink> link = host_.get_link(DiskId{grant.candidate()});
+  // The pair keeps serving while the connection opens.
+  if (link->is_connecting()) {
+    waiting_grant_ = std::make_unique<ReceivedGrant>(ReceivedGrant{std::move(link), grant});
+    return;
+  }
+  requester_.cancel_request();
   if (epoch <= get_promise()) {
     abandon_grant(epoch);
     requester_.delay_next_attempt(kHeartbeatInterval);
@@ -298,6 +307,10 @@ void Replica::advance_proposal() {
   switch (proposal_->get_step()) {
     case Proposal::Step::kAwaitingLeaseEnd:
       return schedule_poll(get_partner_lease_end());
+    case Proposal::Step::kCommitting:
+      // In a planned handover, the commit is most of the stall.
+      if (has_reachable_partner()) host_.expedite_control_batch();
+      return;
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
                 volume_, last_role_epoch_, candidate);

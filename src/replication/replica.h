@@ -64,6 +64,11 @@ class Replica {
     std::vector<LogEntry> tail;
   };
 
+  struct ReceivedGrant {
+    std::shared_ptr<PeerLink> link;
+    proto::Grant message;
+  };
+
   Epoch get_promise() const;
   Epoch get_role_epoch() const;
   bool is_primary_of(const PeerLink& link, Epoch epoch) const;
@@ -88,6 +93,7 @@ class Replica {
   std::unique_ptr<Proposal> proposal_;
 
   GrantRequester requester_;
+  std::unique_ptr<ReceivedGrant> waiting_grant_;      // For a session with the candidate.
   std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For room in the store.
   std::unique_ptr<Timer> poll_timer_;
 

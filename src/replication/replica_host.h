@@ -45,6 +45,8 @@ class ReplicaHost {
   // The batch that leaves for the control leader at the end of this loop iteration. It is lost if
   // the session ends.
   virtual proto::ServerMessage& get_control_batch() = 0;
+  // The batch may be delayed during a mass failover. This sends it without that delay.
+  virtual void expedite_control_batch() = 0;
   // Identifies the current session with the control leader; 0 without one.
   virtual uint64_t get_control_session() const = 0;
 

@@ -47,6 +47,10 @@ proto::ServerMessage& ControlSession::get_batch() {
   return batch_;
 }
 
+void ControlSession::expedite_batch() {
+  if (batch_timer_->is_started()) batch_timer_->start(Duration::zero());
+}
+
 void ControlSession::send_heartbeat() {
   proto::ServerMessage message;
   fill_heartbeat(*message.mutable_heartbeat());

@@ -33,6 +33,8 @@ class ControlSession {
 
   // Leaves at the end of this loop iteration, or 30 ms later just after many grants.
   proto::ServerMessage& get_batch();
+  // Ends that delay for the current batch.
+  void expedite_batch();
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
 

@@ -43,6 +43,7 @@ class DiskService final : private ReplicaHost {
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   bool is_isolated() const override { return links_.is_isolated(); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
+  void expedite_control_batch() override { control_.expedite_batch(); }
   uint64_t get_control_session() const override { return control_.get_session(); }
   void notify_when_durable(VolumeId volume) override { replicas_.notify_when_durable(volume); }
   void notify_when_writable(VolumeId volume) override { replicas_.notify_when_writable(volume); }
