@@ -15,7 +15,7 @@ constexpr int kInSameZone = 4;
 constexpr int kInSameRack = 8;
 constexpr int kIsNotActive = 16;
 // The event loops of a server fail together, although not all may have noticed yet.
-constexpr int kOnServerOfAbsentMember = 32;
+constexpr int kOnFailingServer = 32;
 
 int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
   return (first.zone_index == second.zone_index ? kInSameZone : 0) +
@@ -165,6 +165,13 @@ const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& rema
   return choose_reserved_partner(remaining_member, volume.size_bytes, &volume);
 }
 
+bool Placement::has_hung_loop(const ServerRecord& server) const {
+  return server.disks.size() > 1 && std::ranges::any_of(server.disks, [this](DiskId id) {
+           return context_.monitor.get_status(context_.get_disk(id)).condition ==
+                  proto::CONDITION_HUNG_DISK;
+         });
+}
+
 const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& proposer,
                                           const DiskFilter& is_allowed) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
@@ -179,7 +186,8 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
         (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
-        (&server == absent.server && !absent.is_lost ? kOnServerOfAbsentMember : 0) +
+        ((&server == absent.server && !absent.is_lost) || has_hung_loop(server) ? kOnFailingServer
+                                                                                : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
     // A hash spreads a storm's volumes evenly, although none of their copies is recorded yet.

@@ -67,6 +67,7 @@ class Placement {
   // or less.
   template <typename Scorer>
   const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
+  bool has_hung_loop(const ServerRecord& server) const;
   std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes);
   const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes,
                                       const Volume* volume);

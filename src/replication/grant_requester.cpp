@@ -15,6 +15,8 @@ std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reaso
                                                      bool has_epoch_ended) {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
+  // A refused directive must not delay a failover.
+  if (reason_ == proto::REASON_DIRECTIVE && reason != reason_) next_attempt_time_ = now;
   if (now < next_attempt_time_) return next_attempt_time_;
   if (attempt_ == 0 || reason != reason_) {
     attempt_ = runtime.generate_random() | 1;

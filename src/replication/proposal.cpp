@@ -41,7 +41,9 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 void Proposal::advance(MonotonicTime lease_end) {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
-    if (!link_->is_reachable() || now >= deadline_) {
+    const bool is_replacement_hung =
+        !grant_.is_other_member() && link_->get_condition() == proto::CONDITION_HUNG_DISK;
+    if (!link_->is_reachable() || is_replacement_hung || now >= deadline_) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
       send_prepare();

@@ -1,5 +1,6 @@
 // Bugs that random schedules found. journal/simulator.md explains each.
 
+#include "control/partner_graph.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -39,6 +40,96 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
   set_disk_conditions(*old_buddy, {});
   set_disk_conditions(get_buddy(), {.is_hung = true});
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskReplacesFullBuddy) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  const SimulatedServer& full = get_buddy();
+  set_disk_conditions(full, {.is_full = true});
+  const Duration start_time = cluster->get_world().get_time();
+  for (int count = 0; count < 64 && is_member(full); ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+  }
+  EXPECT_EQ(&get_buddy(), old_buddy);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3s);
+}
+
+TEST_F(RegressionTest, HungLoopIsNotReplacedByOtherLoopOfItsServer) {
+  // The only other server shares the survivor's zone, so its separation is worse.
+  ClusterOptions options = make_options(900, /*server_count=*/3);
+  options.zone_count = 2;
+  options.loop_count = 2;
+  start_cluster(options);
+  const SimulatedServer& hung = cluster->get_servers()[1];
+  ASSERT_TRUE(is_member(hung));
+  cluster->run_for(3s);  // The other loop becomes idle, and so does not notice the fault.
+  set_disk_conditions(hung, {.is_hung = true});
+  EXPECT_LT(measure_write(3), 2700ms);
+  EXPECT_FALSE(is_member(hung));
+}
+
+// Seed 30030819.
+TEST_F(RegressionTest, HungCandidateIsAbandonedTogetherWithItsOtherLoop) {
+  ClusterOptions options = make_options();
+  options.loop_count = 2;
+  for (options.seed = 1; options.seed <= 4; ++options.seed) {
+    start_cluster(options);
+    cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+      set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
+    });
+    cluster->crash_server(*old_buddy);
+    EXPECT_LT(measure_write(3), 2700ms);
+  }
+}
+
+// Seed 30030819.
+TEST_F(RegressionTest, RefusedDirectiveDoesNotDelayFailover) {
+  start_cluster();
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 2));
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kDirective));
+  const Epoch epoch = get_epoch();
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server) && find_copy(server) != nullptr) server.kill();
+  }
+  cluster->run_for(10ms);
+  ASSERT_EQ(get_epoch(), epoch);
+  cluster->crash_server(*old_buddy);
+  EXPECT_LT(measure_write(3), 800ms);
+}
+
+TEST_F(RegressionTest, PeerWhoseUnneededLinkDiedIsStillCandidate) {
+  ClusterOptions options = make_options(900, /*server_count=*/5);
+  options.zone_count = 1;
+  options.settings.set_partner_count(2);
+  start_cluster(options);
+  // Of the other servers only one remains, to which the primary keeps no partner link.
+  const ClusterState& state = cluster->get_state();
+  const std::vector<DiskId> partners =
+      build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+  SimulatedServer* spare = nullptr;
+  for (const auto& [id, disk] : state.disks) {
+    SimulatedServer& server = cluster->get_server(id);
+    if (is_member(server)) continue;
+    if (spare == nullptr && std::ranges::count(partners, id) == 0) {
+      spare = &server;
+    } else {
+      cluster->crash_server(server);
+    }
+  }
+  ASSERT_EQ(&replace_buddy(), spare);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*spare) == nullptr; }));
+  ASSERT_EQ(&get_primary(), old_primary);
+  cluster->run_for(500ms);
+  cluster->crash_server(*spare);
+  spare->start();
+  cluster->run_for(1s);
+  cluster->crash_server(get_buddy());
+  EXPECT_LT(measure_write(3), 2s);
 }
 
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {

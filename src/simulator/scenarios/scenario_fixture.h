@@ -94,6 +94,13 @@ class ScenarioTest : public testing::Test {
   }
   void submit_write(uint64_t block) { submit_request(VolumeHistory::Kind::kWrite, block); }
 
+  // Writes one block, which must succeed, and returns the latency.
+  Duration measure_write(uint64_t block) {
+    const Duration start_time = cluster->get_world().get_time();
+    EXPECT_TRUE(cluster->write_blocks(volume, block));
+    return cluster->get_world().get_time() - start_time;
+  }
+
   [[nodiscard]] bool wait_for_fill_bytes(uint64_t total_bytes) {
     return cluster->run_until([&] { return cluster->get_fill_bytes() >= total_bytes; });
   }
