@@ -20,7 +20,8 @@ class ControllerProcess final : public Controller {
         log_(runtime, options_, std::move(log), std::move(position_file),
              {.on_leadership_changed = [this] { handle_leadership_change(); },
               .on_state_changed = std::bind_front(&ControllerProcess::handle_state_change, this),
-              .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); }}),
+              .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); },
+              .get_leaderless_disk_count = [this] { return monitor_.get_leaderless_count(); }}),
         monitor_(runtime, log_.get_state(), connections_,
                  [this](DiskId disk) {
                    if (leader_) leader_->handle_disk_change(disk);

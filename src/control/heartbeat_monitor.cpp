@@ -68,6 +68,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
     on_changed_(disk->id);
   }
+  set_lacks_leader(entry, heartbeat.lacks_leader());
   set_reachable(entry, true);
 }
 
@@ -94,6 +95,7 @@ void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
   const MonotonicTime now = runtime_.get_time();
   const Duration previous_duration = now - std::exchange(status.change_time, now);
   reachable_count_ += is_reachable ? 1 : -1;
+  if (!is_reachable) set_lacks_leader(entry, false);
   // A heal delivers the old connection's last heartbeats and then its close, which is no new loss.
   if (!is_reachable && (status.loss_times.empty() || previous_duration >= kHeartbeatInterval)) {
     if (status.loss_times.size() == kMaxLossTimeCount) {
@@ -102,6 +104,11 @@ void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
     status.loss_times.push_back(status.change_time);
   }
   on_changed_(entry.id);
+}
+
+void HeartbeatMonitor::set_lacks_leader(Entry& entry, bool lacks_leader) {
+  if (std::exchange(entry.lacks_leader, lacks_leader) == lacks_leader) return;
+  leaderless_count_ += lacks_leader ? 1 : -1;
 }
 
 void HeartbeatMonitor::check_timeouts() {

@@ -25,6 +25,7 @@ class HeartbeatMonitor {
     ConnectionId connection{};
     MonotonicTime receive_time{};
     int64_t heartbeat_sent_time = 0;
+    bool lacks_leader = false;
     // The highest durable store position heard of, recorded or not.
     uint64_t position = 0;
   };
@@ -41,6 +42,8 @@ class HeartbeatMonitor {
   Entry& get_entry(const Disk& disk) { return entries_[disk.index]; }
   const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
   uint32_t get_reachable_count() const { return reachable_count_; }
+  // The reachable disks that report no session with a leader.
+  uint32_t get_leaderless_count() const { return leaderless_count_; }
 
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
@@ -51,6 +54,7 @@ class HeartbeatMonitor {
  private:
   void update_entry(const Disk& disk);
   void set_reachable(Entry& entry, bool is_reachable);
+  void set_lacks_leader(Entry& entry, bool lacks_leader);
   void check_timeouts();
 
   Runtime& runtime_;
@@ -60,6 +64,7 @@ class HeartbeatMonitor {
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   uint32_t reachable_count_ = 0;
+  uint32_t leaderless_count_ = 0;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;
 };

@@ -177,9 +177,9 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
   const uint32_t disk_count = handlers_.get_reachable_disk_count();
-  const bool is_outage = uint64_t{disk_count} * 10 < uint64_t{leader_disk_count_} * 9;
-  return has_no_other_leader ||
-         takeover_policy_.is_leader_silent(read_start_time, now, is_outage) ||
+  const auto evidence =
+      assess_fleet(leader_disk_count_, disk_count, handlers_.get_leaderless_disk_count());
+  return has_no_other_leader || takeover_policy_.is_leader_silent(read_start_time, now, evidence) ||
          takeover_policy_.is_leader_isolated(leader_disk_count_, disk_count, now);
 }
 

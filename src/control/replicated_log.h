@@ -27,6 +27,7 @@ class ReplicatedLog {
     // After each record. Null after the whole state was replaced, which only a standby does.
     std::function<void(const StateChanges*)> on_state_changed;
     std::function<uint32_t()> get_reachable_disk_count;
+    std::function<uint32_t()> get_leaderless_disk_count;
   };
 
   ReplicatedLog(Runtime& runtime, const ControllerOptions& options, std::unique_ptr<DurableLog> log,

@@ -17,6 +17,10 @@ constexpr Duration kNewLeaderTimeoutPerVolume = 15us;
 constexpr Duration kContentionWindow = 20s;
 // The timeout doubles with each contention in the window after the first two, up to this many.
 constexpr size_t kMaxContentionCount = 4;
+// Without evidence from the fleet, the timeout doubles with each slow or failed read in the window.
+constexpr Duration kSlowReadInterval = 250ms;
+constexpr Duration kSlowReadWindow = 10s;
+constexpr size_t kMaxSlowReadCount = 4;
 constexpr Duration kSilenceWindow = 30s;
 constexpr int kSilenceFactor = 3;
 // Leaves room for a reconfiguration within the stall bound.
@@ -37,6 +41,13 @@ Duration get_doubled_timeout(std::deque<MonotonicTime>& event_times, MonotonicTi
 }
 
 }  // namespace
+
+FleetEvidence assess_fleet(uint32_t leader_disk_count, uint32_t own_disk_count,
+                           uint32_t leaderless_disk_count) {
+  if (leaderless_disk_count > own_disk_count / 2) return FleetEvidence::kLeaderless;
+  const bool is_outage = uint64_t{own_disk_count} * 10 < uint64_t{leader_disk_count} * 9;
+  return is_outage ? FleetEvidence::kOutage : FleetEvidence::kNone;
+}
 
 void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
   const Duration silence = std::exchange(silence_, {});
@@ -62,16 +73,17 @@ void TakeoverPolicy::record_contention(MonotonicTime now) {
 }
 
 bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTime now,
-                                      bool is_outage) {
+                                      FleetEvidence evidence) {
   head_time_ = read_start_time;
   silence_ = read_start_time - progress_time_;
-  // A log that reads slowly, or whose reads have failed, also delays the leader's appends.
-  const Duration read_duration = now - read_start_time;
-  const Duration read_delay = now - std::exchange(read_end_time_, now) - kLogPollInterval;
-  recent_read_delay_ =
-      std::min(std::max({read_duration, read_delay, recent_read_delay_ * 2 / 3}), kMaxTimeout);
-  const Duration margin = is_outage ? 2 * read_duration - backdating_ : 2 * recent_read_delay_;
-  return silence_ >= get_timeout(now, is_outage) + margin;
+  if (now - std::exchange(read_end_time_, now) >= kSlowReadInterval)
+    slow_read_times_.push_back(now);
+  // A log that reads slowly also delays the leader's appends.
+  const Duration timeout = get_timeout(now, evidence) + 2 * (now - read_start_time);
+  const Duration slow_log_timeout =
+      get_doubled_timeout(slow_read_times_, now - kSlowReadWindow, 0, kMaxSlowReadCount);
+  if (evidence == FleetEvidence::kNone) return silence_ >= std::max(timeout, slow_log_timeout);
+  return silence_ + backdating_ >= timeout;
 }
 
 bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count,
@@ -81,13 +93,16 @@ bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own
     return false;
   }
   if (!isolation_start_time_) isolation_start_time_ = now;
-  return now - *isolation_start_time_ >= get_timeout(now, /*is_outage=*/false) + kIsolationDelay;
+  return now - *isolation_start_time_ >= get_timeout(now, FleetEvidence::kNone) + kIsolationDelay;
 }
 
-Duration TakeoverPolicy::get_timeout(MonotonicTime now, bool is_outage) {
+Duration TakeoverPolicy::get_timeout(MonotonicTime now, FleetEvidence evidence) {
+  const int silence_factor = evidence == FleetEvidence::kNone     ? kSilenceFactor
+                             : evidence == FleetEvidence::kOutage ? 1
+                                                                  : 0;
   const Duration timeout = std::max(
       {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
-       (is_outage ? 1 : kSilenceFactor) * longest_silence_,
+       silence_factor * longest_silence_,
        progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
   const Duration overload_timeout =
       get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);

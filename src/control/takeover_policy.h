@@ -13,6 +13,19 @@ inline constexpr Duration kLivenessInterval = 100ms;
 // The pause between a standby's reads.
 inline constexpr Duration kLogPollInterval = 50ms;
 
+// What the servers' heartbeats tell a standby about a silent leader.
+enum class FleetEvidence {
+  kNone,
+  // Over a tenth of the disks that the leader last heard have fallen silent, so volumes are
+  // waiting.
+  kOutage,
+  // Most disks have lost their session, as when the leader's process has ended.
+  kLeaderless,
+};
+
+FleetEvidence assess_fleet(uint32_t leader_disk_count, uint32_t own_disk_count,
+                           uint32_t leaderless_disk_count);
+
 // Decides when a standby replaces the leader. Safety does not depend on it: the log's
 // compare-and-swap fences the old leader.
 class TakeoverPolicy {
@@ -36,16 +49,15 @@ class TakeoverPolicy {
   // and lengthen the timeout beyond its usual maximum until one has time to catch up.
   void record_return(MonotonicTime now) { return_times_.push_back(now); }
 
-  // A read between the two times has found the head unchanged. `is_outage` says that many of the
-  // disks that the leader last heard have fallen silent since, so volumes are waiting.
-  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, bool is_outage);
+  // A read between the two times has found the head unchanged.
+  bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, FleetEvidence evidence);
   // As of the last call of is_leader_silent.
   Duration get_silence() const { return silence_; }
   // Whether the leader has for some time heard far fewer disks than this standby.
   bool is_leader_isolated(uint32_t leader_disk_count, uint32_t own_disk_count, MonotonicTime now);
 
  private:
-  Duration get_timeout(MonotonicTime now, bool is_outage);
+  Duration get_timeout(MonotonicTime now, FleetEvidence evidence);
 
   uint32_t controller_index_;
   MonotonicTime progress_time_;
@@ -55,8 +67,6 @@ class TakeoverPolicy {
   Duration backdating_{};
   Duration silence_{};
   MonotonicTime read_end_time_;
-  // How long it took to read the head, failed attempts included. It decays with each read.
-  Duration recent_read_delay_{};
   // The longest recent silence of a live leader, and when it is forgotten.
   Duration longest_silence_{};
   MonotonicTime longest_silence_expiry_time_{};
@@ -64,6 +74,7 @@ class TakeoverPolicy {
   Duration new_leader_timeout_{};
   std::deque<MonotonicTime> contention_times_;
   std::deque<MonotonicTime> return_times_;
+  std::deque<MonotonicTime> slow_read_times_;
   std::optional<MonotonicTime> isolation_start_time_;
 };
 

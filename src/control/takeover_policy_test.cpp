@@ -9,9 +9,9 @@ class TakeoverPolicyTest : public testing::Test {
  protected:
   // Reads an unchanged head at every poll until the leader counts as silent. Returns the time
   // taken.
-  Duration poll_until_silent(bool is_outage) {
+  Duration poll_until_silent(FleetEvidence evidence) {
     const MonotonicTime start_time = now_;
-    while (!policy_.is_leader_silent(now_, now_, is_outage)) now_ += kLogPollInterval;
+    while (!policy_.is_leader_silent(now_, now_, evidence)) now_ += kLogPollInterval;
     return now_ - start_time;
   }
 
@@ -27,32 +27,32 @@ class TakeoverPolicyTest : public testing::Test {
 
 TEST_F(TakeoverPolicyTest, ToleratesALongerSilenceOnlyFromANewLeader) {
   policy_.record_new_leader(now_, 150'000);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 2250ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 2250ms);
   now_ += 10s;
   policy_.record_progress(now_, /*is_same_leader=*/false);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
 }
 
 TEST_F(TakeoverPolicyTest, CountsAnEtcdElectionAsSilenceDuringAnOutage) {
   read_records_after(500ms, 1);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 150ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 150ms);
 }
 
 TEST_F(TakeoverPolicyTest, LetsTheLeaderRecoverFromAnEtcdElectionWithoutAnOutage) {
   read_records_after(500ms, 0);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/false), 200ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 400ms);
 }
 
 TEST_F(TakeoverPolicyTest, DoesNotBackdateTheRecordsOfALeaderThatKeptAppending) {
   read_records_after(2s, 20);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
 }
 
 TEST_F(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
-  ASSERT_EQ(poll_until_silent(/*is_outage=*/false), 450ms);
+  ASSERT_EQ(poll_until_silent(FleetEvidence::kNone), 450ms);
   read_records_after(0ms, 1);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/true), 450ms);
-  EXPECT_EQ(poll_until_silent(/*is_outage=*/false), 900ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 900ms);
 }
 
 }  // namespace

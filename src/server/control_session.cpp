@@ -61,6 +61,7 @@ void ControlSession::send_heartbeat() {
 void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(store_.get_disk_id()));
   heartbeat.set_incarnation(incarnation_);
+  heartbeat.set_lacks_leader(!connection_->has_session());
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
   heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);

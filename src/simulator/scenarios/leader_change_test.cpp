@@ -1,0 +1,29 @@
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+using LeaderChangeTest = ScenarioTest;
+
+TEST_F(LeaderChangeTest, KillOfRecentlySlowLeaderStallsAReconfigurationBriefly) {
+  start_cluster();
+  replace_buddy();
+  SimulatedController& leader = *cluster->find_leader();
+  // Each pause is tolerated, and lengthens the takeover timeout.
+  for (const Duration pause : {300ms, 600ms, 1200ms}) {
+    leader.get_host().pause();
+    cluster->run_for(pause);
+    leader.get_host().resume();
+    cluster->run_for(500ms);
+  }
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  ASSERT_EQ(cluster->find_leader(), &leader);
+  leader.kill();
+  const Duration kill_time = cluster->get_world().get_time();
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  EXPECT_LT((cluster->get_world().get_time() - kill_time) / 1ms, 1000);
+}
+
+}  // namespace
+}  // namespace buddy
