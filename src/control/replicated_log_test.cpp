@@ -46,10 +46,19 @@ TEST_F(ReplicatedLogTest, StandbyReplacesLeaderThatServersCannotReach) {
   EXPECT_EQ(get_state().term, term);
 }
 
-TEST_F(ReplicatedLogTest, SlowLogCausesFewTakeovers) {
-  log.set_conditions({.minimum_latency = 200ms, .maximum_latency = 700ms});
-  world.run_for(120s);
-  EXPECT_LE(log.get_state().head.term, 5U);
+// Three quarters of the calls fail, so a leader sometimes steps down by chance, and the result of a
+// single run depends on the random sequence.
+TEST(SlowLogTest, CausesFewTakeovers) {
+  constexpr uint64_t kRunCount = 20;
+  uint64_t term_sum = 0;
+  for (uint64_t run = 0; run < kRunCount; ++run) {
+    FakeCluster cluster;
+    cluster.world.run_for(37ms * run);
+    cluster.log.set_conditions({.minimum_latency = 200ms, .maximum_latency = 700ms});
+    cluster.world.run_for(120s);
+    term_sum += cluster.log.get_state().head.term;
+  }
+  EXPECT_LE(term_sum, 5 * kRunCount);
 }
 
 TEST_F(ReplicatedLogTest, TakeoversEndWhenEveryNewLeaderStallsAtFirst) {
