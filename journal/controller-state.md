@@ -36,10 +36,7 @@ Option 1 was not built, so the two were not measured against each other.
 
 ## Restore
 
-Trusting the backup would promote a member that was replaced since. Trusting the highest promise would
-accept a prepare that never committed. The rule that remains needs both members to promise exactly a
-committed epoch. A server keeps its view in memory only, so a volume that was reconfigured after the
-backup stays unavailable once both members have restarted. Storing the view would lift that limit.
+See [restore.md](restore.md).
 
 ## Profile of a failover
 

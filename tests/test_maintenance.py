@@ -112,28 +112,3 @@ def test_replaced_control_member_takes_part_in_the_quorum(cluster):
         cluster.create_volume("after-replacement")
         assert cluster.get_status()["control"]["leader"] == "controller-1"
         assert cluster.get_status()["volumes"]["healthy"] == 5
-
-
-def test_restored_backup_serves_later_writes_and_reuses_no_epoch(cluster, scratch_directory):
-    backup = scratch_directory / "control.backup"
-    controllers, members = (list(cluster.get_processes(role)) for role in ("controller", "etcd"))
-    with VerifiedLoad(cluster, create_volumes(cluster, 6)) as load:
-        cluster.run_failing("control", "backup", scratch_directory / "missing" / backup.name)
-        cluster.run("control", "backup", backup)
-        assert backup.stat().st_mode & 0o077 == 0
-        cluster.run_failing("control", "restore", backup)
-        old_volume = cluster.get_volume("disk0")
-
-        cluster.destroy(*controllers, *members)
-        load.wait_for_progress()
-        for name in members:
-            cluster.run("etcd", "--authorize-bootstrap", "--config",
-                        cluster.directory / f"config/etcd/{name}.toml")
-        cluster.start(*members)
-        cluster.start(*controllers, "--flag", "restore")
-        cluster.run("control", "restore", backup)
-        cluster.wait_until_healthy()
-
-        cluster.kill(old_volume["primary"])
-        load.wait_for_progress()
-        assert cluster.get_volume("disk0")["epoch"] > old_volume["epoch"]

@@ -1,4 +1,4 @@
-// buddy volume create, list, show, resize, limit and delete.
+// buddy volume create, list, show, resize, limit, confirm and delete.
 
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -245,6 +245,26 @@ class LimitCommand : public VolumeCommand {
   }
 };
 
+class ConfirmCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add_flag(
+        "--force", is_forced_,
+        "Accept the latest reported configuration, and give up the writes of any later one");
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_name(name_);
+    request.mutable_confirm_volume()->set_is_forced(is_forced_);
+    RETURN_IF_ERROR(call(request));
+    is_json() ? print_json({{"confirmed", name_}}) : fmt::print("{} is confirmed.\n", name_);
+    return {};
+  }
+
+  bool is_forced_ = false;
+};
+
 class DeleteCommand : public VolumeCommand {
   Result<> execute() override {
     proto::AdminRequest request;
@@ -261,6 +281,8 @@ const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
 const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
 const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
+const CommandRegistration<ConfirmCommand> kConfirm(
+    "volume confirm", "Explain or override why a restored volume is unconfirmed");
 const CommandRegistration<DeleteCommand> kDelete("volume delete", "Delete a volume and its data");
 
 }  // namespace

@@ -76,8 +76,7 @@ class ControllerProcess final : public Controller {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
       }
       if (leader_) leader_->handle_server_message(connection, server_message_);
-      // A restore continues above every term that the servers report meanwhile.
-      if (backup_receiver_) log_.check_position(server_message_.registration().seen_position());
+      if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
       if (leader_) leader_->handle_route_request(connection, route_request);
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {

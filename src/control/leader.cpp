@@ -26,9 +26,9 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       reconfigurator_(context_, sessions_, placement_),
       routes_(context_),
       copies_(context_, sessions_, placement_, reconfigurator_, routes_),
-      confirmer_(context_),
       creator_(context_, placement_),
-      admin_(context_, placement_, registrar_, creator_, queries),
+      confirmer_(context_, sessions_, creator_),
+      admin_(context_, placement_, registrar_, creator_, confirmer_, queries),
       traffic_(runtime.get_time()),
       planner_(create_recovery_planner(copies_)),
       query_sources_{context_, traffic_, *planner_},
@@ -54,9 +54,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   const Disk* sender = sessions_.find_disk(connection);
   if (sender == nullptr) return;
   reconfigurator_.handle_message(*sender, message);
-  for (const proto::CopyReport& report : message.copy_reports()) {
-    confirmer_.handle_copy_report(*sender, report);
-  }
+  confirmer_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   if (message.has_statistics()) {
     traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());

@@ -44,8 +44,8 @@ class Leader {
   Reconfigurator reconfigurator_;
   RouteService routes_;
   CopyOperations copies_;
-  VolumeConfirmer confirmer_;
   VolumeCreator creator_;
+  VolumeConfirmer confirmer_;
   AdminService admin_;
   FleetStatistics traffic_;
   std::unique_ptr<RecoveryPlanner> planner_;

@@ -158,8 +158,12 @@ class RestoreTest : public testing::Test, public SingleVolumeCluster {
 
   // Reports the copy, with the server's last view if `has_view`.
   void report_copy(FakeServer& server, uint64_t volume, uint64_t promise, bool has_view) {
-    send(server, "copy_reports <volume: {} promise: {} last_sequence: 950 view <{}>>", volume,
-         promise, has_view ? server.views.at(volume).ShortDebugString() : "");
+    proto::CopyRecord record;
+    if (has_view) *record.mutable_view() = server.views.at(volume);
+    proto::CopyReport report;
+    report.set_record(record.SerializeAsString());
+    send(server, "copy_reports <volume: {} promise: {} last_sequence: 950 {}>", volume, promise,
+         report.ShortDebugString());
   }
 
   proto::BackupChunk backup_ = call("read_backup <>").backup_chunk();
@@ -203,7 +207,7 @@ TEST_F(RestoreTest, AdoptsVolumeCreatedAfterBackup) {
     report_copy(get_server(disk), 2, to_integer(late.epoch), true);
     EXPECT_EQ(get_server(disk).received.releases_size(), 0);
   }
-  EXPECT_EQ(get_volume("recovered-2").size_bytes, kGiB);
+  EXPECT_EQ(get_volume("late0").size_bytes, kGiB);
   create_volumes("new", 1);
   EXPECT_GT(get_volume("new0").id, VolumeId{1000});
 }

@@ -1,5 +1,7 @@
 #include "control/server_sessions.h"
 
+#include "control/restore/view_codec.h"
+
 namespace buddy {
 namespace {
 
@@ -124,6 +126,7 @@ void ServerSessions::add_view(Session& session, DiskId recipient, VolumeId id,
   view.set_size_bytes(volume->size_bytes);
   view.set_is_partner_lost(volume->is_member(recipient) &&
                            volume->find_copy(volume->get_other_member(recipient)) == nullptr);
+  encode_restore_fields(*volume, view);
   add_named_disk(volume->primary);
   add_named_disk(volume->buddy);
   for (const Copy& copy : volume->copies) {

@@ -31,6 +31,8 @@ proto::HistoryEntry encode_history(const ClusterState& state) {
   return entry;
 }
 
+}  // namespace
+
 proto::DiskEntry encode_disk(const Disk& disk) {
   proto::DiskEntry entry;
   entry.set_disk(to_integer(disk.id));
@@ -47,8 +49,6 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   description.set_capacity_bytes(disk.capacity_bytes);
   return entry;
 }
-
-}  // namespace
 
 proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume) {
   proto::VolumeEntry entry;
@@ -113,7 +113,10 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
 }
 
 SnapshotWriter::SnapshotWriter(const ClusterState& state)
-    : state_(state), log_index_(state.log_index), last_volume_id_(state.last_volume_id) {
+    : state_(state),
+      log_index_(state.log_index),
+      last_volume_id_(state.last_volume_id),
+      unrecorded_ids_(state.unrecorded_volume_ids) {
   *record_.add_entries()->mutable_put_history() = encode_history(state);
   *record_.add_entries()->mutable_put_cluster() = encode_cluster(state);
   for (proto::LogEntry& entry : encode_fleet(state)) *record_.add_entries() = std::move(entry);
@@ -123,6 +126,11 @@ SnapshotWriter::SnapshotWriter(const ClusterState& state)
 void SnapshotWriter::preserve_volume(const Volume& volume) {
   if (volume.id <= cursor_ || volume.id > last_volume_id_) return;
   if (!preserved_volumes_.insert(volume.id).second) return;
+  add_volume(volume);
+}
+
+void SnapshotWriter::add_volume(const Volume& volume) {
+  if (unrecorded_ids_.contains(to_integer(volume.id))) return;
   *record_.add_entries()->mutable_put_volume() = encode_volume(state_, volume);
 }
 
@@ -133,8 +141,7 @@ std::optional<std::string> SnapshotWriter::write_slice() {
   };
   for (int count = 0; count < kVolumesPerSlice && !is_finished(); ++count, ++entry) {
     cursor_ = entry->first;
-    if (preserved_volumes_.erase(cursor_) != 0) continue;
-    *record_.add_entries()->mutable_put_volume() = encode_volume(state_, entry->second);
+    if (preserved_volumes_.erase(cursor_) == 0) add_volume(entry->second);
   }
   flush_record();
   if (!is_finished()) return std::nullopt;

@@ -17,6 +17,7 @@ struct SnapshotRecordHeader {
   uint64_t checksum = 0;
 };
 
+proto::DiskEntry encode_disk(const Disk& disk);
 proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume);
 proto::ClusterEntry encode_cluster(const ClusterState& state);
 // The entries that rebuild the disks, the servers and the counters.
@@ -34,11 +35,14 @@ class SnapshotWriter {
   std::optional<std::string> write_slice();
 
  private:
+  void add_volume(const Volume& volume);
   void flush_record();
 
   const ClusterState& state_;
   const uint64_t log_index_;
+  // Volumes above this identifier or in these ranges were recorded after the snapshot began.
   const VolumeId last_volume_id_;
+  const SequenceRanges unrecorded_ids_;
   // The volumes through cursor_, and those in preserved_volumes_, have been encoded.
   VolumeId cursor_{};
   absl::btree_set<VolumeId> preserved_volumes_;

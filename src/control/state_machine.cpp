@@ -235,6 +235,9 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.is_unconfirmed = entry.is_unconfirmed();
   state_.volume_ids[volume.name] = id;
   state_.last_volume_id = std::max(state_.last_volume_id, id);
+  if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
+    ids = ids.subtract({{entry.id() - 1, entry.id()}});
+  }
 
   if (entry.copies().empty() && !entry.has_no_copies()) {
     add_coverage(volume, *primary, SequenceRanges::make_complete());

@@ -1,5 +1,6 @@
 #include "replication/proposal.h"
 
+#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -20,6 +21,7 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       is_restarted_(is_restarted),
       deadline_(host.get_runtime().get_time() + kPrepareTimeout) {
   Store& store = host_.get_store();
+  record_proposal(store, grant);
   store.record_promise(volume_, get_epoch());
   promise_position_ = store.get_position();
   start_sequence_ = store.find_copy(volume_)->watermark;

@@ -1,6 +1,7 @@
 #include "replication/replica.h"
 
 #include "common/log.h"
+#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
 
@@ -119,6 +120,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
     if (!host_.get_store().find_copy(volume_)->exists) return;
   }
 
+  record_view(host_.get_store(), message);
   const bool is_new_epoch = view.epoch != view_.epoch;
   view_ = std::move(view);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};

@@ -65,6 +65,7 @@ void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
   heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);
+  heartbeat.set_followed_term(connection_->get_term());
   handlers_.complete_heartbeat(heartbeat);
 }
 

@@ -5,13 +5,14 @@
 namespace buddy {
 namespace {
 
-void encode_view(const VolumeView& view, proto::VolumeView& message) {
-  message.set_epoch(to_integer(view.epoch));
-  message.set_primary(to_integer(view.primary));
-  message.set_buddy(to_integer(view.buddy));
-  message.set_is_primary_complete(view.is_primary_complete);
-  message.set_is_buddy_complete(view.is_buddy_complete);
-  message.set_size_bytes(view.size_bytes);
+void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& report) {
+  report.set_volume(to_integer(volume));
+  report.set_is_missing(copy == nullptr || !copy->exists);
+  if (copy == nullptr) return;
+  report.set_stored_bytes(copy->stored_bytes);
+  report.set_promise(to_integer(copy->promise));
+  report.set_last_sequence(copy->get_last_sequence());
+  report.set_record(copy->record);
 }
 
 }  // namespace
@@ -37,16 +38,14 @@ void CopyReporter::maintain() {
     current_bytes.emplace_hint(current_bytes.end(), volume, copy.stored_bytes);
     const auto reported = reported_bytes_.find(volume);
     if (reported != reported_bytes_.end() && reported->second == copy.stored_bytes) continue;
-    proto::CopyReport& report = *host_.get_control_batch().add_copy_reports();
-    report.set_volume(to_integer(volume));
-    report.set_stored_bytes(copy.stored_bytes);
-    report.set_promise(to_integer(copy.promise));
-    report.set_last_sequence(copy.get_last_sequence());
-    const auto replica = replicas_.get_replicas().find(volume);
-    if (replica == replicas_.get_replicas().end()) continue;
-    encode_view(replica->second.get_view(), *report.mutable_view());
+    encode_copy(volume, &copy, *host_.get_control_batch().add_copy_reports());
   }
   reported_bytes_ = std::move(current_bytes);
+}
+
+void CopyReporter::answer_query(VolumeId volume) {
+  encode_copy(volume, host_.get_store().find_copy(volume),
+              *host_.get_control_batch().add_queried_copies());
 }
 
 }  // namespace buddy

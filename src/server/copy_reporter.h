@@ -3,7 +3,6 @@
 #include <map>
 
 #include "replication/replica_host.h"
-#include "replication/replica_table.h"
 
 namespace buddy {
 
@@ -11,15 +10,14 @@ namespace buddy {
 // failover.
 class CopyReporter {
  public:
-  CopyReporter(ReplicaHost& host, const ReplicaTable& replicas)
-      : host_(host), replicas_(replicas) {}
+  explicit CopyReporter(ReplicaHost& host) : host_(host) {}
 
   // Call every kHeartbeatInterval.
   void maintain();
+  void answer_query(VolumeId volume);
 
  private:
   ReplicaHost& host_;
-  const ReplicaTable& replicas_;
   uint64_t session_ = 0;
   MonotonicTime next_report_time_{};
   MonotonicTime next_full_report_time_{};

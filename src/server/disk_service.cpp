@@ -34,7 +34,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       fill_sender_({*this, options.credential, addresses_, statistics_}),
       fill_receiver_(*this, feedback_),
       scrubber_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
-      copy_reporter_(*this, replicas_),
+      copy_reporter_(*this),
       acceptor_(runtime, options.credential,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
                   route_connection(std::move(connection), frame);
@@ -185,6 +185,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
       fill_sender_.cancel_volume_orders(volume);
     }
   }
+  for (const uint64_t id : message.copy_queries()) copy_reporter_.answer_query(VolumeId{id});
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
   if (message.has_rate_lease() && fill_sender_.apply_lease(message.rate_lease())) {
     control_.send_heartbeat();

@@ -11,6 +11,21 @@ void clear_tail(Copy& copy) {
   copy.tail_blocks.clear();
 }
 
+void describe_text(OperationCode code, VolumeId volume, std::string_view text,
+                   std::vector<Change>& changes) {
+  while (!text.empty()) {
+    Operation operation{.code = code, .volume = volume};
+    operation.text_bytes = std::min(text.size(), sizeof(operation.arguments));
+    std::memcpy(operation.arguments.data(), text.data(), operation.text_bytes);
+    text.remove_prefix(operation.text_bytes);
+    changes.push_back({operation});
+  }
+}
+
+std::string_view get_text(const Operation& operation) {
+  return {reinterpret_cast<const char*>(operation.arguments.data()), operation.text_bytes};
+}
+
 }  // namespace
 
 void Copy::update_stored_bytes() {
@@ -60,15 +75,14 @@ void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progr
   }
 }
 
+void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes) {
+  changes.push_back(make_change(kClearCopyRecord, volume));
+  describe_text(kAppendCopyRecord, volume, record, changes);
+}
+
 void describe_owner_record(std::string_view record, std::vector<Change>& changes) {
   changes.push_back(make_change(kClearOwnerRecord, {}));
-  while (!record.empty()) {
-    Operation operation{.code = kAppendOwnerRecord};
-    operation.text_bytes = std::min(record.size(), sizeof(operation.arguments));
-    std::memcpy(operation.arguments.data(), record.data(), operation.text_bytes);
-    record.remove_prefix(operation.text_bytes);
-    changes.push_back({operation});
-  }
+  describe_text(kAppendOwnerRecord, {}, record, changes);
 }
 
 Copy* CopyTable::find_copy(VolumeId volume) {
@@ -89,8 +103,7 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
       owner_record_.clear();
       return true;
     case kAppendOwnerRecord:
-      owner_record_.append(reinterpret_cast<const char*>(operation.arguments.data()),
-                           operation.text_bytes);
+      owner_record_ += get_text(operation);
       return true;
     default:
       Copy& copy = copies_[operation.volume];
@@ -134,6 +147,12 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     case kAddFillRange:
       state.fill_progress.ranges.add(SequenceRange{first, second});
+      return true;
+    case kClearCopyRecord:
+      state.record.clear();
+      return true;
+    case kAppendCopyRecord:
+      state.record += get_text(operation);
       return true;
     case kRelease:
       release_copy(copy, Epoch{first});
@@ -212,6 +231,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
     changes.push_back(
         make_change(state.exists ? kPromise : kRelease, volume, to_integer(state.promise)));
     if (!state.exists) continue;
+    describe_copy_record(volume, state.record, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);
     describe_tail(volume, state.watermark, state.attachment, state.tail, changes);
     manifest.tail_blocks.insert(manifest.tail_blocks.end(), copy.tail_blocks.begin(),

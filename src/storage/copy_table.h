@@ -35,6 +35,7 @@ void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
                    const std::deque<LogEntry>& tail, std::vector<Change>& changes);
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
                    std::vector<Change>& changes);
+void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes);
 void describe_owner_record(std::string_view record, std::vector<Change>& changes);
 
 // The state that operations build. Mutations, log replay and manifests all go through

@@ -127,6 +127,8 @@ enum class OperationCode : uint16_t {
   kRelease,           // number
   kClearOwnerRecord,
   kAppendOwnerRecord,  // text_bytes bytes of text
+  kClearCopyRecord,
+  kAppendCopyRecord,  // text_bytes bytes of text
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

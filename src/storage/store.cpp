@@ -107,6 +107,12 @@ class LogStructuredStore final : public Store {
     commit_change(make_change(OperationCode::kRelease, volume, to_integer(number)));
   }
 
+  void set_copy_record(VolumeId volume, std::string_view record) override {
+    std::vector<Change> changes;
+    describe_copy_record(volume, record, changes);
+    commit_changes(changes);
+  }
+
   const std::string& get_owner_record() const override {
     return engine_->copies.get_owner_record();
   }

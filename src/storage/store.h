@@ -77,6 +77,8 @@ struct CopyState {
   FillProgress fill_progress;
   // Bytes of data blocks held. May overestimate until the next checkpoint.
   uint64_t stored_bytes = 0;
+  // Opaque to the store. See set_copy_record.
+  std::string record;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
 };
@@ -200,6 +202,9 @@ class Store {
   // Deletes the copy's blocks, tail and progress, and keeps `number` as the promise. Reads and
   // scans in flight still call back, with unspecified content.
   virtual void release_copy(VolumeId volume, Epoch number) = 0;
+
+  // Replaces CopyState::record, which lasts until a release. Creates the copy if none exists.
+  virtual void set_copy_record(VolumeId volume, std::string_view record) = 0;
 
   // At most 256 bytes that belong to the store's owner.
   virtual const std::string& get_owner_record() const = 0;

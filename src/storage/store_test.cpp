@@ -50,6 +50,20 @@ TEST_F(StoreTest, KeepsOwnerRecordInLogAndCheckpoint) {
   EXPECT_EQ(store->get_owner_record(), record);
 }
 
+TEST_F(StoreTest, KeepsCopyRecordUntilRelease) {
+  const std::string record = std::string(5000, '\0') + "x";
+  store->set_copy_record(kVolume, "replaced");
+  store->set_copy_record(kVolume, record);
+  restart_after_power_loss();
+  EXPECT_EQ(store->find_copy(kVolume)->record, record);
+  run_checkpoint();
+  restart_after_power_loss();
+  EXPECT_EQ(store->find_copy(kVolume)->record, record);
+  store->release_copy(kVolume, Epoch{9});
+  restart_after_power_loss();
+  EXPECT_EQ(store->find_copy(kVolume)->record, "");
+}
+
 TEST_F(StoreTest, CommitsSimultaneousWritesWithOneDeviceWrite) {
   wait_until_durable();
   const uint64_t operation_count = get_operation_count();

@@ -28,11 +28,13 @@ proto::LogEntry make_entry(const Request& request) {
 }  // namespace
 
 AdminService::AdminService(LeaderContext& context, Placement& placement, Registrar& registrar,
-                           VolumeCreator& creator, QueryService& queries)
+                           VolumeCreator& creator, VolumeConfirmer& confirmer,
+                           QueryService& queries)
     : context_(context),
       placement_(placement),
       registrar_(registrar),
       creator_(creator),
+      confirmer_(confirmer),
       queries_(queries),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
 
@@ -142,6 +144,12 @@ Result<> AdminService::queue_change(const Request& request) {
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_delete_volume()) return delete_volume(request);
+  if (request.has_confirm_volume()) {
+    return find_volume(context_.state, request.confirm_volume().name())
+        .and_then([&](const Volume* volume) {
+          return confirmer_.confirm_volume(*volume, request.confirm_volume().is_forced());
+        });
+  }
   if (request.has_set_server_mode()) return set_server_mode(request);
   return update_settings(request);
 }

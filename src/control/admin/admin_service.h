@@ -15,13 +15,14 @@
 #include "control/admin/query_service.h"
 #include "control/admin/volume_creator.h"
 #include "control/registrar.h"
+#include "control/restore/volume_confirmer.h"
 
 namespace buddy {
 
 class AdminService {
  public:
   AdminService(LeaderContext& context, Placement& placement, Registrar& registrar,
-               VolumeCreator& creator, QueryService& queries);
+               VolumeCreator& creator, VolumeConfirmer& confirmer, QueryService& queries);
 
   void handle_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
@@ -55,6 +56,7 @@ class AdminService {
   Placement& placement_;
   Registrar& registrar_;
   VolumeCreator& creator_;
+  VolumeConfirmer& confirmer_;
   QueryService& queries_;
   std::list<Call> waiting_calls_;
   size_t waiting_bytes_ = 0;

@@ -27,6 +27,7 @@ std::string make_subject(const proto::AdminRequest& request) {
 const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
   if (request.has_resize_volume()) return &request.resize_volume().name();
   if (request.has_set_volume_limits()) return &request.set_volume_limits().name();
+  if (request.has_confirm_volume()) return &request.confirm_volume().name();
   return request.has_delete_volume() ? &request.delete_volume().name() : nullptr;
 }
 

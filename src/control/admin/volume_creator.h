@@ -25,6 +25,11 @@ class VolumeCreator {
   void call_when_started(const proto::CreateVolumes& request, Callback callback);
   // `volume` is null if it has been deleted.
   void handle_volume_change(VolumeId id, const Volume* volume);
+  // Keeps `name` from other volumes until release_name. False if it is in use.
+  bool hold_name(const std::string& name) {
+    return !context_.state.volume_ids.contains(name) && queued_volumes_.insert(name).second;
+  }
+  void release_name(const std::string& name) { queued_volumes_.erase(name); }
 
  private:
   struct Creation {

@@ -52,8 +52,9 @@ VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMo
 VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
                            const Volume& volume, bool lacks_candidate) {
   if (volume.is_unconfirmed) {
-    return make_unavailable("restored, but not confirmed by its servers",
-                            "matching reports from both members");
+    return make_unavailable(
+        "restored, but not confirmed by its servers",
+        "the reports of its servers; `buddy volume confirm` names the missing one");
   }
   if (!volume.has_started()) {
     return make_unavailable("starting", "the commit of its first configuration");

@@ -9,9 +9,16 @@ namespace {
 constexpr uint64_t kMaxBackupBytes = 1 * kGiB;
 // Covers terms that only servers which are absent now have seen.
 constexpr uint64_t kTermMargin = 1000;
-constexpr uint64_t kVolumeIdMargin = uint64_t{1} << 32;
+// Identifiers continue from the restored term times this, so that two restores of one backup assign
+// different ones.
+constexpr uint64_t kVolumeIdsPerTerm = uint64_t{1} << 32;
 
 }  // namespace
+
+void BackupReceiver::handle_server_message(const proto::ServerMessage& message) {
+  log_.check_position(message.registration().seen_position());
+  highest_followed_term_ = std::max(highest_followed_term_, message.heartbeat().followed_term());
+}
 
 void BackupReceiver::handle_admin_request(ConnectionId connection,
                                           const proto::AdminRequest& request) {
@@ -22,7 +29,8 @@ void BackupReceiver::handle_admin_request(ConnectionId connection,
   const auto send_reply = [this, connection, id = request.request_id(), result] {
     send_admin_result(connections_, connection, id, result);
   };
-  result&& is_writing_ ? log_.get_queue().call_when_applied(send_reply) : send_reply();
+  if (result && is_writing_) return log_.get_queue().call_when_applied(send_reply);
+  send_reply();
 }
 
 Result<> BackupReceiver::receive_chunk(ConnectionId connection,
@@ -76,11 +84,12 @@ void BackupReceiver::queue_state(const ClusterState& backup, uint64_t request_id
   proto::LogEntry entry;
   entry.mutable_request()->set_id(request_id);
   proto::ClusterEntry& cluster = *entry.mutable_put_cluster() = encode_cluster(backup);
-  cluster.set_restored_term(
-      std::max({backup.term, log_.get_state().term, log_.get_highest_seen_term()}) + kTermMargin);
-  const uint64_t last_id = cluster.last_volume_id();
-  cluster.set_last_volume_id(last_id + kVolumeIdMargin);
-  encode_ranges({{last_id, last_id + kVolumeIdMargin}}, *cluster.mutable_unrecorded_volume_ids());
+  cluster.set_restored_term(std::max({backup.term, log_.get_state().term,
+                                      log_.get_highest_seen_term(), highest_followed_term_}) +
+                            kTermMargin);
+  cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm);
+  encode_ranges({{to_integer(backup.last_volume_id), cluster.last_volume_id()}},
+                *cluster.mutable_unrecorded_volume_ids());
   log_event(LogLevel::kWarning, "backup_restored", "volumes={} backup_term={} restored_term={}",
             backup.volumes.size(), backup.term, cluster.restored_term());
   queue.add_entry(std::move(entry));

@@ -15,6 +15,8 @@ class BackupReceiver {
   BackupReceiver(ReplicatedLog& log, ConnectionTable& connections, QueryService& queries)
       : log_(log), connections_(connections), queries_(queries) {}
 
+  // Notes the terms that the server has seen.
+  void handle_server_message(const proto::ServerMessage& message);
   void handle_admin_request(ConnectionId connection, const proto::AdminRequest& request);
 
  private:
@@ -26,6 +28,7 @@ class BackupReceiver {
   QueryService& queries_;
   ConnectionId sender_{};
   std::string data_;
+  uint64_t highest_followed_term_ = 0;
   bool is_writing_ = false;
 };
 

@@ -1,97 +1,205 @@
 #include "control/restore/volume_confirmer.h"
 
 #include "common/log.h"
-#include "control/admin/volume_health.h"
 
 namespace buddy {
 namespace {
 
-template <typename Reports>
-bool is_promised_by_both(const Reports& reports, DiskId primary, DiskId buddy, uint64_t epoch) {
-  return std::ranges::all_of(std::array{primary, buddy}, [&](DiskId member) {
-    return reports.contains(member) && reports.at(member).promise() == epoch;
-  });
-}
+constexpr Duration kReviewInterval = 500ms;
 
-// Adds what a view of the volume's epoch knows about fills and growth since the backup.
-void merge_view(const proto::VolumeView& view, Volume& volume) {
-  if (Epoch{view.epoch()} != volume.epoch) return;
-  volume.size_bytes = std::max(volume.size_bytes, view.size_bytes());
-  for (Copy& copy : volume.copies) {
-    if ((copy.disk == volume.primary && view.is_primary_complete()) ||
-        (copy.disk == volume.buddy && view.is_buddy_complete())) {
-      copy.coverage = SequenceRanges::make_complete();
-      copy.is_reserved = true;
-    }
-  }
+template <typename Predicate>
+void erase_copies(Volume& volume, Predicate is_erased) {
+  auto& copies = volume.copies;
+  copies.erase(std::remove_if(copies.begin(), copies.end(), is_erased), copies.end());
 }
 
 }  // namespace
 
-void VolumeConfirmer::handle_copy_report(const Disk& sender, const proto::CopyReport& report) {
-  const ClusterState& state = context_.state;
-  if (state.restored_term == 0) return;
+VolumeConfirmer::VolumeConfirmer(LeaderContext& context, ServerSessions& sessions,
+                                 VolumeCreator& creator)
+    : context_(context),
+      sessions_(sessions),
+      creator_(creator),
+      review_timer_(context.runtime.create_timer([this] { review_volumes(); })) {}
+
+void VolumeConfirmer::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  if (context_.state.restored_term == 0) return;
+  for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
+  for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
+}
+
+Result<> VolumeConfirmer::confirm_volume(const Volume& volume, bool is_forced) {
+  if (!volume.is_unconfirmed) return {};
+  return try_confirmation(get_latest_volume(volume.id), is_forced).map_error([&](Error error) {
+    error.message = fmt::format("volume '{}' is unconfirmed: {}", volume.name, error.message);
+    return error;
+  });
+}
+
+bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
+  const Volume* volume = context_.state.volumes.find(id);
+  return volume != nullptr ? volume->is_unconfirmed
+                           : context_.state.unrecorded_volume_ids.contains(to_integer(id));
+}
+
+void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport& report) {
   const VolumeId id{report.volume()};
-  const Volume* restored = state.volumes.find(id);
-  const bool needs_confirmation = restored != nullptr
-                                      ? restored->is_unconfirmed
-                                      : state.unrecorded_volume_ids.contains(report.volume());
-  if (!needs_confirmation || context_.has_pending_change(id)) return;
-  Reports& reports = reports_[id];
-  reports[sender.id] = report;
-
-  std::optional<Volume> volume = confirm_backup(restored, reports);
-  if (!volume) volume = confirm_view(restored, reports);
-  if (!volume) return;
-  for (const auto& [disk, other_report] : reports) merge_view(other_report.view(), *volume);
-  if (!is_history_covered(*volume, [](const Copy&) { return true; })) return;
-  volume->is_unconfirmed = false;
-  log_event(LogLevel::kInfo, "volume_confirmed", "volume={} epoch={}", volume->name, volume->epoch);
-  proto::LogEntry entry;
-  *entry.mutable_put_volume() = encode_volume(state, *volume);
-  context_.add_volume_entry(id, std::move(entry));
-  reports_.erase(id);
+  if (!needs_confirmation(id)) return;
+  reports_[id].add_report(sender.id, report);
+  if (!review_timer_->is_started()) review_timer_->start(kReviewInterval);
+  if (context_.has_pending_change(id)) return;
+  static_cast<void>(try_confirmation(get_latest_volume(id), /*is_forced=*/false));
 }
 
-std::optional<Volume> VolumeConfirmer::confirm_backup(const Volume* restored,
-                                                      const Reports& reports) const {
-  if (restored == nullptr || !is_promised_by_both(reports, restored->primary, restored->buddy,
-                                                  to_integer(restored->epoch))) {
-    return std::nullopt;
+Volume VolumeConfirmer::get_latest_volume(VolumeId id) const {
+  const Volume* restored = context_.state.volumes.find(id);
+  const Volume volume = restored != nullptr ? *restored : Volume{.id = id};
+  return reports_.contains(id) ? reports_.at(id).merge_views(volume) : volume;
+}
+
+Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
+  const ClusterState& state = context_.state;
+  if (!reports_.contains(volume.id) || !volume.has_started()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no server has reported a started copy; if it was deleted after the backup, "
+                      "delete it again");
   }
-  Volume volume = *restored;
-  // A release since the backup has left a higher promise, or no copy.
-  const auto is_released = [&](const Copy& copy) {
-    return !reports.contains(copy.disk) || Epoch{reports.at(copy.disk).promise()} > volume.epoch;
-  };
-  auto& copies = volume.copies;
-  copies.erase(std::remove_if(copies.begin(), copies.end(), is_released), copies.end());
-  return volume;
-}
-
-std::optional<Volume> VolumeConfirmer::confirm_view(const Volume* restored,
-                                                    const Reports& reports) const {
-  for (const auto& [disk, report] : reports) {
-    const proto::VolumeView& view = report.view();
-    const DiskId primary{view.primary()};
-    const DiskId buddy{view.buddy()};
-    if (view.epoch() == 0 || !is_promised_by_both(reports, primary, buddy, view.epoch())) continue;
-    Volume volume = restored != nullptr ? *restored : Volume{.id = VolumeId{report.volume()}};
-    if (restored == nullptr) {
-      volume.name = fmt::format("recovered-{}", volume.id);
-      if (context_.state.volume_ids.contains(volume.name)) return std::nullopt;
+  const ReportedVolume& reports = reports_.at(volume.id);
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    RETURN_IF_ERROR(check_member(volume, member, is_forced));
+  }
+  if (!is_forced) {
+    RETURN_IF_ERROR(reports.check_no_successor(state, volume));
+    // Dropping a retained copy would replace a replay with a full copy.
+    for (const Copy& copy : volume.copies) {
+      const Disk* disk = state.disks.find(copy.disk);
+      if (disk == nullptr || reports.has_report(copy.disk)) continue;
+      if (!context_.monitor.is_alive(*disk)) continue;
+      return make_error(ErrorCode::kFailedPrecondition, "{} has not reported its retained copy yet",
+                        describe_disk(state, copy.disk));
     }
-    volume.epoch = Epoch{view.epoch()};
-    volume.primary = primary;
-    volume.buddy = buddy;
-    // Both logs reach this sequence, which is at least the true start_sequence.
-    volume.start_sequence =
-        std::min(reports.at(primary).last_sequence(), reports.at(buddy).last_sequence());
-    const SequenceRanges coverage{{volume.start_sequence, kMaxSequence}};
-    volume.copies = {{primary, coverage}, {buddy, coverage}};
-    return volume;
   }
-  return std::nullopt;
+
+  erase_copies(volume, [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
+  if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
+      (volume.find_copy(volume.primary) == nullptr && volume.find_copy(volume.buddy) == nullptr)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the reported copies do not cover its whole history; start the absent servers");
+  }
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (state.disks.find(member) != nullptr) continue;
+    record_lost_disk(member, context_.get_disk(volume.get_other_member(member)));
+    context_.queue.call_when_applied([this, id = volume.id] {
+      if (!needs_confirmation(id) || context_.has_pending_change(id)) return;
+      static_cast<void>(try_confirmation(get_latest_volume(id), /*is_forced=*/true));
+    });
+    return {};
+  }
+  volume.is_unconfirmed = false;
+  if (!record_volume(volume)) {
+    return make_error(ErrorCode::kUnavailable, "a change of its name is in flight");
+  }
+  log_event(is_forced ? LogLevel::kWarning : LogLevel::kInfo, "volume_confirmed",
+            "volume={} epoch={} forced={}", volume.name, volume.epoch, is_forced);
+  return {};
+}
+
+bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
+  return reports_.at(volume.id).is_copy_intact(volume, disk) && !context_.get_disk(disk).is_lost;
+}
+
+Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool is_forced) const {
+  if (is_copy_usable(volume, member)) return {};
+  const Disk* disk = context_.state.disks.find(member);
+  std::string_view cause =
+      "has not reported; start it, or if it is lost for good, remove it and pass --force";
+  if (disk == nullptr || disk->is_lost) {
+    if (is_forced) return {};
+    cause = disk == nullptr
+                ? "has not registered; start it, or if it is lost for good, pass --force"
+                : "has lost its disk; start every other server, then pass --force";
+  } else if (reports_.at(volume.id).has_report(member)) {
+    cause =
+        "no longer has that copy, so the volume was deleted or has moved to servers that have not "
+        "reported";
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{}, a member of epoch {}, {}",
+                    describe_disk(context_.state, member), volume.epoch, cause);
+}
+
+void VolumeConfirmer::review_volumes() {
+  std::erase_if(reports_, [this](const auto& entry) { return !needs_confirmation(entry.first); });
+  for (const auto& [id, reports] : reports_) {
+    if (context_.has_pending_change(id)) continue;
+    const Volume volume = get_latest_volume(id);
+    if (try_confirmation(volume, /*is_forced=*/false)) continue;
+    for (const DiskId involved : reports.list_involved_disks(volume)) {
+      const Disk* disk = context_.state.disks.find(involved);
+      if (disk == nullptr || reports.has_report(involved) || !sessions_.has_session(*disk))
+        continue;
+      sessions_.get_outbox(*disk).add_copy_queries(to_integer(id));
+    }
+    record_unconfirmed_volume(volume);
+  }
+  if (!reports_.empty()) review_timer_->start(kReviewInterval);
+}
+
+void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
+  const ClusterState& state = context_.state;
+  const Volume* recorded = state.volumes.find(volume.id);
+  const auto is_unknown = [&](DiskId disk) { return state.disks.find(disk) == nullptr; };
+  if (is_unknown(volume.primary) || is_unknown(volume.buddy)) {
+    if (recorded != nullptr) return;
+    // The record only lists the volume, and claims no configuration.
+    volume.epoch = {};
+    volume.primary = volume.buddy = reports_.at(volume.id).get_first_reporter();
+    volume.copies.clear();
+  } else if (recorded != nullptr && recorded->epoch == volume.epoch) {
+    return;
+  }
+  erase_copies(volume, [&](const Copy& copy) { return is_unknown(copy.disk); });
+  volume.is_unconfirmed = true;
+  record_volume(volume);
+}
+
+void VolumeConfirmer::record_lost_disk(DiskId id, const Disk& sibling) {
+  proto::LogEntry entry;
+  *entry.mutable_put_disk() = encode_disk(sibling);
+  entry.mutable_put_disk()->set_disk(to_integer(id));
+  context_.queue.add_entry(entry);
+  entry.set_lose_disk(to_integer(id));
+  context_.queue.add_entry(std::move(entry));
+}
+
+bool VolumeConfirmer::record_volume(Volume& volume) {
+  if (context_.state.volumes.find(volume.id) == nullptr && !choose_name(volume)) return false;
+  queue_volume(volume);
+  return true;
+}
+
+bool VolumeConfirmer::choose_name(Volume& volume) {
+  const ClusterState& state = context_.state;
+  const auto holder = state.volume_ids.find(volume.name);
+  if (holder != state.volume_ids.end() && holder->second < volume.id) {
+    // The holder was deleted before `volume` was created. Its record is kept under another name.
+    if (context_.has_pending_change(holder->second)) return false;
+    Volume superseded = *state.volumes.find(holder->second);
+    superseded.name = fmt::format("superseded-{}", superseded.id);
+    if (creator_.hold_name(superseded.name)) queue_volume(superseded);
+    return false;
+  }
+  if (holder != state.volume_ids.end() || volume.name.empty()) {
+    volume.name = fmt::format("recovered-{}", volume.id);
+  }
+  return creator_.hold_name(volume.name);
+}
+
+void VolumeConfirmer::queue_volume(const Volume& volume) {
+  proto::LogEntry entry;
+  *entry.mutable_put_volume() = encode_volume(context_.state, volume);
+  context_.add_volume_entry(volume.id, std::move(entry));
+  context_.queue.call_when_applied([this, name = volume.name] { creator_.release_name(name); });
 }
 
 }  // namespace buddy

@@ -141,7 +141,8 @@ Result<> check_write_is_durable(Deployment& deployment, VolumeId volume, DiskId 
 }
 
 Result<> check_copies(Deployment& deployment, const Volume& volume) {
-  if (!volume.has_started()) return {};
+  // An unconfirmed record is a backup, and claims nothing about the disks.
+  if (!volume.has_started() || volume.is_unconfirmed) return {};
   Observations& observations = deployment.get_observations();
   std::vector<InspectedCopy> copies;
   for (const Copy& record : volume.copies) {

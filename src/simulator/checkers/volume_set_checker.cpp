@@ -10,9 +10,9 @@ VolumeSetChecker::VolumeSetChecker(Deployment& deployment) : deployment_(deploym
 }
 
 Result<> VolumeSetChecker::check_changes() {
-  const auto& volumes = deployment_.get_state().volumes;
+  const ClusterState& state = deployment_.get_state();
   SimulatedAdministrator& administrator = deployment_.get_administrator();
-  const auto is_deleted = [&](const auto& entry) { return volumes.find(entry.first) == nullptr; };
+  const auto is_deleted = [&](const auto& entry) { return state.is_deleted(entry.first); };
   for (const auto& entry : volume_names_) {
     if (is_deleted(entry) && !administrator.claim_deletion(entry.second)) {
       return make_violation("requested once: no request justifies the deletion of {}",
@@ -20,7 +20,9 @@ Result<> VolumeSetChecker::check_changes() {
     }
   }
   std::erase_if(volume_names_, is_deleted);
-  for (const auto& [id, volume] : volumes) {
+  for (const auto& [id, volume] : state.volumes) {
+    // A backup may list a volume that has been deleted since.
+    if (volume.is_unconfirmed) continue;
     if (volume_names_.emplace(id, volume.name).second &&
         !administrator.claim_creation(volume.name)) {
       return make_violation("requested once: no request justifies the creation of {}", volume.name);

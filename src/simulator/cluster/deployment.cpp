@@ -103,6 +103,23 @@ SimulatedServer& Deployment::add_server() {
   return server;
 }
 
+void Deployment::wipe_control_plane() {
+  for (SimulatedController& controller : controllers_) {
+    controller.lose_power();
+    controller.get_host().get_disk().restore_snapshot({});
+    controller.set_restore_mode();
+  }
+  // Lets the appends in flight reach the old log.
+  world_.run_for(log_.get_conditions().max_late_delay);
+  log_.restore_state({});
+  *state_machine_ = {};
+  // The old one would ignore leaders with lower terms.
+  administrator_ = std::make_unique<SimulatedAdministrator>(
+      world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size())),
+      controller_addresses_, kClusterCredential);
+  for (SimulatedController& controller : controllers_) controller.start();
+}
+
 const ClusterState& Deployment::get_state() const {
   return state_machine_->get_state();
 }

@@ -60,6 +60,8 @@ class Deployment {
   SimulatedAdministrator& get_administrator() { return *administrator_; }
   // Starts it.
   SimulatedServer& add_server();
+  // Empties the control log and the controllers' disks, and restarts them in restore mode.
+  void wipe_control_plane();
 
   // The result of the whole control log, which no controller may have learned yet.
   const ClusterState& get_state() const;

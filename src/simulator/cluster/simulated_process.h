@@ -82,6 +82,8 @@ class SimulatedController final : public SimulatedProcess {
       : SimulatedProcess(world, options.name), log_(log), options_(std::move(options)) {}
 
   bool is_leader() const { return controller_ && controller_->is_leader(); }
+  // Applies from the next start.
+  void set_restore_mode() { options_.is_restore_mode = true; }
 
  private:
   void create_program() override;

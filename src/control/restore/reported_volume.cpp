@@ -1,0 +1,103 @@
+#include "control/restore/reported_volume.h"
+
+#include "control/restore/view_codec.h"
+
+namespace buddy {
+
+std::string describe_disk(const ClusterState& state, DiskId disk) {
+  const Disk* record = state.disks.find(disk);
+  return record != nullptr ? "server " + record->server->name
+                           : fmt::format("a server added after the backup (disk {:016x})", disk);
+}
+
+void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
+  Report decoded{Epoch{report.promise()}, report.last_sequence(), report.is_missing()};
+  if (!report.record().empty() && !decoded.record.emplace().ParseFromString(report.record()))
+    return;
+  reports_[disk] = std::move(decoded);
+}
+
+Volume ReportedVolume::merge_views(Volume volume) const {
+  std::map<DiskId, Volume> views;
+  for (const auto& [disk, report] : reports_) {
+    if (!report.record || !report.record->has_view()) continue;
+    const Volume& view = views[disk] = decode_volume(report.record->view());
+    volume.size_bytes = std::max(volume.size_bytes, view.size_bytes);
+    if (volume.name.empty()) volume.name = view.name;
+    if (view.epoch <= volume.epoch) continue;
+    volume.epoch = view.epoch;
+    volume.primary = view.primary;
+    volume.buddy = view.buddy;
+    volume.start_sequence = view.start_sequence;
+    volume.copies.clear();
+  }
+  for (const auto& [reporter, view] : views) {
+    if (view.epoch != volume.epoch || !volume.has_started()) continue;
+    for (const Copy& copy : view.copies) {
+      // A member's own view also rules out that its disk was rolled back to before a fill.
+      if (copy.disk != reporter && volume.is_member(copy.disk) && has_report(copy.disk) &&
+          reports_.at(copy.disk).has_view(volume.epoch)) {
+        continue;
+      }
+      auto merged = std::ranges::find(volume.copies, copy.disk, &Copy::disk);
+      if (merged == volume.copies.end()) merged = volume.copies.insert(merged, copy);
+      merged->coverage.add(copy.coverage);
+      // A copy with the oldest data has been complete, or was admitted as a full copy.
+      merged->is_reserved |= merged->coverage.contains(Sequence{1});
+    }
+  }
+  return volume;
+}
+
+std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) const {
+  std::vector<DiskId> disks;
+  disks.reserve(volume.copies.size() + 1);
+  for (const Copy& copy : volume.copies) disks.push_back(copy.disk);
+  if (const auto proposal = find_last_proposal(volume)) disks.push_back(proposal->candidate);
+  return disks;
+}
+
+bool ReportedVolume::is_copy_intact(const Volume& volume, DiskId disk) const {
+  const auto report = reports_.find(disk);
+  return report != reports_.end() && report->second.is_unreleased_since(volume.epoch) &&
+         (!volume.is_member(disk) || report->second.promise >= volume.epoch);
+}
+
+Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Volume& volume) const {
+  const auto proposal = find_last_proposal(volume);
+  if (!proposal || volume.is_member(proposal->candidate)) return {};
+  const auto make_doubt = [&](std::string_view cause) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} proposed epoch {} to {}, {}",
+                      describe_disk(state, proposal->proposer), proposal->epoch,
+                      describe_disk(state, proposal->candidate), cause);
+  };
+  if (!has_report(proposal->candidate)) return make_doubt("which has not reported");
+  const Report& candidate = reports_.at(proposal->candidate);
+  if (candidate.promise < proposal->epoch) return {};
+  if (!candidate.is_unreleased_since(proposal->epoch)) {
+    return make_doubt("whose copy has been replaced or released since");
+  }
+  // The proposer may have served reads of its tail before its view was durable. Only a restarted
+  // member never drops the other's longer log.
+  const DiskId other = volume.get_other_member(proposal->proposer);
+  if (reports_.at(other).last_sequence < reports_.at(proposal->proposer).last_sequence &&
+      get_term(state.disks.find(other)->start_epoch) <= state.restored_term) {
+    return make_doubt(fmt::format("and {} needs a restart", describe_disk(state, other)));
+  }
+  return {};
+}
+
+std::optional<ReportedVolume::Proposal> ReportedVolume::find_last_proposal(
+    const Volume& volume) const {
+  std::optional<Proposal> last;
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_report(member)) continue;
+    const std::optional<proto::CopyRecord>& record = reports_.at(member).record;
+    if (record && Epoch{record->proposed_epoch()} > (last ? last->epoch : volume.epoch)) {
+      last = {Epoch{record->proposed_epoch()}, member, DiskId{record->proposed_candidate()}};
+    }
+  }
+  return last;
+}
+
+}  // namespace buddy

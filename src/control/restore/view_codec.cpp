@@ -1,0 +1,52 @@
+#include "control/restore/view_codec.h"
+
+#include "rpc/range_codec.h"
+
+namespace buddy {
+namespace {
+
+Copy make_regular_copy(const Volume& volume, DiskId disk, bool is_complete) {
+  const Sequence start = volume.start_sequence;
+  if (!volume.is_member(disk)) return {disk, {{0, start}}, start};
+  return {disk, {{is_complete ? 0 : start, kMaxSequence}}};
+}
+
+}  // namespace
+
+void encode_restore_fields(const Volume& volume, proto::VolumeView& view) {
+  view.set_name(volume.name);
+  view.set_start_sequence(volume.start_sequence);
+  for (const Copy& copy : volume.copies) {
+    if (copy.coverage.empty() || copy.coverage.is_complete()) continue;
+    const Copy regular = make_regular_copy(volume, copy.disk, /*is_complete=*/false);
+    if (copy.coverage == regular.coverage && copy.keep_through == regular.keep_through) continue;
+    proto::CopyCoverage& irregular = *view.add_irregular_copies();
+    irregular.set_disk(to_integer(copy.disk));
+    encode_ranges(copy.coverage, *irregular.mutable_ranges());
+    irregular.set_keep_through(copy.keep_through);
+  }
+}
+
+Volume decode_volume(const proto::VolumeView& view) {
+  Volume volume{.id = VolumeId{view.volume()},
+                .epoch = Epoch{view.epoch()},
+                .primary = DiskId{view.primary()},
+                .buddy = DiskId{view.buddy()},
+                .start_sequence = view.start_sequence(),
+                .size_bytes = view.size_bytes(),
+                .name = view.name()};
+  volume.copies = {make_regular_copy(volume, volume.primary, view.is_primary_complete()),
+                   make_regular_copy(volume, volume.buddy, view.is_buddy_complete())};
+  for (const uint64_t disk : view.retained()) {
+    volume.copies.push_back(make_regular_copy(volume, DiskId{disk}, /*is_complete=*/false));
+  }
+  for (const proto::CopyCoverage& irregular : view.irregular_copies()) {
+    const auto copy = std::ranges::find(volume.copies, DiskId{irregular.disk()}, &Copy::disk);
+    if (copy == volume.copies.end()) continue;
+    copy->coverage = decode_ranges(irregular.ranges());
+    copy->keep_through = irregular.keep_through();
+  }
+  return volume;
+}
+
+}  // namespace buddy

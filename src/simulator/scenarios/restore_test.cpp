@@ -1,0 +1,280 @@
+// The loss of every control-plane disk, mostly together with the power of every server.
+
+#include <gmock/gmock.h>
+
+#include "simulator/scenarios/scenario_fixture.h"
+#include "simulator/schedule/workload.h"
+
+namespace buddy {
+namespace {
+
+using testing::HasSubstr;
+
+class RestoreScenarioTest : public ScenarioTest {
+ protected:
+  void start_with_backup(ClusterOptions options = make_options(900, 6)) {
+    start_cluster(std::move(options));
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    *restore_request_.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  }
+
+  void stop_clients() {
+    for (SimulatedClient& client : cluster->get_clients()) client.lose_power();
+  }
+
+  void lose_all_power() {
+    stop_clients();
+    for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
+  }
+
+  // Starts every server except `absent`.
+  void restore_backup(const SimulatedServer* absent = nullptr) {
+    cluster->wipe_control_plane();
+    get_network().heal_partitions();
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (&server != absent) server.start();
+    }
+    cluster->run_for(2s);
+    EXPECT_TRUE(cluster->execute_request(restore_request_));
+    cluster->run_for(6s);
+  }
+
+  bool is_confirmed() { return !cluster->get_volume(volume).is_unconfirmed; }
+
+  // Returns the error message, or nothing on success.
+  std::string confirm_volume(bool is_forced) {
+    proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
+    request.mutable_confirm_volume()->set_is_forced(is_forced);
+    const auto reply = cluster->execute_request(request);
+    cluster->run_for(100ms);
+    return reply ? "" : reply.error().message;
+  }
+
+  void remove_server(const SimulatedServer& server) {
+    proto::AdminRequest request = make_mode_request(server.get_name(), proto::MODE_REMOVED);
+    request.mutable_set_server_mode()->set_is_forced(true);
+    EXPECT_TRUE(cluster->execute_request(request));
+  }
+
+  void move_off(SimulatedServer& server) {
+    ASSERT_TRUE(set_mode(server, proto::MODE_DRAINING));
+    ASSERT_TRUE(cluster->run_until([&] { return find_copy(server) == nullptr; }));
+    ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  }
+
+  proto::AdminRequest restore_request_;
+};
+
+TEST_F(RestoreScenarioTest, VolumeThatFailedOverReplaysOnlyItsChanges) {
+  start_with_backup();
+  replace_buddy();
+  const Epoch old_epoch = get_epoch();
+  lose_all_power();
+  restore_backup();
+  EXPECT_TRUE(is_confirmed());
+  expect_convergence();
+  EXPECT_GT(get_term(get_epoch()), get_term(old_epoch));
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 2);
+}
+
+TEST_F(RestoreScenarioTest, VolumeThatLeftBothMembersRecovers) {
+  start_with_backup();
+  move_off(*old_primary);
+  move_off(*old_buddy);
+  lose_all_power();
+  restore_backup();
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, VolumeWithoutCompleteMemberRecovers) {
+  start_with_backup();
+  replace_buddy();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->crash_server(*old_primary);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return is_member(*old_buddy); }));
+  cluster->run_for(2s);
+  lose_all_power();
+  cluster->mark_disks_damaged(*old_primary);
+  restore_backup(old_primary);
+  EXPECT_TRUE(is_confirmed());
+  get_client().start();
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(RestoreScenarioTest, ReplacedMemberIsNotPromotedWhileLatestOneIsAbsent) {
+  start_with_backup();
+  replace_buddy();
+  lose_all_power();
+  restore_backup(old_primary);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(old_primary->get_name()));
+  EXPECT_THAT(confirm_volume(true), HasSubstr("remove it"));
+  EXPECT_FALSE(is_confirmed());
+  old_primary->start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+// Both members of the backup's configuration return without a later view.
+TEST_F(RestoreScenarioTest, WaitsForCandidateOfLastProposal) {
+  start_with_backup();
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kCommitRequest));
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  cluster->crash_server(*old_primary);
+  SimulatedServer& candidate = get_buddy();
+  cluster->run_for(100ms);
+  lose_all_power();
+  restore_backup(&candidate);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(candidate.get_name()));
+  candidate.start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, RecoversFromPowerLossAtEveryStepOfFailover) {
+  using enum ProtocolStep;
+  for (const ProtocolStep step : {kGrant, kPrepare, kPrepareReply, kCommitRequest, kView}) {
+    for (const Duration delay : {0ms, 1ms, 5ms}) {
+      start_with_backup();
+      cluster->isolate_process(*old_primary);
+      submit_write(3);
+      ASSERT_TRUE(cluster->run_until_step(step));
+      cluster->run_for(delay);
+      lose_all_power();
+      restore_backup();
+      ASSERT_TRUE(is_confirmed()) << confirm_volume(false);
+      expect_convergence();
+    }
+  }
+}
+
+TEST_F(RestoreScenarioTest, ForcedConfirmationContinuesWithoutLostMember) {
+  start_with_backup();
+  move_off(*old_buddy);
+  SimulatedServer& lost = get_buddy();
+  lose_all_power();
+  cluster->mark_disks_damaged(lost);
+  lost.destroy_host();
+  restore_backup();
+  remove_server(lost);
+  cluster->run_for(5s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_EQ(confirm_volume(true), "");
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, VolumeOnLostServerThatBackupLacksIsListedAndCanBeForced) {
+  start_with_backup(make_options(900, 2));
+  SimulatedServer& added = cluster->add_server();
+  cluster->run_for(1s);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  volume = cluster->create_volume();
+  ASSERT_TRUE(is_member(added));
+  ASSERT_TRUE(cluster->write_blocks(volume, 0, 8));
+  lose_all_power();
+  cluster->mark_disks_damaged(added);
+  added.destroy_host();
+  restore_backup();
+  EXPECT_EQ(cluster->get_volume(volume).name, "volume-2");
+  EXPECT_THAT(confirm_volume(false), HasSubstr("added after the backup"));
+  EXPECT_EQ(confirm_volume(true), "");
+  get_client().start();
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(RestoreScenarioTest, RecreatedVolumeKeepsItsNameAndSize) {
+  start_with_backup();
+  const VolumeId deleted = volume;
+  stop_clients();
+  ASSERT_TRUE(cluster->execute_request(make_delete_request("volume-1")));
+  ASSERT_TRUE(cluster->execute_request(make_create_request("volume-1", kGiB)));
+  ASSERT_TRUE(cluster->execute_request(make_resize_request("volume-1", 2 * kGiB)));
+  volume = cluster->get_state().volume_ids.at("volume-1");
+  get_client().start();
+  ASSERT_TRUE(cluster->write_blocks(volume, kGiB / kBlockBytes));
+  lose_all_power();
+  restore_backup();
+  EXPECT_EQ(cluster->get_volume(volume).name, "volume-1");
+  EXPECT_EQ(cluster->get_volume(volume).size_bytes, 2 * kGiB);
+  EXPECT_TRUE(cluster->get_volume(deleted).is_unconfirmed);
+  ASSERT_TRUE(cluster->execute_request(make_delete_request("superseded-1")));
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, RecoveredVolumeStaysDeleted) {
+  start_with_backup();
+  volume = cluster->create_volume();
+  ASSERT_TRUE(cluster->write_blocks(volume, 0));
+  SimulatedServer& absent = get_buddy();
+  lose_all_power();
+  restore_backup(&absent);
+  ASSERT_TRUE(cluster->execute_request(make_delete_request("volume-2")));
+  absent.start();
+  cluster->run_for(10s);
+  EXPECT_EQ(cluster->get_state().volumes.find(volume), nullptr);
+  EXPECT_FALSE(absent.list_stores().at(0)->find_copy(volume)->exists);
+}
+
+TEST_F(RestoreScenarioTest, SecondRestoreOfOneBackupReusesNoTermOrVolumeIdentifier) {
+  start_with_backup();
+  std::set<VolumeId> volumes;
+  for (int round = 0; round < 2; ++round) {
+    // The servers keep running, so they ignore the low term of a controller in restore mode.
+    stop_clients();
+    const uint64_t previous_term = cluster->get_state().term;
+    restore_backup();
+    EXPECT_GT(cluster->get_state().term, previous_term);
+    get_client().start();
+    volume = cluster->create_volume();
+    EXPECT_TRUE(volumes.insert(volume).second);
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
+  }
+  EXPECT_EQ(cluster->get_state().volumes.size(), 3U);
+  expect_convergence();
+}
+
+// Servers fail and return under load, and then lose power one after another, or keep running.
+TEST_F(RestoreScenarioTest, RecoversEveryVolumeAfterRandomFaults) {
+  const char* seed_count = std::getenv("BUDDY_RESTORE_SEED_COUNT");
+  for (uint64_t seed = 1; seed <= (seed_count != nullptr ? std::stoull(seed_count) : 20); ++seed) {
+    SCOPED_TRACE(seed);
+    ClusterOptions options = make_options(kShortWaitSeconds, 6);
+    options.seed = seed;
+    options.settings.set_server_bytes_per_second(seed % 2 == 0 ? kSlowBudget : 100 * kMiB);
+    start_with_backup(options);
+    cluster->set_sample_probabilities(0.01, 0.2);
+    cluster->create_volume();
+    cluster->create_volume();
+    Random& random = cluster->get_world().get_random();
+    Workload workload(*cluster);
+    workload.start();
+    for (uint64_t count = random.generate_below(8); count > 0; --count) {
+      SimulatedServer& server = random.select_element(cluster->get_servers());
+      random.generate_bool(0.5) ? cluster->crash_server(server) : cluster->isolate_process(server);
+      cluster->run_for(1ms * random.generate_below(8000));
+      if (random.generate_bool(0.3)) continue;
+      get_network().heal_partitions();
+      server.start();
+    }
+    for (SimulatedServer& server : cluster->get_servers()) {
+      cluster->run_for(1ms * random.generate_below(700));
+      if (seed % 4 != 0 || random.generate_bool(0.5)) cluster->crash_server(server);
+    }
+    cluster->run_for(1ms * random.generate_below(1000));
+    workload.stop();
+    stop_clients();
+    restore_backup();
+    ASSERT_EQ(cluster->get_state().volumes.size(), 3U);
+    for (const auto& [name, id] : std::map(cluster->get_state().volume_ids)) {
+      volume = id;
+      EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
+    }
+    expect_convergence();
+  }
+}
+
+}  // namespace
+}  // namespace buddy
