@@ -89,6 +89,14 @@ TEST_F(ReconfigurationTest, BuddyYieldsToLivePrimaryButNotToDeadOne) {
   EXPECT_NE(request_grant(buddy).epoch(), 0U);
 }
 
+TEST_F(ReconfigurationTest, BuddyDoesNotYieldToPrimaryThatCannotHearTheLeader) {
+  for (const SimulatedHost* host : controller_hosts) world.get_network().block_link(*host, primary.host);
+  controllers[get_leader()].reset();
+  wait_until([&] { return find_leader().has_value(); });
+  world.run_for(10ms);
+  EXPECT_NE(request_grant(buddy).epoch(), 0U);
+}
+
 TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLost) {
   buddy.stop();
   EXPECT_TRUE(request_grant(primary, "is_restarted: true").is_other_member());
