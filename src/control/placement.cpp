@@ -22,6 +22,12 @@ int get_separation_penalty(const ServerRecord& first, const ServerRecord& second
          (first.rack_index == second.rack_index ? kInSameRack : 0);
 }
 
+// Spreads a storm's volumes evenly, although none of their copies is recorded yet.
+double hash_copy(VolumeId volume, DiskId disk) {
+  const uint64_t hash = to_integer(volume) * 0x9e3779b97f4a7c15 ^ to_integer(disk);
+  return static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40);
+}
+
 uint64_t get_percentage(uint64_t value, uint32_t percent) {
   return value * percent / 100;
 }
@@ -190,10 +196,15 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
                                                                                 : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
-    // A hash spreads a storm's volumes evenly, although none of their copies is recorded yet.
-    const uint64_t hash = (to_integer(volume.id) * 0x9e3779b97f4a7c15 ^ to_integer(disk.id));
-    return Score{penalty, static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40)};
+    return Score{penalty, hash_copy(volume.id, disk.id)};
   };
+  // The usual result is a partner without a penalty, and a higher hash rules out most others.
+  Choice best;
+  for (const DiskId id : get_partners(proposer)) {
+    if (best.disk != nullptr && Score{0, hash_copy(volume.id, id)} >= best.score) continue;
+    consider_disk(context_.get_disk(id), get_score, best);
+  }
+  if (best.disk != nullptr && best.score.first == 0) return best.disk;
   return choose_partner(proposer, get_score, kInZoneOfAbsentMember + kLacksSpaceForFullCopy);
 }
 
