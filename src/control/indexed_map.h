@@ -4,6 +4,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "control/prefetch.h"
+
 namespace buddy {
 
 // A map with constant-time lookup, ascending iteration and stable addresses.
@@ -29,6 +31,18 @@ class IndexedMap {
 
   void erase(Key key) {
     if (index_.erase(key) != 0) entries_.erase(key);
+  }
+
+  // In no particular order. Several times as fast as an ascending iteration of a large map.
+  template <typename Visitor>
+  void visit_values(Visitor visit) const {
+    constexpr size_t kPrefetchDistance = 16;
+    auto ahead = index_.begin();
+    for (size_t count = 0; count < kPrefetchDistance && ahead != index_.end(); ++count) ++ahead;
+    for (const auto& [key, value] : index_) {
+      if (ahead != index_.end()) prefetch_object((ahead++)->second);
+      visit(*value);
+    }
   }
 
   size_t size() const { return entries_.size(); }

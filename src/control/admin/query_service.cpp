@@ -276,10 +276,10 @@ void QueryService::count_volumes() {
   std::array<uint64_t, proto::VolumeState_ARRAYSIZE> counts{};
   // The reasons are literals, so their addresses identify them. A few at most occur at a time.
   std::vector<std::pair<const char*, proto::ReasonCount>> reasons;
-  for (const auto& [id, volume] : state_.volumes) {
+  state_.volumes.visit_values([&](const Volume& volume) {
     const VolumeHealth health = get_health(volume);
     ++counts[health.state];
-    if (health.state == proto::VOLUME_HEALTHY) continue;
+    if (health.state == proto::VOLUME_HEALTHY) return;
     auto entry = std::ranges::find(reasons, health.reason.data(),
                                    [](const auto& reason) { return reason.first; });
     if (entry == reasons.end()) {
@@ -289,7 +289,7 @@ void QueryService::count_volumes() {
       entry->second.set_example_volume(volume.name);
     }
     entry->second.set_volume_count(entry->second.volume_count() + 1);
-  }
+  });
   std::ranges::stable_sort(reasons, std::greater(), [](const auto& reason) {
     return std::pair(reason.second.state(), reason.second.volume_count());
   });
