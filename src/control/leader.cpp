@@ -106,7 +106,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     // Each proposer has several new buddies, so their views would be most of a failover's packets.
     const Disk& buddy = context_.get_disk(volume->buddy);
     if (change.is_buddy_empty) {
-      sessions_.send_deferred_view(buddy, *volume);
+      sessions_.defer_view(buddy, change.id);
     } else {
       sessions_.send_view(buddy, change.id, volume);
     }

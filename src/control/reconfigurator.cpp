@@ -307,7 +307,8 @@ Duration Reconfigurator::get_yield_delay(const Proposal& proposal, const Disk& c
   Duration duration = 0s;
   if (!volume.is_complete(proposer.id)) {
     duration = &candidate == &other ? kFailureTimeout : kIncompleteYieldDuration;
-  } else if (proposer.id == volume.buddy && &candidate != &other && placement_.is_usable(other) && sessions_.has_session(other)) {
+  } else if (proposer.id == volume.buddy && &candidate != &other && placement_.is_usable(other) &&
+             sessions_.has_session(other)) {
     duration = kBuddyYieldDuration;
   } else {
     return 0s;

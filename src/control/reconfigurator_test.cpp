@@ -89,8 +89,15 @@ TEST_F(ReconfigurationTest, BuddyYieldsToLivePrimaryButNotToDeadOne) {
   EXPECT_NE(request_grant(buddy).epoch(), 0U);
 }
 
+TEST_F(ReconfigurationTest, EmptyBuddyGetsItsViewUnasked) {
+  const FakeServer& new_buddy = replace_buddy(900);
+  world.run_for(100ms);
+  EXPECT_EQ(Epoch{new_buddy.views.at(1).epoch()}, get_volume().epoch);
+}
+
 TEST_F(ReconfigurationTest, BuddyDoesNotYieldToPrimaryThatCannotHearTheLeader) {
-  for (const SimulatedHost* host : controller_hosts) world.get_network().block_link(*host, primary.host);
+  for (const SimulatedHost* host : controller_hosts)
+    world.get_network().block_link(*host, primary.host);
   controllers[get_leader()].reset();
   wait_until([&] { return find_leader().has_value(); });
   world.run_for(10ms);

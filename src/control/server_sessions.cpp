@@ -7,12 +7,12 @@ namespace {
 
 // Keeps a message far below the frame limit.
 constexpr int kMaxViewsPerMessage = 10'000;
-// A round over all sessions takes 0.8 s at most, well within a buddy's wait for its commit.
-constexpr Duration kDeferredFlushInterval = 20ms;
-constexpr size_t kDeferredFlushesPerRound = 40;
-constexpr size_t kMinDeferredFlushCount = 20;
-constexpr size_t kPacedViewCount = 2000;
-constexpr Duration kPacedViewInterval = 5ms;
+constexpr size_t kPacedViewCount = 1000;
+constexpr Duration kPacedViewInterval = 10ms;
+// While views are deferred in such numbers, a failover is under way, and the paced views wait.
+constexpr size_t kMassFailoverViewCount = 100;
+constexpr Duration kMassFailoverCheckInterval = 200ms;
+constexpr size_t kMaxPostponementCount = 15;
 // In a large cluster, the paced views wait until the failovers after a takeover have committed.
 constexpr Duration kPacedViewDelayPerVolume = 10us;
 constexpr Duration kMaxPacedViewDelay = 1500ms;
@@ -22,7 +22,6 @@ constexpr Duration kMaxPacedViewDelay = 1500ms;
 ServerSessions::ServerSessions(LeaderContext& context)
     : context_(context),
       flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
-      deferred_timer_(context.runtime.create_timer([this] { flush_deferred_outboxes(); })),
       view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
 
 ServerSessions::~ServerSessions() {
@@ -95,26 +94,9 @@ void ServerSessions::announce_address(const Disk& disk) {
 
 void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume* volume) {
   if (!has_session(recipient) || (volume != nullptr && volume->is_unconfirmed)) return;
-  get_outbox(recipient);
-  add_view(*sessions_[recipient.index], recipient.id, id, volume);
-}
-
-void ServerSessions::send_deferred_view(const Disk& recipient, const Volume& volume) {
-  if (!has_session(recipient) || volume.is_unconfirmed) return;
-  Session& session = *sessions_[recipient.index];
-  add_view(session, recipient.id, volume.id, &volume);
-  if (std::exchange(session.is_deferred, true)) return;
-  deferred_indexes_.push_back(recipient.index);
-  if (!deferred_timer_->is_started()) deferred_timer_->start(kDeferredFlushInterval);
-}
-
-void ServerSessions::add_view(Session& session, DiskId recipient, VolumeId id,
-                              const Volume* volume) {
-  if (session.outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(session);
-  const auto add_named_disk = [&](DiskId disk) {
-    session.addresses.add_address(context_.get_disk(disk), session.outbox);
-  };
-  proto::VolumeView& view = *session.outbox.add_views();
+  proto::ControllerMessage& outbox = get_outbox(recipient);
+  if (outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(*sessions_[recipient.index]);
+  proto::VolumeView& view = *outbox.add_views();
   view.set_volume(to_integer(id));
   if (volume == nullptr) return;
 
@@ -124,16 +106,26 @@ void ServerSessions::add_view(Session& session, DiskId recipient, VolumeId id,
   view.set_is_primary_complete(volume->is_complete(volume->primary));
   view.set_is_buddy_complete(volume->is_complete(volume->buddy));
   view.set_size_bytes(volume->size_bytes);
-  view.set_is_partner_lost(volume->is_member(recipient) &&
-                           volume->find_copy(volume->get_other_member(recipient)) == nullptr);
+  view.set_is_partner_lost(volume->is_member(recipient.id) &&
+                           volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
   encode_restore_fields(*volume, view);
-  add_named_disk(volume->primary);
-  add_named_disk(volume->buddy);
+  add_address(recipient, volume->primary);
+  add_address(recipient, volume->buddy);
   for (const Copy& copy : volume->copies) {
     if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
     view.add_retained(to_integer(copy.disk));
-    add_named_disk(copy.disk);
+    add_address(recipient, copy.disk);
   }
+}
+
+void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {
+  if (!has_session(recipient)) return;
+  ++deferred_view_count_;
+  Session& session = *sessions_[recipient.index];
+  if (session.needs_views) return;
+  if (session.deferred_volumes.empty()) view_queue_.push_back(&recipient);
+  session.deferred_volumes.push_back(id);
+  if (!view_timer_->is_started()) view_timer_->start(kPacedViewInterval);
 }
 
 void ServerSessions::flush_outboxes() {
@@ -150,19 +142,6 @@ void ServerSessions::flush_outbox(Session& session) {
   session.outbox.Clear();
 }
 
-void ServerSessions::flush_deferred_outboxes() {
-  size_t count =
-      std::max(kMinDeferredFlushCount, disks_by_connection_.size() / kDeferredFlushesPerRound);
-  for (; count > 0 && !deferred_indexes_.empty(); --count) {
-    Session* session = sessions_[deferred_indexes_.front()].get();
-    deferred_indexes_.pop_front();
-    if (session == nullptr) continue;
-    session->is_deferred = false;
-    if (!session->outbox.views().empty()) flush_outbox(*session);
-  }
-  if (!deferred_indexes_.empty()) deferred_timer_->start(kDeferredFlushInterval);
-}
-
 size_t ServerSessions::send_membership_views(const Disk& disk) {
   for (const VolumeId id : disk.volumes) {
     const Volume* volume = context_.state.volumes.find(id);
@@ -171,15 +150,32 @@ size_t ServerSessions::send_membership_views(const Disk& disk) {
   return disk.volumes.size();
 }
 
+size_t ServerSessions::send_deferred_views(const Disk& disk) {
+  const std::vector<VolumeId> ids = std::exchange(sessions_[disk.index]->deferred_volumes, {});
+  for (const VolumeId id : ids) {
+    if (const Volume* volume = context_.state.volumes.find(id)) send_view(disk, id, volume);
+  }
+  return ids.size();
+}
+
 void ServerSessions::send_paced_views() {
+  if (std::exchange(deferred_view_count_, 0) >= kMassFailoverViewCount &&
+      postponement_count_++ < kMaxPostponementCount) {
+    return view_timer_->start(kMassFailoverCheckInterval);
+  }
   for (size_t view_count = 0; view_count < kPacedViewCount && !view_queue_.empty();) {
     const Disk& disk = *view_queue_.front();
     view_queue_.pop_front();
-    if (has_session(disk) && std::exchange(sessions_[disk.index]->needs_views, false)) {
-      view_count += send_membership_views(disk);
-    }
+    if (!has_session(disk)) continue;
+    view_count += std::exchange(sessions_[disk.index]->needs_views, false)
+                      ? send_membership_views(disk)
+                      : send_deferred_views(disk);
   }
-  if (!view_queue_.empty()) view_timer_->start(kPacedViewInterval);
+  if (view_queue_.empty()) {
+    postponement_count_ = 0;
+  } else {
+    view_timer_->start(kPacedViewInterval);
+  }
 }
 
 }  // namespace buddy

@@ -34,9 +34,8 @@ class ServerSessions {
 
   // Does nothing without a session. `volume` is null if it has been deleted.
   void send_view(const Disk& recipient, VolumeId id, const Volume* volume);
-  // The same, for a view that nothing waits for. It joins the session's next message, and
-  // otherwise leaves within about a second.
-  void send_deferred_view(const Disk& recipient, const Volume& volume);
+  // For a view that nothing waits for. It is paced, and waits out a mass failover for up to 3 s.
+  void defer_view(const Disk& recipient, VolumeId id);
   void flush_outboxes();
 
  private:
@@ -44,25 +43,24 @@ class ServerSessions {
     ConnectionId connection{};
     AddressTracker addresses;
     proto::ControllerMessage outbox;
-    bool is_listed = false;    // In pending_indexes_.
-    bool is_deferred = false;  // In deferred_indexes_.
+    bool is_listed = false;  // In pending_indexes_.
     bool needs_views = false;
+    std::vector<VolumeId> deferred_volumes;  // Empty while needs_views is set.
   };
 
-  void add_view(Session& session, DiskId recipient, VolumeId id, const Volume* volume);
   void flush_outbox(Session& session);
-  void flush_deferred_outboxes();
   size_t send_membership_views(const Disk& disk);
+  size_t send_deferred_views(const Disk& disk);
   void send_paced_views();
 
   LeaderContext& context_;
   std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
   IndexedMap<ConnectionId, const Disk*> disks_by_connection_;
   std::vector<uint32_t> pending_indexes_;
-  std::deque<uint32_t> deferred_indexes_;
   std::deque<const Disk*> view_queue_;
+  size_t deferred_view_count_ = 0;  // Since view_timer_ last fired.
+  size_t postponement_count_ = 0;
   std::unique_ptr<Timer> flush_timer_;
-  std::unique_ptr<Timer> deferred_timer_;
   std::unique_ptr<Timer> view_timer_;
 };
 
