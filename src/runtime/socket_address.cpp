@@ -96,4 +96,27 @@ bool is_local_address(const SocketAddress& address) {
   return address.get_family() == AF_UNIX;
 }
 
+bool have_same_host(const SocketAddress& left, const SocketAddress& right) {
+  if (left.get_family() != right.get_family()) return false;
+  if (left.get_family() == AF_INET) {
+    return reinterpret_cast<const sockaddr_in*>(left.get())->sin_addr.s_addr ==
+           reinterpret_cast<const sockaddr_in*>(right.get())->sin_addr.s_addr;
+  }
+  return left.get_family() == AF_INET6 &&
+         IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6*>(left.get())->sin6_addr,
+                            &reinterpret_cast<const sockaddr_in6*>(right.get())->sin6_addr);
+}
+
+SocketAddress get_own_address(int socket) {
+  SocketAddress address{.size = sizeof(address.storage)};
+  getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  return address;
+}
+
+SocketAddress get_peer_address(int socket) {
+  SocketAddress address{.size = sizeof(address.storage)};
+  getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  return address;
+}
+
 }  // namespace buddy

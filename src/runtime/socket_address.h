@@ -38,5 +38,11 @@ Resolution resolve_address(const std::string& address);
 
 // Whether `address` is a Unix socket or an IPv4 or IPv6 loopback address.
 bool is_local_address(const SocketAddress& address);
+// Whether the two have the same IPv4 or IPv6 address, whatever their ports.
+bool have_same_host(const SocketAddress& left, const SocketAddress& right);
+
+// The family is AF_UNSPEC if the socket has no such address.
+SocketAddress get_own_address(int socket);
+SocketAddress get_peer_address(int socket);
 
 }  // namespace buddy

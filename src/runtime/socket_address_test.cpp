@@ -19,5 +19,16 @@ TEST(SocketAddressTest, OnlyUnixAndLoopbackAddressesAreLocal) {
   }
 }
 
+TEST(SocketAddressTest, HostComparisonIgnoresThePort) {
+  const auto compare_hosts = [](const std::string& left, const std::string& right) {
+    return have_same_host(resolve_address(left)->front(), resolve_address(right)->front());
+  };
+  EXPECT_TRUE(compare_hosts("192.0.2.1:1", "192.0.2.1:2"));
+  EXPECT_TRUE(compare_hosts("[2001:db8::1]:1", "[2001:db8::1]:2"));
+  EXPECT_FALSE(compare_hosts("192.0.2.1:1", "192.0.2.2:1"));
+  EXPECT_FALSE(compare_hosts("[2001:db8::1]:1", "[2001:db8::2]:1"));
+  EXPECT_FALSE(compare_hosts("192.0.2.1:1", "[2001:db8::1]:1"));
+}
+
 }  // namespace
 }  // namespace buddy

@@ -29,10 +29,14 @@ void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
 }
 
-bool is_unix_socket(int socket) {
-  int family = AF_UNSPEC;
-  socklen_t size = sizeof(family);
-  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family == AF_UNIX;
+// Within a host there is no congestion, and pacing as in BBR costs a timer interrupt per segment.
+// Reno is the one algorithm that every process may select.
+void disable_pacing_within_host(int socket) {
+  constexpr std::string_view kAlgorithm = "reno";
+  const SocketAddress peer = get_peer_address(socket);
+  if (is_local_address(peer) || have_same_host(peer, get_own_address(socket))) {
+    setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  }
 }
 
 // The memory of a receive that bypasses the pool.
@@ -93,11 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return poll(&entry, 1, 0) > 0;
   }
 
-  bool is_peer_local() const {
-    SocketAddress peer{.size = sizeof(peer.storage)};
-    auto* destination = reinterpret_cast<sockaddr*>(&peer.storage);
-    return getpeername(socket_.get(), destination, &peer.size) == 0 && is_local_address(peer);
-  }
+  bool is_peer_local() const { return is_local_address(get_peer_address(socket_.get())); }
 
   // No handler runs afterwards.
   void close() {
@@ -130,6 +130,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                    fmt::format("cannot connect to {}: {}", peer_name_, describe_errno(-result))});
     }
     state_ = State::kConnected;
+    disable_pacing_within_host(socket_.get());
     start_receiving();
     start_sending();
   }
@@ -301,8 +302,10 @@ FileDescriptor create_socket(int family) {
 }
 
 std::unique_ptr<Stream> create_accepted_stream(LoopContext& context, FileDescriptor socket) {
-  if (is_unix_socket(socket.get())) {
+  if (get_own_address(socket.get()).get_family() == AF_UNIX) {
     set_socket_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+  } else {
+    disable_pacing_within_host(socket.get());
   }
   auto connection = std::make_shared<Connection>(context, "the peer");
   connection->adopt_socket(std::move(socket));
