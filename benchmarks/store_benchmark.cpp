@@ -66,7 +66,7 @@ class Benchmark {
     std::memcpy(pattern_.data() + kMiB, pattern_.data(), kMiB);
     open_store();
     for (uint64_t volume = 1; volume <= kCopyCount + 1; ++volume) {
-      store_->record_promise(VolumeId{volume}, Epoch{1});
+      store_->record_promise(VolumeId{volume}, Epoch{1}, {});
     }
   }
 

@@ -17,8 +17,10 @@ and every volume created since was invisible.
 3. Store the view and the last proposal, and ask that proposal's candidate. Chosen. Only the last
    proposal matters: a grant is issued only for the current epoch, so it refutes all earlier ones.
 
-The record costs no extra sync. It is a mutation in the store's log, ahead of the promise or the first
-write that depends on it. A view lists coverage only where it differs from the result of a plain
+The view is a mutation in the store's log, ahead of the promise or the first write that depends on it.
+The proposal rides in the promise's unused arguments. A first version rewrote one record with both
+(9 operations per failover instead of 3), which overflowed batch headers and added 1 ms to
+`HandoverStallTest.CommitsOfManyVolumesAreNotDelayedForBatching`. A view lists coverage only where it differs from the result of a plain
 failover, so the views of a zone outage grow by the name and one integer.
 
 A lost member cannot be ruled out as the proposer of a later configuration, so that case needs

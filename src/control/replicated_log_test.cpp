@@ -158,10 +158,8 @@ class RestoreTest : public testing::Test, public SingleVolumeCluster {
 
   // Reports the copy, with the server's last view if `has_view`.
   void report_copy(FakeServer& server, uint64_t volume, uint64_t promise, bool has_view) {
-    proto::CopyRecord record;
-    if (has_view) *record.mutable_view() = server.views.at(volume);
     proto::CopyReport report;
-    report.set_record(record.SerializeAsString());
+    if (has_view) report.set_stored_view(server.views.at(volume).SerializeAsString());
     send(server, "copy_reports <volume: {} promise: {} last_sequence: 950 {}>", volume, promise,
          report.ShortDebugString());
   }

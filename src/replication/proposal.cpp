@@ -1,6 +1,5 @@
 #include "replication/proposal.h"
 
-#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -21,8 +20,7 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       is_restarted_(is_restarted),
       deadline_(host.get_runtime().get_time() + kPrepareTimeout) {
   Store& store = host_.get_store();
-  record_proposal(store, grant);
-  store.record_promise(volume_, get_epoch());
+  store.record_promise(volume_, get_epoch(), link_->get_peer());
   promise_position_ = store.get_position();
   start_sequence_ = store.find_copy(volume_)->watermark;
   host_.notify_when_durable(volume_);

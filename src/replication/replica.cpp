@@ -1,7 +1,6 @@
 #include "replication/replica.h"
 
 #include "common/log.h"
-#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
 
@@ -23,6 +22,18 @@ VolumeView decode_view(const proto::VolumeView& message) {
                   .size_bytes = message.size_bytes()};
   for (const uint64_t disk : message.retained()) view.retained.push_back(DiskId{disk});
   return view;
+}
+
+// For a restore of the control plane. The store makes mutations durable in order, so the view
+// precedes every promise and write that depends on it.
+void record_view(Store& store, const proto::VolumeView& view) {
+  const VolumeId volume{view.volume()};
+  const CopyState* copy = store.find_copy(volume);
+  if (copy == nullptr || !copy->exists) return;
+  proto::VolumeView stored;
+  if (stored.ParseFromString(copy->record) && view.epoch() < stored.epoch()) return;
+  const std::string record = view.SerializeAsString();
+  if (record != copy->record) store.set_copy_record(volume, record);
 }
 
 }  // namespace

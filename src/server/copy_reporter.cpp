@@ -12,7 +12,9 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
   report.set_stored_bytes(copy->stored_bytes);
   report.set_promise(to_integer(copy->promise));
   report.set_last_sequence(copy->get_last_sequence());
-  report.set_record(copy->record);
+  report.set_stored_view(copy->record);
+  report.set_proposed_epoch(to_integer(copy->proposed_epoch));
+  report.set_proposed_candidate(to_integer(copy->proposed_candidate));
 }
 
 }  // namespace

@@ -76,8 +76,9 @@ void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progr
 }
 
 void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes) {
-  changes.push_back(make_change(kClearCopyRecord, volume));
+  const size_t first_index = changes.size();
   describe_text(kAppendCopyRecord, volume, record, changes);
+  if (!record.empty()) changes[first_index].operation.code = kSetCopyRecord;
 }
 
 void describe_owner_record(std::string_view record, std::vector<Change>& changes) {
@@ -129,6 +130,9 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     case kPromise:
       state.promise = Epoch{first};
+      if (second == 0) return true;
+      state.proposed_epoch = Epoch{second};
+      state.proposed_candidate = DiskId{third};
       return true;
     case kPutData:
     case kPutDamaged:
@@ -148,8 +152,8 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kAddFillRange:
       state.fill_progress.ranges.add(SequenceRange{first, second});
       return true;
-    case kClearCopyRecord:
-      state.record.clear();
+    case kSetCopyRecord:
+      state.record = get_text(operation);
       return true;
     case kAppendCopyRecord:
       state.record += get_text(operation);
@@ -228,8 +232,9 @@ void CopyTable::freeze_state(Manifest& manifest) {
   for (auto& [volume, copy] : copies_) {
     copy.frozen = std::exchange(copy.active, {});
     const CopyState& state = copy.state;
-    changes.push_back(
-        make_change(state.exists ? kPromise : kRelease, volume, to_integer(state.promise)));
+    changes.push_back(make_change(state.exists ? kPromise : kRelease, volume,
+                                  to_integer(state.promise), to_integer(state.proposed_epoch),
+                                  to_integer(state.proposed_candidate)));
     if (!state.exists) continue;
     describe_copy_record(volume, state.record, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);

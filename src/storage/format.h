@@ -118,7 +118,7 @@ enum class OperationCode : uint16_t {
   kAppendAttach,      // sequence, generation, client
   kAdvanceWatermark,  // watermark
   kResetTail,         // watermark, generation, client
-  kPromise,           // epoch
+  kPromise,           // epoch; if not 0: proposed epoch, candidate
   kPutData,           // version, first_block, block_count; carries block_count data blocks
   kPutZero,           // version, first_block, block_count
   kPutDamaged,        // version, first_block, block_count
@@ -127,8 +127,8 @@ enum class OperationCode : uint16_t {
   kRelease,           // number
   kClearOwnerRecord,
   kAppendOwnerRecord,  // text_bytes bytes of text
-  kClearCopyRecord,
-  kAppendCopyRecord,  // text_bytes bytes of text
+  kSetCopyRecord,      // text_bytes bytes of text
+  kAppendCopyRecord,   // text_bytes bytes of text
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

@@ -75,8 +75,9 @@ class LogStructuredStore final : public Store {
     if (!engine_->unlogged_watermarks.empty()) scheduler_->record_activity();
   }
 
-  void record_promise(VolumeId volume, Epoch epoch) override {
-    commit_change(make_change(OperationCode::kPromise, volume, to_integer(epoch)));
+  void record_promise(VolumeId volume, Epoch epoch, DiskId candidate) override {
+    commit_change(make_change(OperationCode::kPromise, volume, to_integer(epoch), to_integer(epoch),
+                              to_integer(candidate)));
   }
 
   void accept_prepare(VolumeId volume, PreparedLog log) override {

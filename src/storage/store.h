@@ -67,6 +67,9 @@ struct CopyState {
   // False after a release: only `promise` remains.
   bool exists = false;
   Epoch promise{};
+  // The arguments of the last record_promise.
+  Epoch proposed_epoch{};
+  DiskId proposed_candidate{};
   // The highest fill number received as a target.
   Epoch fill_fence{};
   Sequence watermark = 0;
@@ -183,7 +186,7 @@ class Store {
 
   // The proposer's step: records `epoch` as the promise, with the current watermark. Creates an
   // empty copy if none exists.
-  virtual void record_promise(VolumeId volume, Epoch epoch) = 0;
+  virtual void record_promise(VolumeId volume, Epoch epoch, DiskId candidate) = 0;
 
   // The candidate's step: applies the tail through keep_through, drops the rest, sets the watermark
   // to start_sequence (even if that is lower), stores the attachment and the new tail, and
@@ -203,7 +206,8 @@ class Store {
   // scans in flight still call back, with unspecified content.
   virtual void release_copy(VolumeId volume, Epoch number) = 0;
 
-  // Replaces CopyState::record, which lasts until a release. Creates the copy if none exists.
+  // Replaces CopyState::record, which lasts until a release. The copy exists, and `record` is not
+  // empty.
   virtual void set_copy_record(VolumeId volume, std::string_view record) = 0;
 
   // At most 256 bytes that belong to the store's owner.

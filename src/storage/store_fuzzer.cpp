@@ -26,7 +26,7 @@ struct StoreImage {
 StoreImage create_image() {
   StoreFixture fixture;
   CHECK(fixture.open_store());
-  fixture.store->record_promise(kVolume, Epoch{1});
+  fixture.store->record_promise(kVolume, Epoch{1}, {});
   for (size_t index = 0; index < kBlocks.size(); ++index) {
     if (index == kCheckpointedBlockCount) fixture.run_checkpoint();
     fixture.write_blocks(kVolume, kBlocks[index], 1);

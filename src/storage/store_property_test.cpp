@@ -150,7 +150,7 @@ class Schedule : public StoreFixture {
 
   void create_copy(VolumeId volume) {
     const Epoch epoch{++last_epoch_};
-    store->record_promise(volume, epoch);
+    store->record_promise(volume, epoch, {});
     record_mutation(volume, [epoch](ReferenceCopy& copy) {
       copy.state.exists = true;
       copy.state.promise = epoch;

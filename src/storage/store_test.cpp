@@ -50,15 +50,19 @@ TEST_F(StoreTest, KeepsOwnerRecordInLogAndCheckpoint) {
   EXPECT_EQ(store->get_owner_record(), record);
 }
 
-TEST_F(StoreTest, KeepsCopyRecordUntilRelease) {
+TEST_F(StoreTest, KeepsCopyRecordAndProposalUntilRelease) {
   const std::string record = std::string(5000, '\0') + "x";
   store->set_copy_record(kVolume, "replaced");
   store->set_copy_record(kVolume, record);
+  store->record_promise(kVolume, Epoch{5}, DiskId{77});
+  store->accept_prepare(kVolume, {.epoch = Epoch{6}});
   restart_after_power_loss();
   EXPECT_EQ(store->find_copy(kVolume)->record, record);
   run_checkpoint();
   restart_after_power_loss();
   EXPECT_EQ(store->find_copy(kVolume)->record, record);
+  EXPECT_EQ(store->find_copy(kVolume)->proposed_epoch, Epoch{5});
+  EXPECT_EQ(store->find_copy(kVolume)->proposed_candidate, DiskId{77});
   store->release_copy(kVolume, Epoch{9});
   restart_after_power_loss();
   EXPECT_EQ(store->find_copy(kVolume)->record, "");
@@ -74,7 +78,7 @@ TEST_F(StoreTest, CommitsSimultaneousWritesWithOneDeviceWrite) {
 
 TEST_F(StoreTest, LoneWritesNeedNoExtraBatchForWatermarks) {
   format_store(kGiB);
-  store->record_promise(kOtherVolume, Epoch{1});
+  store->record_promise(kOtherVolume, Epoch{1}, {});
   write_blocks(kOtherVolume, 0, 1);
   wait_until_durable();
   const uint64_t operation_count = get_operation_count();
@@ -116,7 +120,7 @@ TEST_F(StoreTest, AcceptsLargestPrepareAtomically) {
     lose_power();
     ASSERT_TRUE(open_store());
     // A later mutation must not complete the truncated one.
-    store->record_promise(kOtherVolume, Epoch{1});
+    store->record_promise(kOtherVolume, Epoch{1}, {});
     restart_after_power_loss();
     const CopyState& copy = *store->find_copy(kVolume);
     EXPECT_EQ(copy.promise == log.epoch, !copy.tail.empty());
@@ -126,7 +130,7 @@ TEST_F(StoreTest, AcceptsLargestPrepareAtomically) {
 }
 
 TEST_F(StoreTest, ScatteredTailPinsNeitherLogNorSegments) {
-  store->record_promise(kOtherVolume, Epoch{1});
+  store->record_promise(kOtherVolume, Epoch{1}, {});
   for (Sequence sequence = 1; sequence <= 300; ++sequence) {
     store->append_entry(kOtherVolume, make_write(sequence, sequence, 1));
     ASSERT_NE(write_blocks(kVolume, 0, 32), 0U);
@@ -150,7 +154,7 @@ TEST_F(StoreTest, IdleStoreHasNoIoAndNoTimer) {
 TEST_F(StoreTest, SmallCopiesUseLittleSpaceOfLargeCapacity) {
   format_store(8 * kTiB);
   for (uint64_t volume = 1; volume <= 150; ++volume)
-    store->record_promise(VolumeId{volume}, Epoch{1});
+    store->record_promise(VolumeId{volume}, Epoch{1}, {});
   Random& random = world.get_random();
   for (int index = 0; index < 6000; ++index) {
     write_blocks(VolumeId{1 + random.generate_below(150)}, random.generate_below(8), 1);
@@ -253,7 +257,7 @@ TEST_F(StoreTest, FullStoreServesReadsAndRecoversAfterZeroing) {
 TEST_F(StoreTest, FullFileSystemRefusesDataAndRecovers) {
   get_disk().set_conditions({.is_full = true});
   write_until_full();
-  store->record_promise(kOtherVolume, Epoch{3});
+  store->record_promise(kOtherVolume, Epoch{3}, {});
   wait_until_durable();
   expect_blocks(kVolume, 0, 16, 1);
   restart_after_power_loss();
@@ -292,7 +296,7 @@ TEST_F(StoreTest, FailedWriteFailsStoreAndStopsCallbacks) {
               HasSubstr("write at"));
 
   get_disk().set_conditions({});
-  store->record_promise(kVolume, Epoch{8});
+  store->record_promise(kVolume, Epoch{8}, {});
   store->read_blocks(kVolume, 0, 1, [](const ReadResult&) { FAIL(); });
   world.run_for(10s);
   EXPECT_FALSE(failure);

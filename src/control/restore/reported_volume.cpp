@@ -11,17 +11,20 @@ std::string describe_disk(const ClusterState& state, DiskId disk) {
 }
 
 void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
-  Report decoded{Epoch{report.promise()}, report.last_sequence(), report.is_missing()};
-  if (!report.record().empty() && !decoded.record.emplace().ParseFromString(report.record()))
-    return;
-  reports_[disk] = std::move(decoded);
+  proto::VolumeView view;
+  if (!view.ParseFromString(report.stored_view())) return;
+  reports_[disk] = {
+      .promise = Epoch{report.promise()},
+      .last_sequence = report.last_sequence(),
+      .is_missing = report.is_missing(),
+      .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
+      .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
 
 Volume ReportedVolume::merge_views(Volume volume) const {
-  std::map<DiskId, Volume> views;
-  for (const auto& [disk, report] : reports_) {
-    if (!report.record || !report.record->has_view()) continue;
-    const Volume& view = views[disk] = decode_volume(report.record->view());
+  for (const auto& [reporter, report] : reports_) {
+    if (!report.view) continue;
+    const Volume& view = *report.view;
     volume.size_bytes = std::max(volume.size_bytes, view.size_bytes);
     if (volume.name.empty()) volume.name = view.name;
     if (view.epoch <= volume.epoch) continue;
@@ -31,9 +34,9 @@ Volume ReportedVolume::merge_views(Volume volume) const {
     volume.start_sequence = view.start_sequence;
     volume.copies.clear();
   }
-  for (const auto& [reporter, view] : views) {
-    if (view.epoch != volume.epoch || !volume.has_started()) continue;
-    for (const Copy& copy : view.copies) {
+  for (const auto& [reporter, report] : reports_) {
+    if (!report.view || report.view->epoch != volume.epoch || !volume.has_started()) continue;
+    for (const Copy& copy : report.view->copies) {
       // A member's own view also rules out that its disk was rolled back to before a fill.
       if (copy.disk != reporter && volume.is_member(copy.disk) && has_report(copy.disk) &&
           reports_.at(copy.disk).has_view(volume.epoch)) {
@@ -92,10 +95,8 @@ std::optional<ReportedVolume::Proposal> ReportedVolume::find_last_proposal(
   std::optional<Proposal> last;
   for (const DiskId member : {volume.primary, volume.buddy}) {
     if (!has_report(member)) continue;
-    const std::optional<proto::CopyRecord>& record = reports_.at(member).record;
-    if (record && Epoch{record->proposed_epoch()} > (last ? last->epoch : volume.epoch)) {
-      last = {Epoch{record->proposed_epoch()}, member, DiskId{record->proposed_candidate()}};
-    }
+    const Proposal& proposal = reports_.at(member).proposal;
+    if (proposal.epoch > (last ? last->epoch : volume.epoch)) last = proposal;
   }
   return last;
 }

@@ -19,7 +19,7 @@ namespace buddy {
 
 class ReportedVolume {
  public:
-  // Ignores a report whose record does not decode.
+  // Ignores a report whose view does not decode.
   void add_report(DiskId disk, const proto::CopyReport& report);
   bool has_report(DiskId disk) const { return reports_.contains(disk); }
   // There is a report.
@@ -39,23 +39,24 @@ class ReportedVolume {
   Result<> check_no_successor(const ClusterState& state, const Volume& volume) const;
 
  private:
-  struct Report {
-    Epoch promise{};
-    Sequence last_sequence = 0;
-    bool is_missing = false;
-    // A release deletes it.
-    std::optional<proto::CopyRecord> record;
-
-    bool has_view(Epoch epoch) const { return record && Epoch{record->view().epoch()} == epoch; }
-    bool is_unreleased_since(Epoch epoch) const {
-      return !is_missing && (promise <= epoch || record);
-    }
-  };
-
   struct Proposal {
     Epoch epoch{};
     DiskId proposer{};
     DiskId candidate{};
+  };
+
+  struct Report {
+    Epoch promise{};
+    Sequence last_sequence = 0;
+    bool is_missing = false;
+    Proposal proposal;
+    // A release deletes it.
+    std::optional<Volume> view;
+
+    bool has_view(Epoch epoch) const { return view && view->epoch == epoch; }
+    bool is_unreleased_since(Epoch epoch) const {
+      return !is_missing && (promise <= epoch || view);
+    }
   };
 
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;

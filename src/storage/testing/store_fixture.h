@@ -131,7 +131,7 @@ class StoreFixture {
   // Releasing data in an idle store starts a checkpoint.
   void run_checkpoint() {
     constexpr VolumeId kTemporaryVolume{99};
-    store->record_promise(kTemporaryVolume, Epoch{1});
+    store->record_promise(kTemporaryVolume, Epoch{1}, {});
     write_blocks(kTemporaryVolume, 0, 1);
     store->release_copy(kTemporaryVolume, Epoch{2});
     const uint64_t checkpoint_count = get_metric("checkpoints_total");
@@ -183,7 +183,7 @@ class StoreTestBase : public testing::Test, public StoreFixture {
     get_disk().wipe();
     options.capacity_bytes = capacity_bytes;
     CHECK(open_store());
-    store->record_promise(kVolume, Epoch{1});
+    store->record_promise(kVolume, Epoch{1}, {});
   }
 
   // Loses no mutation.
