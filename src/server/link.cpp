@@ -17,10 +17,6 @@ constexpr Duration kUnusedTimeout = 10s;
 // A heartbeat joins other frames after this interval, which saves its own packet and keeps the
 // lease of a busy link fresh.
 constexpr Duration kPiggybackInterval = kHeartbeatInterval / 3;
-// After a one-way cut the peer's heartbeats keep arriving until its TCP window closes. The age of
-// their echo, beyond what is normal, therefore counts towards the failure timeout.
-constexpr Duration kNormalEchoAge = kHeartbeatInterval * 5 / 4;
-constexpr Duration kMaxEchoPenalty = kFailureTimeout / 2;
 constexpr Duration kReplyOverdueTime = kHeartbeatInterval * 9 / 8;
 
 }  // namespace
@@ -43,13 +39,12 @@ bool Link::check_lease() {
 
 MonotonicTime Link::get_suspicion_time() const {
   if (session_ == 0) return suspicion_time_;
-  return std::max(suspicion_time_, connection_->get_channel().get_last_receive_time() +
-                                       kFailureTimeout - echo_penalty_);
+  return std::max(suspicion_time_,
+                  connection_->get_channel().get_last_receive_time() + kFailureTimeout);
 }
 
 void Link::discount_pause(Duration pause) {
   if (lease_deadline_) lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
-  echo_penalty_ = {};
   // Bytes that were read since the pause have already restarted the timeout.
   suspicion_time_ =
       std::min(get_suspicion_time() + pause, context_.runtime.get_time() + kFailureTimeout);
@@ -172,7 +167,6 @@ void Link::close_connection() {
   connection_.reset();
   session_ = 0;
   time_to_echo_.reset();
-  echo_penalty_ = {};
   lease_end_ = MonotonicTime::min();
 }
 
@@ -181,11 +175,7 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   time_to_echo_ = heartbeat.sent_time;
   granted_lease_end_ = now + add_drift_margin(kLeaseDuration);
   if (heartbeat.has_echo != 0) {
-    const MonotonicTime echoed_time = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now);
-    lease_end_ = echoed_time + kLeaseDuration;
-    echo_penalty_ =
-        now - kNormalEchoAge -
-        std::clamp(echoed_time, now - kNormalEchoAge - kMaxEchoPenalty, now - kNormalEchoAge);
+    lease_end_ = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now) + kLeaseDuration;
   }
   if (heartbeat.needs_link != 0) last_needed_time_ = now;
   if (heartbeat.requests_reply != 0) send_heartbeat(false);

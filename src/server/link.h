@@ -77,8 +77,6 @@ class Link final : public PeerLink,
 
   bool is_reachable_ = true;
   MonotonicTime suspicion_time_;
-  // Shortens the failure timeout while the last heartbeat has an old echo.
-  Duration echo_penalty_{};
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
   bool is_needed_ = true;
   MonotonicTime last_needed_time_;

@@ -125,17 +125,5 @@ TEST_F(GrayFailureTest, DamagedBlocksAreRepairedByReadsAndByScrub) {
   }
 }
 
-// TCP delivers the buddy's heartbeats until its window closes, which the second cut models.
-TEST_F(GrayFailureTest, HeartbeatsAfterOneWayCutDoNotDelayTheFailover) {
-  start_cluster();
-  const Duration cut_time = cluster->get_world().get_time();
-  cluster->record_fault("one_way_cut", old_buddy->get_name());
-  get_network().block_link(old_primary->get_host(), old_buddy->get_host());
-  cluster->run_for(600ms);
-  cluster->isolate_process(*old_buddy);
-  ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  EXPECT_LT((cluster->get_world().get_time() - cut_time) / 1ms, 1050);
-}
-
 }  // namespace
 }  // namespace buddy
