@@ -134,6 +134,14 @@ def test_unavailable_volume_without_probe_breaks_failover_limit(run_report, reco
     assert run_report("--scenario", scenario_path)[0] == {"failover_seconds"}
 
 
+def test_volume_that_becomes_unavailable_later_breaks_failover_limit(run_report, records, tmp_path):
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text("[limits]\nfailover_seconds = 5\n")
+    for sample in records["a/status.jsonl"][21:27]:
+        sample["unavailable"] = 1
+    assert run_report("--scenario", scenario_path)[0] == {"failover_seconds"}
+
+
 def test_missing_link_samples_do_not_pass(run_report, records):
     del records["a/links.jsonl"], records["b/links.jsonl"]
     assert run_report()[0] == {"budget_percent"}

@@ -27,18 +27,20 @@ class SimulatedLog::Client final : public DurableLog {
   void append(LogHead expected, uint64_t term, std::string record,
               Callback<bool> callback) override {
     CHECK_LE(record.size(), kMaxLogRecordBytes);
+    const Duration disk_delay = admit_write(record.size());
     call<bool>([&log = log_, expected, term,
                 record = std::move(record)] { return log.append_record(expected, term, record); },
-               std::move(callback));
+               std::move(callback), disk_delay);
   }
 
   void write_snapshot(LogSnapshot snapshot, Callback<void> callback) override {
+    const Duration disk_delay = admit_write(snapshot.data.size());
     call<void>(
         [&state = log_.state_, snapshot = std::move(snapshot)]() -> Result<> {
           if (snapshot.index > state.snapshot.index) state.snapshot = snapshot;
           return {};
         },
-        std::move(callback));
+        std::move(callback), disk_delay);
   }
 
   void read_snapshot(Callback<LogSnapshot> callback) override {
@@ -46,16 +48,21 @@ class SimulatedLog::Client final : public DurableLog {
   }
 
  private:
+  Duration admit_write(uint64_t size_bytes) const {
+    return log_.shared_disk_ == nullptr ? 0s : log_.shared_disk_->admit_operation(size_bytes);
+  }
+
   // `execute` may run after this client is destroyed; `callback` never does.
   template <typename Value>
-  void call(std::function<Result<Value>()> execute, Callback<Value> callback) {
+  void call(std::function<Result<Value>()> execute, Callback<Value> callback,
+            Duration disk_delay = {}) {
     SimulatedWorld& world = log_.world_;
     Random& random = world.get_random();
     const LogConditions& conditions = log_.conditions_;
     auto result = std::make_shared<Result<Value>>(
         make_error(ErrorCode::kUnavailable, "simulated control log is unavailable"));
-    Duration latency =
-        random.generate_between(conditions.minimum_latency, conditions.maximum_latency);
+    Duration latency = disk_delay + random.generate_between(conditions.minimum_latency,
+                                                            conditions.maximum_latency);
     if (!log_.is_available(host_) || latency > kCallTimeout ||
         random.generate_bool(conditions.error_probability)) {
       latency = random.generate_between(kCallTimeout / 10, kCallTimeout);

@@ -45,6 +45,8 @@ class SimulatedLog {
   // Places the members on `hosts`. A client then needs a member that exchanges packets with it and
   // with a majority, and losing the leading member causes an election.
   void set_member_hosts(std::vector<const SimulatedHost*> hosts) { members_ = std::move(hosts); }
+  // Every write of the log then uses the caps of `disk`, and waits for them.
+  void share_disk(SimulatedDisk& disk) { shared_disk_ = &disk; }
   bool is_available(const SimulatedHost& client);
 
   // Runs when a record has been stored, before the writer learns of it.
@@ -67,6 +69,7 @@ class SimulatedLog {
 
   SimulatedWorld& world_;
   LogConditions conditions_;
+  SimulatedDisk* shared_disk_ = nullptr;
   State state_;
   std::set<size_t> unreachable_host_indexes_;
   std::vector<const SimulatedHost*> members_;

@@ -62,24 +62,33 @@ void check_damaged_store(ByteSpan input) {
   CHECK(fixture.open_store());  // Creates the file.
   fixture.lose_power();
   fixture.get_file() = image.file;
+  const bool is_damaged = input.size() >= sizeof(Damage);
   for (Damage damage{}; consume_struct(input, damage);) {
     apply_damage(damage, image.block_offsets, fixture.get_file());
   }
-  if (!fixture.open_store() || fixture.store->get_position() < image.position) return;
+  if (!fixture.open_store() || fixture.store->get_position() < image.position) {
+    CHECK(is_damaged);
+    return;
+  }
 
+  // A watermark takes no position, so the last one can be lost with its batch. Every other one
+  // precedes the last append in the log.
+  const CopyState& copy = *fixture.store->find_copy(kVolume);
+  CHECK_EQ(copy.get_last_sequence(), kBlocks.size());
+  CHECK_LE(copy.tail.size(), is_damaged ? 1U : 0U);
   for (size_t index = 0; index < kBlocks.size() && !fixture.failure; ++index) {
     const Buffer expected = make_data(kBlocks[index], 1, index + 1);
-    // A watermark takes no position, so losing its batch leaves the entry in the tail.
-    if (const CopyState& copy = *fixture.store->find_copy(kVolume); index >= copy.watermark) {
-      CHECK(are_equal(copy.tail.at(index - copy.watermark).data.span(), expected.span()));
-      continue;
-    }
+    // Committing the entry again must give the same result as if the watermark had survived.
+    if (index >= copy.watermark) fixture.store->advance_watermark(kVolume, index + 1);
     result.reset();
     fixture.store->read_blocks(kVolume, kBlocks[index], 1,
                                [&](ReadResult value) { result = std::move(value); });
     fixture.wait_until([&] { return result || fixture.failure; });
-    if (!result || !result->damaged_blocks.empty()) continue;
-    CHECK(are_equal(result->data.span(), expected.span()));
+    if (result && result->damaged_blocks.empty()) {
+      CHECK(are_equal(result->data.span(), expected.span()));
+    } else {
+      CHECK(is_damaged);
+    }
   }
 }
 

@@ -54,6 +54,50 @@ TEST_F(FullDiskTest, SourceIsKeptWhenTargetFillsAtEveryStage) {
   }
 }
 
+TEST_F(FullDiskTest, SourceIsKeptWhenCopyIsCancelledAtEveryStage) {
+  for (const ProtocolStep step :
+       {ProtocolStep::kFillOrder, ProtocolStep::kFillData, ProtocolStep::kFillResult}) {
+    SCOPED_TRACE(to_integer(step));
+    start_cluster();
+    const uint64_t reserved_bytes = get_reserved_bytes();
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+    ASSERT_TRUE(cluster->run_until_step(step));
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+    expect_convergence();
+    EXPECT_EQ(get_reserved_bytes(), reserved_bytes);
+  }
+}
+
+TEST_F(FullDiskTest, QueuedCopyIsPlannedAgainWhenItsTargetFills) {
+  start_cluster(make_options(kShortWaitSeconds));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  const SimulatedServer& target = replace_buddy();
+  cluster->run_for(10s);
+  set_disk_conditions(target, {.is_full = true});
+  for (int count = 0; count < 64 && is_member(target); ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks / 2));
+  }
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
+  EXPECT_TRUE(wait_until_synchronized());
+  EXPECT_FALSE(is_member(target));
+}
+
+TEST_F(FullDiskTest, CrashLoopInCrowdedClusterLeaksNoSpace) {
+  start_crowded_cluster(kShortWaitSeconds);
+  const uint64_t reserved_bytes = get_reserved_bytes();
+  cluster->crash_server(*old_buddy);
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_TRUE(cluster->write_blocks(volume, round));
+    SimulatedServer& server = round % 2 == 0 ? get_primary() : get_buddy();
+    cluster->crash_server(server);
+    server.start();
+    cluster->run_for(2s);
+  }
+  expect_convergence();
+  EXPECT_EQ(get_reserved_bytes(), reserved_bytes);
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 4);
+}
+
 TEST_F(FullDiskTest, RepeatedOutagesLeakNoSpaceAndOldBuddyIsReused) {
   start_crowded_cluster(kShortWaitSeconds);
   const uint64_t reserved_bytes = get_reserved_bytes();

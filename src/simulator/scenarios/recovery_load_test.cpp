@@ -201,6 +201,49 @@ TEST_F(RecoveryLoadTest, BudgetIsNotGrantedTwiceAcrossLeaderChanges) {
   expect_convergence();
 }
 
+TEST_F(RecoveryLoadTest, BudgetOfDeadSourceIsGrantedToAnother) {
+  ClusterOptions options = make_options(kShortWaitSeconds, /*server_count=*/6);
+  options.settings.set_zone_bytes_per_second(kSlowBudget);
+  start_cluster(options);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+  SimulatedServer* source = nullptr;
+  cluster->add_step_trigger(ProtocolStep::kFillData, 0s, [&](SimulatedHost& sender, auto&) {
+    source = cluster->find_server(sender);
+  });
+  ASSERT_TRUE(cluster->run_until([&] { return source != nullptr; }));
+  cluster->crash_server(*source);
+  cluster->find_leader()->kill();
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return !is_member(*source) && find_copy(get_buddy())->coverage.is_complete(); }));
+  expect_convergence();
+}
+
+TEST_F(RecoveryLoadTest, ManyCopiesFinishAfterTheirResultsAreLost) {
+  constexpr uint64_t kVolumeCount = 40;
+  start_cluster(make_options(900, /*server_count=*/3), kPrefilledBytes);
+  std::vector volumes = {volume};
+  while (volumes.size() < kVolumeCount) {
+    ASSERT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume(kMiB)), 0));
+  }
+  cluster->run_for(2s);
+  cluster->isolate_process(*old_buddy);
+  for (const VolumeId id : volumes) ASSERT_TRUE(cluster->write_blocks(id, 0, 8));
+  get_network().heal_partitions();
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillResult));
+    get_network().reset_connections(old_buddy->get_host());
+  }
+  expect_convergence();
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const auto reply = cluster->execute_request(request);
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->status().volumes().healthy(), kVolumeCount);
+  EXPECT_EQ(reply->status().recopy().running_fill_count(), 0U);
+  EXPECT_EQ(reply->status().recopy().queued_fill_count(), 0U);
+}
+
 TEST_F(RecoveryLoadTest, CopyFinishesAfterItsFinalMessagesAreLost) {
   start_cluster(make_options(kShortWaitSeconds));
   const SimulatedServer& target = replace_buddy();

@@ -42,7 +42,8 @@ class SimulatedDisk::OpenFile final : public File {
     check_alignment(destination);
     ++disk_.counters_.read_count;
     disk_.counters_.read_bytes += destination.size();
-    submit(std::move(callback), /*needs_space=*/false,
+    const uint64_t size_bytes = destination.size();
+    submit(std::move(callback), /*needs_space=*/false, size_bytes,
            [this, offset_bytes, destination = std::move(destination)](bool is_successful) {
              if (is_successful) record_->content.read(offset_bytes, destination.span());
            });
@@ -58,7 +59,7 @@ class SimulatedDisk::OpenFile final : public File {
     }
     ++disk_.counters_.write_count;
     disk_.counters_.written_bytes += size_bytes;
-    submit(std::move(callback), needs_space(offset_bytes, size_bytes),
+    submit(std::move(callback), needs_space(offset_bytes, size_bytes), size_bytes,
            [this, offset_bytes, is_durable, buffers = std::move(buffers)](bool is_successful) {
              record_->content.write(offset_bytes, buffers, is_durable && is_successful);
            });
@@ -66,7 +67,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   void sync(Callback callback) override {
     ++disk_.counters_.sync_count;
-    submit(std::move(callback), /*needs_space=*/false,
+    submit(std::move(callback), /*needs_space=*/false, /*transfer_bytes=*/0,
            [this, change_count = record_->content.get_change_count()](bool is_successful) {
              if (is_successful) record_->content.sync_through(change_count);
            });
@@ -74,13 +75,13 @@ class SimulatedDisk::OpenFile final : public File {
 
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
     check_alignment(offset_bytes | size_bytes);
-    submit(std::move(callback), needs_space(offset_bytes, size_bytes),
+    submit(std::move(callback), needs_space(offset_bytes, size_bytes), /*transfer_bytes=*/0,
            [=, this](bool) { record_->content.allocate(offset_bytes, size_bytes); });
   }
 
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
     check_alignment(offset_bytes | size_bytes);
-    submit(std::move(callback), /*needs_space=*/false,
+    submit(std::move(callback), /*needs_space=*/false, /*transfer_bytes=*/0,
            [=, this](bool) { record_->content.deallocate(offset_bytes, size_bytes); });
   }
 
@@ -97,7 +98,8 @@ class SimulatedDisk::OpenFile final : public File {
     return disk_.conditions_.is_full && !record_->content.is_allocated(offset_bytes, size_bytes);
   }
 
-  void submit(Callback callback, bool needs_space, std::function<void(bool)> apply) {
+  void submit(Callback callback, bool needs_space, uint64_t transfer_bytes,
+              std::function<void(bool)> apply) {
     if (record_->open_file != this) return;
     Random& random = disk_.queue_.get_random();
     const DiskConditions& conditions = disk_.conditions_;
@@ -115,9 +117,10 @@ class SimulatedDisk::OpenFile final : public File {
         random.generate_between(conditions.minimum_latency, conditions.maximum_latency);
     // The effect precedes the callback by a random time, as it does on a device with a queue.
     const Duration effect_delay = random.generate_between(0s, latency);
-    disk_.queue_.schedule(effect_delay, [=, this, weak = std::weak_ptr(operation)] {
-      if (!weak.expired()) execute(weak, latency - effect_delay);
-    });
+    disk_.queue_.schedule(disk_.admit_operation(transfer_bytes) + effect_delay,
+                          [=, this, weak = std::weak_ptr(operation)] {
+                            if (!weak.expired()) execute(weak, latency - effect_delay);
+                          });
   }
 
   // Only `operations_` owns an operation, so an expired `weak` may mean that `this` is destroyed.
@@ -168,6 +171,18 @@ void SimulatedDisk::set_conditions(const DiskConditions& conditions) {
     queue_.schedule(queue_.get_random().generate_between(0s, conditions.maximum_latency),
                     std::move(operation));
   }
+}
+
+Duration SimulatedDisk::admit_operation(uint64_t size_bytes) {
+  const auto get_duration = [](uint64_t amount, uint64_t rate) {
+    return rate == 0 ? Duration::zero() : Duration(amount * Duration(1s).count() / rate);
+  };
+  const Duration now = queue_.get_time();
+  const Duration admission_time = std::max(now, next_admission_time_);
+  next_admission_time_ =
+      admission_time + std::max(get_duration(1, conditions_.operations_per_second),
+                                get_duration(size_bytes, conditions_.bytes_per_second));
+  return admission_time - now;
 }
 
 FileContent* SimulatedDisk::find_file(const std::string& path) {

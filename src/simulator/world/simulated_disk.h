@@ -21,6 +21,9 @@ struct DiskConditions {
   bool is_full = false;
   // No operation completes until this is cleared.
   bool is_hung = false;
+  // Caps, or 0. Operations pass them in the order of submission, before their own latency.
+  uint64_t operations_per_second = 0;
+  uint64_t bytes_per_second = 0;
 };
 
 // The files of one host.
@@ -43,6 +46,8 @@ class SimulatedDisk {
 
   const DiskConditions& get_conditions() const { return conditions_; }
   void set_conditions(const DiskConditions& conditions);
+  // Charges one operation to the caps, and returns how long it waits for them.
+  Duration admit_operation(uint64_t size_bytes);
   const Counters& get_counters() const { return counters_; }
 
   // Null if the file does not exist.
@@ -67,6 +72,7 @@ class SimulatedDisk {
   EventQueue::Group& group_;
   DiskConditions conditions_;
   Counters counters_;
+  Duration next_admission_time_{};
   std::map<std::string, std::shared_ptr<FileRecord>> files_;
   std::vector<std::function<void()>> hung_operations_;
 };

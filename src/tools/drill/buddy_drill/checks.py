@@ -1,5 +1,6 @@
 """Judges a run's measurements against the promises, the scenario's limits and its goals."""
 
+import itertools
 import json
 import math
 import subprocess
@@ -128,7 +129,13 @@ def measure_failover(measurements: Measurements) -> Iterator[Figure]:
         & (status.get_series("degraded") >= affected_count)
         & (status.get_series("unavailable") == 0)
     )
-    seconds = min(status.times[is_finished], default=math.inf) - fault_time
+    end_time = min(status.times[is_finished], default=math.inf)
+    seconds = end_time - fault_time
+    # Volumes that become unavailable later count too, from the last reply that showed none.
+    clean_indexes = np.flatnonzero(status.get_series("unavailable") == 0)
+    for previous, following in itertools.pairwise(clean_indexes):
+        if following > previous + 1 and status.times[previous] >= end_time:
+            seconds = max(seconds, status.times[following] - status.times[previous])
     yield Figure("failover_seconds", "Failover of all volumes, by status", seconds, "s")
 
 
