@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <list>
-#include <map>
+
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "client/client_context.h"
 #include "client/client_timing.h"
@@ -165,7 +166,7 @@ class NativeClient final : public Client {
 
   ClientContext context_;
   VolumeSession::ActiveList active_sessions_;
-  std::map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
+  boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
+#include <absl/container/btree_map.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "client/route_directory.h"
@@ -65,7 +65,7 @@ class ServerLink {
   const Credential& credential_;
   const ClientHello hello_;
 
-  std::map<VolumeId, User*> users_;
+  absl::btree_map<VolumeId, User*> users_;
   // Never iterated.
   boost::unordered_flat_map<uint64_t, User*> unanswered_requests_;
   std::unique_ptr<Channel> channel_;
