@@ -6,7 +6,8 @@
 namespace buddy {
 namespace {
 
-constexpr int kMaxRoutesPerMessage = 10'000;
+// Larger messages would come from BufferPool, whose pages a standby has never touched.
+constexpr int kMaxRoutesPerMessage = 1000;
 constexpr int kNamePageSize = 1000;
 // After a push of many routes to many sessions, the next one waits, so that a failover does not
 // send a packet to every client for every log record.
@@ -110,17 +111,19 @@ void RouteService::prefetch_subscribers(VolumeId volume) const {
 }
 
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
-  const proto::RouteUpdate& outbox = session.outbox;
-  if (outbox.routes_size() + outbox.unknown_names_size() + outbox.deleted_volumes_size() >=
-      kMaxRoutesPerMessage) {
+  const proto::RouteUpdate* outbox = session.outbox;
+  if (outbox != nullptr &&
+      outbox->routes_size() + outbox->unknown_names_size() + outbox->deleted_volumes_size() >=
+          kMaxRoutesPerMessage) {
     flush_outbox(session);
   }
-  if (!std::exchange(session.is_listed, true)) {
+  if (session.outbox == nullptr) {
+    session.outbox = arena_.create_message<proto::RouteUpdate>();
     if (pending_connections_.empty())
       flush_timer_->start(std::max<Duration>(next_push_time_ - context_.runtime.get_time(), 0s));
     pending_connections_.push_back(session.connection);
   }
-  return session.outbox;
+  return *session.outbox;
 }
 
 void RouteService::subscribe(Session& session, VolumeId volume) {
@@ -158,9 +161,9 @@ void RouteService::add_name_page(Session& session, const std::string& after_name
 }
 
 void RouteService::flush_outbox(Session& session) {
-  if (!std::exchange(session.is_listed, false)) return;
-  context_.connections.send_message(session.connection, FrameType::kRouteUpdate, session.outbox);
-  session.outbox.Clear();
+  if (session.outbox == nullptr) return;
+  context_.connections.send_message(session.connection, FrameType::kRouteUpdate,
+                                    *std::exchange(session.outbox, nullptr));
 }
 
 void RouteService::flush_outboxes() {
@@ -173,6 +176,7 @@ void RouteService::flush_outboxes() {
     const auto entry = sessions_.find(connection);
     if (entry != sessions_.end()) flush_outbox(entry->second);
   }
+  arena_.release_messages();
 }
 
 }  // namespace buddy

@@ -9,6 +9,7 @@
 
 #include "control/address_tracker.h"
 #include "control/leader_context.h"
+#include "control/outbox_arena.h"
 
 namespace buddy {
 
@@ -32,8 +33,7 @@ class RouteService {
     std::string zone;
     absl::btree_set<VolumeId> volumes;
     AddressTracker addresses;
-    proto::RouteUpdate outbox;
-    bool is_listed = false;  // In pending_connections_.
+    proto::RouteUpdate* outbox = nullptr;  // Set only while the session is in pending_connections_.
   };
 
   // Returns false if there is no such volume.
@@ -48,6 +48,7 @@ class RouteService {
   void flush_outboxes();
 
   LeaderContext& context_;
+  OutboxArena arena_;
   std::map<ConnectionId, Session> sessions_;
   boost::unordered_flat_map<VolumeId, boost::container::small_vector<Session*, 1>> subscribers_;
   std::vector<ConnectionId> pending_connections_;

@@ -68,15 +68,16 @@ const Disk* ServerSessions::find_disk(ConnectionId connection) const {
 
 proto::ControllerMessage& ServerSessions::get_outbox(const Disk& disk) {
   Session& session = *sessions_[disk.index];
-  if (!std::exchange(session.is_listed, true)) {
+  if (session.outbox == nullptr) {
+    session.outbox = arena_.create_message<proto::ControllerMessage>();
     if (pending_indexes_.empty()) flush_timer_->start(0s);
     pending_indexes_.push_back(disk.index);
   }
-  return session.outbox;
+  return *session.outbox;
 }
 
 proto::ControllerMessage& ServerSessions::get_outbox_after_orders(const Disk& disk) {
-  if (!sessions_[disk.index]->outbox.fill_orders().empty()) flush_outbox(*sessions_[disk.index]);
+  if (!get_outbox(disk).fill_orders().empty()) flush_outbox(*sessions_[disk.index]);
   return get_outbox(disk);
 }
 
@@ -94,9 +95,9 @@ void ServerSessions::announce_address(const Disk& disk) {
 
 void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume* volume) {
   if (!has_session(recipient) || (volume != nullptr && volume->is_unconfirmed)) return;
-  proto::ControllerMessage& outbox = get_outbox(recipient);
-  if (outbox.views_size() >= kMaxViewsPerMessage) flush_outbox(*sessions_[recipient.index]);
-  proto::VolumeView& view = *outbox.add_views();
+  if (get_outbox(recipient).views_size() >= kMaxViewsPerMessage)
+    flush_outbox(*sessions_[recipient.index]);
+  proto::VolumeView& view = *get_outbox(recipient).add_views();
   view.set_volume(to_integer(id));
   if (volume == nullptr) return;
 
@@ -131,15 +132,15 @@ void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {
 void ServerSessions::flush_outboxes() {
   for (const uint32_t index : std::exchange(pending_indexes_, {})) {
     Session* session = sessions_[index].get();
-    if (session != nullptr && std::exchange(session->is_listed, false)) flush_outbox(*session);
+    if (session != nullptr && session->outbox != nullptr) flush_outbox(*session);
   }
+  arena_.release_messages();
 }
 
 void ServerSessions::flush_outbox(Session& session) {
-  *session.outbox.mutable_position() = get_log_position(context_.state);
+  *session.outbox->mutable_position() = get_log_position(context_.state);
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
-                                    session.outbox);
-  session.outbox.Clear();
+                                    *std::exchange(session.outbox, nullptr));
 }
 
 size_t ServerSessions::send_membership_views(const Disk& disk) {

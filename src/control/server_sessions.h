@@ -6,6 +6,7 @@
 
 #include "control/address_tracker.h"
 #include "control/leader_context.h"
+#include "control/outbox_arena.h"
 
 namespace buddy {
 
@@ -42,8 +43,8 @@ class ServerSessions {
   struct Session {
     ConnectionId connection{};
     AddressTracker addresses;
-    proto::ControllerMessage outbox;
-    bool is_listed = false;  // In pending_indexes_.
+    proto::ControllerMessage* outbox =
+        nullptr;  // Set only while the session is in pending_indexes_.
     bool needs_views = false;
     std::vector<VolumeId> deferred_volumes;  // Empty while needs_views is set.
   };
@@ -54,6 +55,7 @@ class ServerSessions {
   void send_paced_views();
 
   LeaderContext& context_;
+  OutboxArena arena_;
   std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
   IndexedMap<ConnectionId, const Disk*> disks_by_connection_;
   std::vector<uint32_t> pending_indexes_;
