@@ -50,6 +50,11 @@ TEST(ControlLogFormatTest, RecordsProduceStableSnapshot) {
   EXPECT_EQ(hex_lower(encode_snapshot(apply_sample_log().get_state())), kSnapshotHex);
 }
 
+TEST(ControlLogFormatTest, RefusesVolumeThatNoSnapshotCouldHold) {
+  EXPECT_FALSE(apply_sample_log().apply_record(
+      parse_record("format_version: 1 term: 2 previous_nonce: 8 entries <put_volume <id: 0>>")));
+}
+
 TEST(ControlLogFormatTest, SnapshotLoadsWithoutLoss) {
   const Result<StateMachine> machine = load_snapshot(unhex(std::string(kSnapshotHex)));
   ASSERT_TRUE(machine) << machine.error().message;

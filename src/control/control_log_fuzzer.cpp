@@ -10,6 +10,7 @@ namespace {
 
 void apply_input(std::string_view input) {
   static const std::string initial_snapshot = encode_snapshot(apply_sample_log().get_state());
+  const google::protobuf::LogSilencer silencer;  // It reports each invalid string.
   static_cast<void>(load_snapshot(input));
   proto::LogRecord record;
   if (!record.ParseFromArray(input.data(), static_cast<int>(input.size()))) return;
@@ -22,7 +23,11 @@ void apply_input(std::string_view input) {
 
   const Result<StateMachine> loaded = load_snapshot(encode_snapshot(machine.get_state()));
   CHECK(loaded);
-  CHECK_EQ(loaded->get_state().volumes.size(), machine.get_state().volumes.size());
+  for (const auto& [id, volume] : machine.get_state().volumes) {
+    // A snapshot omits what a restore has yet to record.
+    CHECK(loaded->get_state().volumes.find(id) != nullptr ||
+          machine.get_state().unrecorded_volume_ids.contains(to_integer(id)));
+  }
   CHECK_EQ(loaded->get_state().disks.size(), machine.get_state().disks.size());
 }
 

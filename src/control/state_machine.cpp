@@ -213,6 +213,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   Disk* buddy = find_disk(entry.buddy());
   if (primary == nullptr || buddy == nullptr) return make_disk_index_error(entry.id());
   const VolumeId id{entry.id()};
+  if (id == VolumeId{}) return make_error(ErrorCode::kDamaged, "a volume entry has the id 0");
   if (state_.volumes.find(id) != nullptr) {
     delete_volume(id);
   } else {

@@ -42,7 +42,7 @@ void list_pages(StoreImage& image, const Subtree& subtree) {
 StoreImage create_image() {
   StoreFixture fixture;
   CHECK(fixture.open_store());
-  fixture.store->record_promise(kVolume, Epoch{1});
+  fixture.store->record_promise(kVolume, Epoch{1}, {});
   for (const uint64_t block : kBlocks) fixture.write_blocks(kVolume, block, 1);
   fixture.run_checkpoint();
   fixture.lose_power();
