@@ -23,9 +23,6 @@ struct ClientOptions {
   // How long a request is held and retried before it fails with the retryable error kTimeout.
   // Lookups and attaches wait at most 30 s.
   Duration io_timeout = 5s;
-  // Both members acknowledge a write to this client. It saves one hop and costs one message per
-  // write: see journal/hops.md.
-  bool is_direct_acknowledgement_enabled = false;
 };
 
 struct VolumeInfo {

@@ -45,10 +45,6 @@ struct RequestPart {
   // Of the unanswered attempt. request_id is 0 if there is none.
   uint64_t request_id = 0;
   uint64_t connection_number = 0;
-  bool has_primary_report = false;
-  bool has_buddy_report = false;
-  // A tick has passed since the primary's report.
-  bool is_buddy_report_due = false;
 
   // The data bytes that travel in either direction.
   uint64_t get_transfer_bytes() const;

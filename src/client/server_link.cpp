@@ -25,7 +25,7 @@ ServerLink::ServerLink(Runtime& runtime, const RouteDirectory& directory,
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
-  expect_reply(request.request_id, user);
+  unanswered_requests_.emplace(request.request_id, &user);
   channel_->send(request, std::move(payload));
   // The server takes any frame as a keepalive.
   ticks_until_keepalive_ = kKeepaliveTicks;

@@ -34,10 +34,6 @@ class ServerLink {
 
   // Requires is_ready() and a request_id that is unique in this process.
   void send_request(const ClientRequest& request, Buffer payload, User& user);
-  // For a request that was sent to another server.
-  void expect_reply(uint64_t request_id, User& user) {
-    unanswered_requests_.emplace(request_id, &user);
-  }
   // Discards the reply. The server may still execute the request.
   void cancel_request(uint64_t request_id) { unanswered_requests_.erase(request_id); }
 

@@ -4,7 +4,6 @@ namespace buddy {
 namespace {
 
 constexpr Duration kHandoverInterval = 500ms;
-constexpr Duration kDirectSuspension = 5s;
 // Routes are pushed, so a refresh is only a fallback. It must stay cheap for the controller when
 // 100,000 volumes are refused at once.
 constexpr Duration kRefreshInterval = 4s;
@@ -30,7 +29,6 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk()) return;
   release_links();
   epoch_ = epoch;
-  is_buddy_guessed_ = false;
   primary_ = acquire_link(primary);
   buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
 }
@@ -38,26 +36,6 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
 void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
   const ServerLink* other_member = primary == primary_->get_disk() ? buddy_ : primary_;
   update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
-  is_buddy_guessed_ = true;
-}
-
-bool VolumeRoute::expect_direct_reply(uint64_t request_id) {
-  if (!context_.options.is_direct_acknowledgement_enabled || buddy_ == nullptr ||
-      is_buddy_guessed_ || !buddy_->is_stable() ||
-      context_.runtime.get_time() < next_direct_time_) {
-    return false;
-  }
-  buddy_->expect_reply(request_id, user_);
-  return true;
-}
-
-void VolumeRoute::suspend_direct_replies(MonotonicTime now) {
-  next_direct_time_ = now + kDirectSuspension;
-}
-
-void VolumeRoute::cancel_request(uint64_t request_id) {
-  primary_->cancel_request(request_id);
-  if (buddy_ != nullptr) buddy_->cancel_request(request_id);
 }
 
 void VolumeRoute::request_handover(MonotonicTime now, uint64_t attach_generation,

@@ -22,13 +22,6 @@ class VolumeRoute {
   Epoch get_epoch() const { return epoch_; }
   ServerLink* get_primary() const { return primary_; }
 
-  // Returns false if the buddy cannot be relied on to reply to a write.
-  bool expect_direct_reply(uint64_t request_id);
-  // A direct reply was missing, so none is expected for a while.
-  void suspend_direct_replies(MonotonicTime now);
-  // Discards both members' replies.
-  void cancel_request(uint64_t request_id);
-
   // Asks the buddy to take over, unless it was asked recently or is not reliably reachable itself.
   void request_handover(MonotonicTime now, uint64_t attach_generation, uint64_t connection_number);
   // Asks the controller for the route, unless it was asked recently.
@@ -44,8 +37,6 @@ class VolumeRoute {
   Epoch epoch_{};
   ServerLink* primary_ = nullptr;
   ServerLink* buddy_ = nullptr;
-  bool is_buddy_guessed_ = false;
-  MonotonicTime next_direct_time_{};
   uint64_t handover_request_id_ = 0;
   MonotonicTime next_handover_time_{};
   MonotonicTime next_refresh_time_{};

@@ -91,7 +91,6 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
     fail_request(queue_.get_oldest(), make_timeout_error());
   }
   if (!route_ || queue_.is_empty()) return false;
-  repeat_unreported_writes(now);
   start_ready_parts();
 
   // A primary that is cut off from the controllers may not know that it is deposed, that its
@@ -111,19 +110,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (!route_) return;
   const auto part = std::ranges::find(parts_, reply.request_id, &RequestPart::request_id);
   const bool is_handover_reply = part == parts_.end();
-  if (!is_handover_reply) {
-    if (reply.status == ReplyStatus::kDurable) {
-      (&link == route_->get_primary() ? part->has_primary_report : part->has_buddy_report) = true;
-    }
-    if (&link == route_->get_primary()) {
-      max_bytes_in_flight_ =
-          reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
-    }
-    if (reply.status == ReplyStatus::kDurable &&
-        !(part->has_primary_report && part->has_buddy_report))
-      return;
-    route_->cancel_request(std::exchange(part->request_id, 0));
-  }
+  if (!is_handover_reply) part->request_id = 0;
 
   const bool is_primary = reply.status == ReplyStatus::kWrongEpoch ||
                           (is_handover_reply && reply.status == ReplyStatus::kOk);
@@ -133,8 +120,9 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     return send_unsent_parts();
   }
   if (is_handover_reply) return;
+  max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
 
-  if (reply.status == ReplyStatus::kOk || reply.status == ReplyStatus::kDurable) {
+  if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
@@ -204,10 +192,7 @@ void VolumeSession::send_part(RequestPart& part) {
   if (primary == nullptr || !primary->is_ready()) return;
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
-  part.has_primary_report = part.has_buddy_report = part.is_buddy_report_due = false;
   const bool is_forced = part.operation == Operation::kAttach && is_forced_;
-  const bool is_direct =
-      part.operation == Operation::kWrite && route_->expect_direct_reply(part.request_id);
   primary->send_request({.request_id = part.request_id,
                          .volume = volume_,
                          .epoch = route_->get_epoch(),
@@ -216,25 +201,13 @@ void VolumeSession::send_part(RequestPart& part) {
                          .offset_bytes = part.offset_bytes,
                          .length_bytes = part.length_bytes,
                          .operation = part.operation,
-                         .flags = (is_forced ? kForceFlag : 0) | (is_direct ? kDirectFlag : 0)},
+                         .flags = is_forced ? kForceFlag : 0},
                         part.get_payload(), *this);
 }
 
 void VolumeSession::send_unsent_parts() {
   for (RequestPart& part : parts_) {
     if (part.request_id == 0) send_part(part);
-  }
-}
-
-// The primary replies only once, so a lost report of the buddy needs a new attempt.
-void VolumeSession::repeat_unreported_writes(MonotonicTime now) {
-  for (RequestPart& part : parts_) {
-    if (!route_ || part.request_id == 0 || !part.has_primary_report ||
-        !std::exchange(part.is_buddy_report_due, true))
-      continue;
-    route_->suspend_direct_replies(now);
-    abandon_attempt(part);
-    send_part(part);
   }
 }
 
@@ -304,7 +277,7 @@ void VolumeSession::schedule_retry() {
 void VolumeSession::abandon_attempt(RequestPart& part) {
   if (part.request_id == 0 || !route_) return;
   ++context_.counters.abandoned_attempt_count;
-  route_->cancel_request(std::exchange(part.request_id, 0));
+  route_->get_primary()->cancel_request(std::exchange(part.request_id, 0));
   connection_number_ = context_.allocate_number();
   if (part.operation == Operation::kAttach) is_possibly_attached_ = true;
 }

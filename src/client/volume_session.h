@@ -61,7 +61,6 @@ class VolumeSession final : public ServerLink::User,
   bool is_throttled();
   void send_part(RequestPart& part);
   void send_unsent_parts();
-  void repeat_unreported_writes(MonotonicTime now);
 
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);

@@ -23,7 +23,7 @@ void BuddyLog::handle_join() {
       JoinReply{volume_, epoch_, get_received_sequence(), log_.get_durable_sequence()});
 }
 
-void BuddyLog::handle_append(Sequence watermark, LogEntry entry, WriteOrigin origin) {
+void BuddyLog::handle_append(Sequence watermark, LogEntry entry) {
   if (!is_prepare_durable_) return;
   log_.commit_through(watermark);
   const Sequence sequence = entry.sequence;
@@ -31,7 +31,6 @@ void BuddyLog::handle_append(Sequence watermark, LogEntry entry, WriteOrigin ori
       sequence - log_.get_copy().watermark > kMaxTailEntries) {
     return;
   }
-  if (origin.client != ClientId{}) origins_.emplace_back(sequence, origin);
   if (backlog_.empty() && log_.check_writable(entry.data.size())) {
     log_.append(std::move(entry));
   } else {
@@ -50,7 +49,6 @@ void BuddyLog::handle_store_progress() {
     return;
   }
   if (log_.update_durable_sequence()) {
-    send_direct_replies();
     link_->send(AppendReply{volume_, epoch_, log_.get_durable_sequence()});
   }
   store_backlog();
@@ -63,14 +61,6 @@ Sequence BuddyLog::get_received_sequence() const {
 void BuddyLog::send_prepare_reply() {
   link_->send_urgent(PrepareReply{volume_, epoch_, PrepareOutcome::kAccepted,
                                   host_.get_store().get_durable_position()});
-}
-
-void BuddyLog::send_direct_replies() {
-  for (; !origins_.empty() && origins_.front().first <= log_.get_durable_sequence();
-       origins_.pop_front()) {
-    const WriteOrigin& origin = origins_.front().second;
-    host_.send_direct_reply(origin.client, {origin.request_id, ReplyStatus::kDurable, epoch_});
-  }
 }
 
 void BuddyLog::store_backlog() {

@@ -20,15 +20,13 @@ class BuddyLog {
 
   void handle_repeated_prepare();
   void handle_join();
-  // `origin.client` is 0 unless the client awaits a direct reply.
-  void handle_append(Sequence watermark, LogEntry entry, WriteOrigin origin);
+  void handle_append(Sequence watermark, LogEntry entry);
   void handle_watermark(Sequence watermark);
   void handle_store_progress();
 
  private:
   Sequence get_received_sequence() const;
   void send_prepare_reply();
-  void send_direct_replies();
   void store_backlog();
 
   ReplicaHost& host_;
@@ -41,8 +39,6 @@ class BuddyLog {
   LocalLog log_;
   // Received entries that the store cannot take yet. The primary's tail limit bounds it.
   std::deque<LogEntry> backlog_;
-  // Ascending. The entries that are not yet durable.
-  std::deque<std::pair<Sequence, WriteOrigin>> origins_;
 };
 
 }  // namespace buddy

@@ -93,7 +93,9 @@ void Primary::handle_store_progress() {
 
 void Primary::poll() {
   log_.poll();
-  if (count_queued_requests() == 0) return;
+  if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() && lease_queue_.empty()) {
+    return;
+  }
   advance_queues();
   refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
 }
@@ -106,7 +108,9 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (!is_well_formed(request)) return ReplyStatus::kInvalidRequest;
   if (header.epoch != get_epoch()) return ReplyStatus::kWrongEpoch;
-  if (!view_.is_primary_complete || count_queued_requests() >= kMaxQueuedRequests) {
+  const size_t queued_count =
+      append_queue_.size() + commit_queue_.size() + queries_.size() + lease_queue_.size();
+  if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
   if (is_attachment_change(header.operation)) return ReplyStatus::kOk;
@@ -133,16 +137,7 @@ void Primary::change_attachment(PendingRequest request) {
   send_refusal(request, is_unproven ? ReplyStatus::kUnavailable : status);
 }
 
-size_t Primary::count_queued_requests() const {
-  return append_queue_.size() + commit_queue_.size() + direct_queue_.size() + queries_.size() +
-         lease_queue_.size();
-}
-
 void Primary::advance_queues() {
-  while (!direct_queue_.empty() && direct_queue_.front().sequence <= log_.get_durable_sequence()) {
-    finish_direct_write(std::move(direct_queue_.front()));
-    direct_queue_.pop_front();
-  }
   while (!lease_queue_.empty() && log_.check_lease()) {
     LeaseWaiter& waiter = lease_queue_.front();
     host_.send_reply(waiter.request, {0, ReplyStatus::kOk, get_epoch(), waiter.attach_generation},
@@ -176,20 +171,8 @@ bool Primary::try_append(PendingRequest& request) {
                  .data = merge_cache_.merge(header, std::move(request.data))};
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
-  if (is_write && (header.flags & kDirectFlag) != 0 && log_.check_lease()) {
-    const WriteOrigin origin{request.client, header.request_id};
-    direct_queue_.push_back({log_.append(std::move(entry), origin), std::move(request)});
-  } else {
-    commit_queue_.push_back({log_.append(std::move(entry)), std::move(request)});
-  }
+  commit_queue_.push_back({log_.append(std::move(entry)), std::move(request)});
   return true;
-}
-
-void Primary::finish_direct_write(CommitWaiter waiter) {
-  if (waiter.sequence <= log_.get_copy().watermark || !log_.check_lease()) {
-    return wait_for_commit(waiter.sequence, std::move(waiter.request));
-  }
-  host_.send_reply(waiter.request, {0, ReplyStatus::kDurable, get_epoch()}, {});
 }
 
 void Primary::wait_for_commit(Sequence sequence, PendingRequest request) {
@@ -258,7 +241,6 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
     append_queue_.pop_front();
   }
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
-  std::erase_if(direct_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
   std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second); });
   std::erase_if(lease_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
 }

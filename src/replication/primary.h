@@ -13,8 +13,7 @@ namespace buddy {
 //
 // A write passes through the append queue, the log and the commit queue. A read first waits in the
 // commit queue for the uncommitted entries that overlap it. Every success is then sent under a
-// valid lease. A direct write waits in the direct queue, only until it is durable here. A request
-// that spends kServerHoldTimeout in these queues is refused.
+// valid lease. A request that spends kServerHoldTimeout in these queues is refused.
 class Primary {
  public:
   // `view` outlives this object. See PrimaryLog for the other parameters.
@@ -47,11 +46,9 @@ class Primary {
 
   ReplyStatus validate_request(const PendingRequest& request);
   void change_attachment(PendingRequest request);
-  size_t count_queued_requests() const;
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
-  void finish_direct_write(CommitWaiter waiter);
   void wait_for_commit(Sequence sequence, PendingRequest request);
   void finish_request(PendingRequest request);
   void start_query(PendingRequest request);
@@ -69,7 +66,6 @@ class Primary {
 
   std::deque<PendingRequest> append_queue_;
   std::deque<CommitWaiter> commit_queue_;       // Ascending by sequence.
-  std::deque<CommitWaiter> direct_queue_;       // Ascending by sequence.
   std::map<uint64_t, PendingRequest> queries_;  // Reading from the store.
   uint64_t query_count_ = 0;
   std::deque<LeaseWaiter> lease_queue_;

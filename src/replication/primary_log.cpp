@@ -23,10 +23,10 @@ bool PrimaryLog::can_append(uint64_t data_bytes) {
          log_.check_writable(data_bytes);
 }
 
-Sequence PrimaryLog::append(LogEntry entry, WriteOrigin origin) {
+Sequence PrimaryLog::append(LogEntry entry) {
   const Sequence sequence = get_copy().get_last_sequence() + 1;
   entry.sequence = sequence;
-  if (is_joined()) send_entry(entry, origin);
+  if (is_joined()) send_entry(entry);
   log_.append(std::move(entry));
   return sequence;
 }
@@ -61,11 +61,9 @@ void PrimaryLog::poll() {
   }
 }
 
-void PrimaryLog::send_entry(const LogEntry& entry, WriteOrigin origin) {
+void PrimaryLog::send_entry(const LogEntry& entry) {
   sent_watermark_ = get_copy().watermark;
-  const Append append{volume_, epoch_, sent_watermark_, encode_entry_header(entry)};
-  if (origin.client == ClientId{}) return link_->send(append, entry.data);
-  link_->send(DirectAppend{append, origin}, entry.data);
+  link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry)}, entry.data);
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {

@@ -26,10 +26,8 @@ class PrimaryLog {
 
   // If false, an acknowledgement or store progress will follow.
   bool can_append(uint64_t data_bytes);
-  // Assigns the entry's sequence and returns it. The buddy replies to `origin`, if that is set,
-  // unless the link session ends first.
-  Sequence append(LogEntry entry, WriteOrigin origin = {});
-  Sequence get_durable_sequence() const { return log_.get_durable_sequence(); }
+  // Assigns the entry's sequence and returns it.
+  Sequence append(LogEntry entry);
 
   void handle_join_reply(const JoinReply& reply);
   void handle_append_reply(const AppendReply& reply);
@@ -39,7 +37,7 @@ class PrimaryLog {
 
  private:
   bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }
-  void send_entry(const LogEntry& entry, WriteOrigin origin = {});
+  void send_entry(const LogEntry& entry);
   void record_buddy_progress(Sequence durable_sequence);
 
   const VolumeId volume_;

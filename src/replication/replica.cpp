@@ -216,10 +216,8 @@ void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prep
   poll();
 }
 
-void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry,
-                            WriteOrigin origin) {
-  if (!is_buddy_of(link, append.epoch)) return;
-  buddy_->handle_append(append.watermark, std::move(entry), origin);
+void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry) {
+  if (is_buddy_of(link, append.epoch)) buddy_->handle_append(append.watermark, std::move(entry));
 }
 
 void Replica::handle_message(PeerLink& link, const PrepareReply& reply) {

@@ -48,7 +48,7 @@ class Replica {
   // From a peer.
   void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
                       std::vector<LogEntry> tail);
-  void handle_append(PeerLink& link, const Append& append, LogEntry entry, WriteOrigin origin);
+  void handle_append(PeerLink& link, const Append& append, LogEntry entry);
   void handle_message(PeerLink& link, const PrepareReply& reply);
   void handle_message(PeerLink& link, const Join& join);
   void handle_message(PeerLink& link, const JoinReply& reply);

@@ -60,8 +60,6 @@ class ReplicaHost {
 
   // Fills in reply.request_id.
   virtual void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) = 0;
-  // Replies on the client's newest channel, if it has one.
-  virtual void send_direct_reply(ClientId client, const ClientReply& reply) = 0;
   virtual ClientPresence get_client_presence(ClientId client) const = 0;
 };
 

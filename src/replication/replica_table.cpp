@@ -20,23 +20,15 @@ bool ReplicaTable::deliver_message(PeerLink& link, const Frame& frame) {
   return true;
 }
 
-bool ReplicaTable::deliver_append(PeerLink& link, const DirectAppend& direct, Frame& frame) {
-  const auto& [append, origin] = direct;
-  contention_.record_activity(append.volume, host_.get_runtime().get_time());
-  auto entry = decode_entry(append.entry, std::move(frame.payload));
-  if (entry) get_replica(append.volume).handle_append(link, append, std::move(*entry), origin);
-  return entry.has_value();
-}
-
 bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Frame& frame) {
   switch (frame.type) {
     case FrameType::kAppend: {
       Append append;
-      return frame.decode_header(append) && deliver_append(*link, {append, {}}, frame);
-    }
-    case FrameType::kDirectAppend: {
-      DirectAppend direct;
-      return frame.decode_header(direct) && deliver_append(*link, direct, frame);
+      if (!frame.decode_header(append)) return false;
+      contention_.record_activity(append.volume, host_.get_runtime().get_time());
+      auto entry = decode_entry(append.entry, std::move(frame.payload));
+      if (entry) get_replica(append.volume).handle_append(*link, append, std::move(*entry));
+      return entry.has_value();
     }
     case FrameType::kPrepare: {
       Prepare prepare;

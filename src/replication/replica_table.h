@@ -35,7 +35,6 @@ class ReplicaTable {
   void notify_replica(VolumeId volume);
   template <typename Message>
   bool deliver_message(PeerLink& link, const Frame& frame);
-  bool deliver_append(PeerLink& link, const DirectAppend& direct, Frame& frame);
 
   ReplicaHost& host_;
   ContentionDetector contention_;

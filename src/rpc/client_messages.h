@@ -54,8 +54,6 @@ enum class Operation : uint32_t {
 
 // kAttach: take the volume from a live client.
 inline constexpr uint32_t kForceFlag = 1;
-// kWrite: each member may reply kDurable, the buddy on its own channel to this client.
-inline constexpr uint32_t kDirectFlag = 2;
 
 struct ClientRequest {
   static constexpr FrameType kType = FrameType::kClientRequest;
@@ -74,8 +72,6 @@ struct ClientRequest {
 
 enum class ReplyStatus : uint64_t {
   kOk = 0,
-  // The write is durable on this member. It has succeeded once both have said so of one attempt.
-  kDurable = 8,
 
   // Retryable. A refused write is either in the log already or never will be.
 

@@ -28,7 +28,6 @@ enum class FrameType : uint16_t {
   kPrepareReply = 42,
   kBlockRequest = 43,
   kBlockReply = 44,
-  kDirectAppend = 45,
 
   // Fill source and fill target: fill_messages.h.
   kFillOpen = 64,

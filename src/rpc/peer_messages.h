@@ -76,18 +76,6 @@ struct Append {
   EntryHeader entry;
 };
 
-// The client attempt to which the buddy reports an entry durable.
-struct WriteOrigin {
-  ClientId client{};
-  uint64_t request_id = 0;
-};
-
-struct DirectAppend {
-  static constexpr FrameType kType = FrameType::kDirectAppend;
-  Append append;
-  WriteOrigin origin;
-};
-
 struct AppendReply {
   static constexpr FrameType kType = FrameType::kAppendReply;
   VolumeId volume{};

@@ -78,18 +78,12 @@ void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
   }
   const uint64_t number = ++session_count_;
   sessions_[number] = std::make_unique<Session>(*this, number, hello.client, std::move(connection));
-  newest_sessions_[hello.client] = number;
 }
 
 void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {
   if (const auto found = sessions_.find(session); found != sessions_.end()) {
     found->second->get_channel().send(reply, std::move(payload));
   }
-}
-
-void ClientSessions::send_direct_reply(ClientId client, const ClientReply& reply) {
-  const auto found = newest_sessions_.find(client);
-  if (found != newest_sessions_.end()) send_reply(found->second, reply, {});
 }
 
 ClientPresence ClientSessions::get_presence(ClientId client) const {
@@ -112,8 +106,6 @@ void ClientSessions::maintain() {
   std::erase_if(sessions_, [now](const auto& entry) {
     return now > entry.second->get_channel().get_last_receive_time() + kSilentSessionTimeout;
   });
-  std::erase_if(newest_sessions_,
-                [this](const auto& entry) { return !sessions_.contains(entry.second); });
 }
 
 void ClientSessions::close_session(uint64_t session) {

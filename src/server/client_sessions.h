@@ -18,8 +18,6 @@ class ClientSessions {
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Discards the reply if the session has ended.
   void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
-  // Uses the newest session of `client`, if that has not ended.
-  void send_direct_reply(ClientId client, const ClientReply& reply);
   ClientPresence get_presence(ClientId client) const;
   size_t get_session_count() const { return sessions_.size(); }
 
@@ -36,7 +34,6 @@ class ClientSessions {
   const DiskId disk_;
   std::function<void(PendingRequest)> on_request_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
-  std::map<ClientId, uint64_t> newest_sessions_;
   uint64_t session_count_ = 0;
   std::map<ClientId, MonotonicTime> close_times_;
   std::unique_ptr<Timer> resume_timer_;

@@ -49,9 +49,6 @@ class DiskService final : private ReplicaHost {
   void notify_when_writable(VolumeId volume) override { replicas_.notify_when_writable(volume); }
   void retire_disk(const std::string& reason) override;
   void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) override;
-  void send_direct_reply(ClientId client, const ClientReply& reply) override {
-    clients_.send_direct_reply(client, reply);
-  }
   ClientPresence get_client_presence(ClientId client) const override {
     return clients_.get_presence(client);
   }

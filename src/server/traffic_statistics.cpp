@@ -12,7 +12,7 @@ constexpr uint64_t kMinimumSampleCount = 20;
 void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus status,
                                      MonotonicTime now) {
   const ClientRequest& header = request.header;
-  if (status != ReplyStatus::kOk && status != ReplyStatus::kDurable) {
+  if (status != ReplyStatus::kOk) {
     ++total_.refusal_count;
   } else if (header.operation == Operation::kRead) {
     ++total_.read_count;

@@ -19,19 +19,13 @@ void ReplyChecker::handle_frame(const ObservedFrame& frame) {
                            : identify_sector(frame.payload, request->offset_bytes / kSectorBytes);
     requests_[{connection, request->request_id}] = {*request, write.value_or(WriteId{})};
   } else if (const auto reply = frame.decode_header<ClientReply>()) {
-    if (reply->status == ReplyStatus::kDurable)
-      ++deployment_.get_observations().counters["server.durable_report"];
     const auto node = requests_.extract({connection, reply->request_id});
-    // The buddy's report is on another connection, and has no request there.
-    const bool is_report = reply->status == ReplyStatus::kDurable;
-    if (!node || (reply->status != ReplyStatus::kOk && !is_report)) return;
-    deployment_.get_observations().record_result(
-        check_reply(frame.stream, node.mapped(), is_report));
+    if (!node || reply->status != ReplyStatus::kOk) return;
+    deployment_.get_observations().record_result(check_reply(frame.stream, node.mapped()));
   }
 }
 
-Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenRequest& seen,
-                                   bool is_report) {
+Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenRequest& seen) {
   const ClusterState& state = deployment_.get_state();
   const Volume* volume = state.volumes.find(seen.request.volume);
   if (volume == nullptr) return {};
@@ -49,7 +43,6 @@ Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenReque
   }
   ++deployment_.get_observations().counters["check.acknowledgement"];
   for (const DiskId member : {volume->primary, volume->buddy}) {
-    if (is_report && member == volume->buddy) continue;
     RETURN_IF_ERROR(check_write_is_durable(deployment_, volume->id, member,
                                            seen.request.offset_bytes / kSectorBytes, seen.write));
   }

@@ -22,7 +22,7 @@ class ReplyChecker {
   };
 
   void handle_frame(const ObservedFrame& frame);
-  Result<> check_reply(const StreamIdentity& stream, const SeenRequest& seen, bool is_report);
+  Result<> check_reply(const StreamIdentity& stream, const SeenRequest& seen);
 
   Deployment& deployment_;
   double sample_probability_ = 0.1;

@@ -62,11 +62,9 @@ Deployment::Deployment(ClusterOptions options)
   for (SimulatedController& controller : controllers_) controller.start();
   for (uint32_t index = 0; index < options_.server_count; ++index) add_server();
 
-  const ClientOptions client_options{
-      .controller_addresses = controller_addresses_,
-      .credential = derive_client_credential(kClusterCredential),
-      .io_timeout = options_.io_timeout,
-      .is_direct_acknowledgement_enabled = options_.is_direct_acknowledgement_enabled};
+  const ClientOptions client_options{.controller_addresses = controller_addresses_,
+                                     .credential = derive_client_credential(kClusterCredential),
+                                     .io_timeout = options_.io_timeout};
   for (uint32_t index = 0; index < options_.client_count; ++index) {
     clients_.emplace_back(world_, fmt::format("client-{}", index), client_options, observations_)
         .start();

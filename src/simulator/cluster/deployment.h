@@ -30,7 +30,6 @@ struct ClusterOptions {
   Duration io_timeout = 8s;
   uint64_t snapshot_interval_records = 5000;
   proto::ClusterSettings settings;
-  bool is_direct_acknowledgement_enabled = false;
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
 };

@@ -20,7 +20,7 @@ bool has_entries(const ObservedFrame& frame, int (proto::ControllerMessage::*get
 bool contains_step(const ObservedFrame& frame, ProtocolStep step) {
   switch (step) {
     case ProtocolStep::kAppend:
-      return frame.type == FrameType::kAppend || frame.type == FrameType::kDirectAppend;
+      return frame.type == FrameType::kAppend;
     case ProtocolStep::kAppendReply:
       return frame.type == FrameType::kAppendReply;
     case ProtocolStep::kClientReply:

@@ -46,8 +46,7 @@ ClusterOptions generate_options(uint64_t seed) {
           .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
           .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
           .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
-          .settings = generate_settings(random),
-          .is_direct_acknowledgement_enabled = random.generate_bool(0.75)};
+          .settings = generate_settings(random)};
 }
 
 void randomize_environment(SimulatedCluster& cluster) {
