@@ -1,0 +1,59 @@
+# The stall of a planned handover
+
+## Problem
+
+A SIGTERM, a drain, a role swap and the return after an outage may stall a volume for at most 50 ms. The
+drills showed 42-47 ms on a quiet machine, and 90-600 ms on a loaded one.
+
+## The critical path
+
+The request and the grant already overlapped with service. `HandoverStallTest` measures the rest in the
+simulator, from the first `Leave` to the next successful write, with 1 ms per hop, 4 ms per disk write
+and 1 ms per append to the control log. Each row has the changes above it in place.
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| The prepare leaves at once, and only the commit waits for the proposer's own sync | every reconfiguration, failovers included | 21 ms | 17 ms |
+| The pair serves until the candidate is connected. A closed link reconnects only at the next 200 ms tick | the link to the candidate has just closed | 155 ms | 17 ms |
+| The commit of a pair that is still connected skips the 30 ms batch delay of a mass failover | 24 or more volumes per pair of servers | 47 ms | 20 ms |
+
+The first is a change of the protocol. It is in
+`models/acknowledgement.pml`, and the simulator detects the seeded bug `commit_precedes_proposer_sync`.
+
+What remains is one prepare (2 hops, a disk write), one commit (2 hops, an append, and perhaps the end of
+an earlier append), and the write itself (4 hops, a disk write). No timer is on the path.
+
+## Real processes
+
+Nine servers on 12 cores of a machine whose other cores and whose disk were busy with builds.
+
+The unchanged scenarios, once each at `d0ad6e4` on tmpfs: the longest wait of any request was 17 ms in
+`rolling-restart` (1,279 handovers) and 18 ms in `drain` (169). On ext4, `drain` had one wait of 59 ms. It
+hit 95 volumes at once, while about one per 100 ms was being handed over.
+
+Those scenarios probe every 200 ms, and so miss most handovers. The next runs probed 90 volumes on ext4
+every 10 ms, through one restart and one drain with 80 handovers. A write counts for a handover if it was
+outstanding when that volume's new primary started. Three alternating runs:
+
+| build | handovers, median | handovers, longest | other writes, longest |
+| --- | --- | --- | --- |
+| before, without the batch delay | 11, 10, 16 ms | 49, 36, 40 ms | 32, 41, 25 ms |
+| after | 12, 7, 14 ms | 22, 16, 71 ms | 26, 27, 60 ms |
+
+The difference is within the noise of the shared disk. The longest wait follows that of ordinary writes,
+so the goal holds only while the disks and etcd answer within about 15 ms. That probably explains the
+600 ms too: that run's p99 was 442 ms.
+
+## Rejected
+
+| option | reason |
+| --- | --- |
+| Serve on three copies until the commit | It removes the stall only where the primary stays. A primary that moves must stop before the commit, and its successor start after it (invariant 4), so the longest stall is unchanged. |
+| The old primary tells the client the new route | It learns of the commit when the client does, so this is one hop later than the controller's push. |
+| The new primary holds requests that overtake its view | The view leaves first and takes one hop. The route and the request take two. |
+
+## A restart that does not wait
+
+With 4 s between restarts, less than the hold-down, volumes stalled for 1.5 to 4.1 s. The stopping server
+held their only complete member, so it could not hand over, and it left after its 5 s timeout. The
+runbook's `buddy status --wait` before each restart avoids this.
