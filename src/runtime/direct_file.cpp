@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
+#include "runtime/loop_context.h"
 #include "runtime/send_queue.h"
 
 namespace buddy {
@@ -96,20 +97,17 @@ class Request : public std::enable_shared_from_this<Request> {
 
 class DirectFile final : public File {
  public:
-  DirectFile(TimerQueue& timers, FileState state)
-      : state_(std::make_shared<FileState>(std::move(state))),
-        start_timer_(timers.create_timer([this] { start_queued_requests(); })) {}
+  explicit DirectFile(FileState state) : state_(std::make_shared<FileState>(std::move(state))) {}
 
   // Queued requests name the descriptor by number, so they are submitted before it can be reused.
   // The kernel then holds the file and its lock until they finish.
   ~DirectFile() override {
-    start_queued_requests();
     while (state_->ring.has_queued_requests()) state_->ring.submit();
     state_->descriptor = FileDescriptor();
   }
 
   void read(uint64_t offset_bytes, Buffer destination, Callback callback) override {
-    queue_request({.action = Action::kRead,
+    start_request({.action = Action::kRead,
                    .offset_bytes = offset_bytes,
                    .buffers = {std::move(destination)},
                    .callback = std::move(callback)});
@@ -117,7 +115,7 @@ class DirectFile final : public File {
 
   void write(uint64_t offset_bytes, std::vector<Buffer> buffers, bool is_durable,
              Callback callback) override {
-    queue_request({.action = Action::kWrite,
+    start_request({.action = Action::kWrite,
                    .flags = is_durable ? RWF_DSYNC : 0,
                    .offset_bytes = offset_bytes,
                    .buffers = std::move(buffers),
@@ -125,18 +123,18 @@ class DirectFile final : public File {
   }
 
   void sync(Callback callback) override {
-    queue_request({.action = Action::kSync, .callback = std::move(callback)});
+    start_request({.action = Action::kSync, .callback = std::move(callback)});
   }
 
   void allocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
-    queue_request({.action = Action::kAllocate,
+    start_request({.action = Action::kAllocate,
                    .offset_bytes = offset_bytes,
                    .size_bytes = size_bytes,
                    .callback = std::move(callback)});
   }
 
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes, Callback callback) override {
-    queue_request({.action = Action::kDeallocate,
+    start_request({.action = Action::kDeallocate,
                    .flags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                    .offset_bytes = offset_bytes,
                    .size_bytes = size_bytes,
@@ -144,25 +142,16 @@ class DirectFile final : public File {
   }
 
  private:
-  void queue_request(RequestParameters parameters) {
-    if (queued_requests_.empty()) start_timer_->start(Duration::zero());
-    queued_requests_.push_back(std::make_shared<Request>(state_, std::move(parameters)));
-  }
-
-  void start_queued_requests() {
-    for (const std::shared_ptr<Request>& request : queued_requests_) request->start();
-    queued_requests_.clear();
+  void start_request(RequestParameters parameters) {
+    std::make_shared<Request>(state_, std::move(parameters))->start();
   }
 
   std::shared_ptr<FileState> state_;
-  std::vector<std::shared_ptr<Request>> queued_requests_;
-  std::unique_ptr<Timer> start_timer_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<File>> open_direct_file(LoopContext& context, const std::string& path) {
-  Ring& ring = *context.ring;
+Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& path) {
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open()) {
     return make_error(ErrorCode::kIoError, "cannot open {}: {}", path, describe_errno(errno));
@@ -178,7 +167,7 @@ Result<std::unique_ptr<File>> open_direct_file(LoopContext& context, const std::
     return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path, describe_errno(errno));
   }
   RETURN_IF_ERROR(sync_parent_directory(path));
-  return std::make_unique<DirectFile>(context.file_timers, FileState{ring, path, std::move(file)});
+  return std::make_unique<DirectFile>(FileState{ring, path, std::move(file)});
 }
 
 }  // namespace buddy

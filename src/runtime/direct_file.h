@@ -3,12 +3,12 @@
 #include <memory>
 #include <string>
 
-#include "runtime/loop_context.h"
+#include "runtime/ring.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
 
 // Implements Runtime::open_file. Uses the page cache on a file system without direct I/O.
-Result<std::unique_ptr<File>> open_direct_file(LoopContext& context, const std::string& path);
+Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& path);
 
 }  // namespace buddy

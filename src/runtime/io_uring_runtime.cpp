@@ -117,7 +117,7 @@ class IoUringLoop final : public EventLoop {
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path) override {
-    return open_direct_file(context_, path);
+    return open_direct_file(*context_.ring, path);
   }
 
   Result<> rename_file(const std::string& old_path, const std::string& new_path) override {
@@ -132,7 +132,7 @@ class IoUringLoop final : public EventLoop {
   void wait_for_completions() {
     Ring& ring = *context_.ring;
     if (context_.timers.has_immediate_timers() || context_.send_timers.has_immediate_timers() ||
-        context_.file_timers.has_immediate_timers() || ring.has_pending_completions()) {
+        ring.has_pending_completions()) {
       return ring.submit();
     }
     const MonotonicTime start_time = read_clock();
@@ -186,7 +186,6 @@ class IoUringLoop final : public EventLoop {
       context_.timers.run_immediate_timers();
     }
     context_.send_timers.run_immediate_timers();
-    context_.file_timers.run_immediate_timers();
   }
 
   void start_reading_event() {

@@ -10,11 +10,8 @@ namespace buddy {
 // What the streams, listeners and files of one event loop share.
 struct LoopContext {
   TimerQueue timers;
-  // Its timers run after those of `timers`, so that each stream sends once.
+  // Its timers run after all others of an iteration, so that each stream sends once.
   TimerQueue send_timers;
-  // Its timers run last. Notifying a device takes longer than a small send, and the receiver of a
-  // replicated write has its own device write ahead.
-  TimerQueue file_timers;
   // Received and sent on sockets, in total.
   uint64_t transferred_bytes = 0;
   // Declared last, because it keeps closed streams and their timers until it is destroyed.
