@@ -17,6 +17,9 @@ constexpr Duration kUnusedTimeout = 10s;
 // A heartbeat joins other frames after this interval, which saves its own packet and keeps the
 // lease of a busy link fresh.
 constexpr Duration kPiggybackInterval = kHeartbeatInterval / 3;
+// Heartbeats pause after this silence, so that the peer also notices a one-way cut. A shorter one
+// would let a delay below kFailureTimeout make the peer suspect this disk.
+constexpr Duration kHeartbeatPauseSilence = kFailureTimeout - kHeartbeatInterval;
 constexpr Duration kReplyOverdueTime = kHeartbeatInterval * 9 / 8;
 
 }  // namespace
@@ -89,12 +92,21 @@ void Link::maintain(const std::string& address, bool is_needed) {
     next_connect_time_ = now + add_jitter(context_.runtime, connect_delay_);
     connect_delay_ = std::min(2 * connect_delay_, kMaxConnectDelay);
   }
+  if (are_heartbeats_paused(now)) return;
   // On an idle link the lower disk sends and the higher one replies. The reply carries TCP's
   // acknowledgement, which saves one packet in four.
   const bool is_initiator = context_.disk < peer_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
     send_heartbeat(is_initiator || lease_deadline_);
   }
+}
+
+// One heartbeat must be unanswered, or two processes that were paused together would both wait.
+bool Link::are_heartbeats_paused(MonotonicTime now) const {
+  if (session_ == 0) return false;
+  const MonotonicTime receive_time = connection_->get_channel().get_last_receive_time();
+  return now > receive_time + kHeartbeatPauseSilence &&
+         last_heartbeat_time_ > receive_time + kHeartbeatInterval;
 }
 
 void Link::update_reachability() {

@@ -61,6 +61,7 @@ class Link final : public PeerLink,
   bool is_lease_overdue(MonotonicTime now) const {
     return lease_deadline_ && now >= *lease_deadline_;
   }
+  bool are_heartbeats_paused(MonotonicTime now) const;
   void start_session();
   void close_connection();
   void handle_heartbeat(const PeerHeartbeat& heartbeat);

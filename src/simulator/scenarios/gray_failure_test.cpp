@@ -125,5 +125,16 @@ TEST_F(GrayFailureTest, DamagedBlocksAreRepairedByReadsAndByScrub) {
   }
 }
 
+TEST_F(GrayFailureTest, BuddyThatHearsNothingStopsItsHeartbeats) {
+  start_cluster();
+  const Duration cut_time = cluster->get_world().get_time();
+  cluster->record_fault("one_way_cut", old_buddy->get_name());
+  for (const SimulatedProcess* process : cluster->list_processes()) {
+    get_network().block_link(process->get_host(), old_buddy->get_host());
+  }
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_LT((cluster->get_world().get_time() - cut_time) / 1ms, 1300);
+}
+
 }  // namespace
 }  // namespace buddy
