@@ -10,7 +10,7 @@ build_packages=(
 runtime_packages=(
   etcd-server iproute2 mount nftables python3 python3-matplotlib python3-numpy util-linux
 )
-lint_packages=(clang-format clang-tidy-22 flake8 git mypy)
+lint_packages=(clang-format clang-tidy-22 flake8 git libclang-rt-22-dev mypy)
 test_packages=(
   chromium dpkg-dev file fio libgmock-dev libgtest-dev libnbd-bin make patchelf procps prometheus
   python3-libnbd python3-pytest python3-pytest-xdist qemu-utils xz-utils
