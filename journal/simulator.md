@@ -17,7 +17,7 @@
 
 ## Bugs found
 
-No schedule has lost or reverted a write, served a stale read or exceeded a budget. All bugs but 12 and 14
+No schedule has lost or reverted a write, served a stale read or exceeded a budget. All bugs but 14
 have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
 
 | | symptom | cause | fix | seeds that failed |
@@ -41,13 +41,12 @@ A run of 1,013,040 schedules then failed 12 times, never on durability or consis
 
 - Five: a new volume lost its planned primary and never started. The planned buddy now starts it.
 - Four: a stall while the only candidate stayed listed as unreachable, because nothing reconnects a
-  link that nobody needs. Such a link is now discarded. This has no directed test.
+  link that nobody needs. Such a link is now discarded.
 - One: a stall beside a full buddy while the only candidate had recently been slow. That candidate is
-  now taken. This has no directed test.
-- One, not fixed: with the budget at 0, a target sent 112 bytes of refusals for fill data that had
-  been held in the network for 20 s. Replies are not paced.
-- One, not fixed: an attach was refused as already attached to the same client. Apparently a create
-  request that is repeated after its volume was deleted creates the name again.
+  now taken.
+- One: with the budget at 0, a target sent 112 bytes. See "Replies without a budget" below.
+- One: a create request that was repeated after its volume was deleted created the name again. See
+  `administrative-requests.md`.
 
 ## Wrong guesses
 
@@ -78,3 +77,66 @@ Three of 1,001,000 schedules stalled past 5 s in the same way: a member's disk h
 hung too, and a hung member that had lost its role asked for a grant. It could not record the promise,
 and its hold kept the working member out for 1.5 s. A hung disk no longer proposes; the same million
 seeds then had no such stall.
+
+## Replies without a budget
+
+Seed 20979148: fill data waited 20 s in a partition, the budget fell to 0, and the target answered
+with two refusals of 56 bytes. Only sources hold rate leases.
+
+| option | verdict |
+| --- | --- |
+| Exempt small replies in the checker | Loosens a promise: "0 pauses all re-copy". |
+| The target closes a channel after 5 s of silence | At a tiny budget the chunks are further apart than that, so no fill would finish. It also misses a paused target and a delayed handshake. |
+| Frames carry their lease's end | Needs a relation between two clocks. |
+| The target closes its fill port unless it knows that the budget is not 0 | Chosen. "Knows" means a session with the leader, that session's settings, and no pause of over 2 s. A target without a session has had its fills voided anyway. |
+
+The first directed test passed without the fix: the source had closed the channel, and the target saw
+that before its reply was durable. The test now pauses the source.
+
+## Two unexpected "fenced" errors
+
+The guess was that the checker was wrong in both. It was right once.
+
+- Seed 20240413 was the repeated create: a forced attach by name reached a second volume of that name.
+- In seed 20201418 the load began a forced attach 20 ms before the final reads attached the other
+  client. Fencing one of them is correct. The final reads now wait until every attach has finished, and
+  an attach that never finishes is a violation. They accept no more errors than before.
+
+## A hung candidate
+
+Seed 30030819 stalled for over 5 s, the only failure in 30,000 schedules. Three delays added up:
+
+| delay | cause | fix |
+| --- | --- | --- |
+| 1.1 s | A directive had just been refused with a retry delay of 1 s, which also held back the failover. | That delay applies to directives only. |
+| 2.6 s | The candidate's disk was hung. Its heartbeats said so after 0.7 s, but the proposer waited for the prepare's timeout. | The proposer abandons a hung candidate. |
+| the rest | The next candidate was the other, idle event loop of the hung server. | A server with any hung loop is the last choice. |
+
+## A shared disk
+
+`SharedDiskTest` restarts a server with 500 copies of 64 KiB of changes each, under 250 writes/s. The
+control log shares its disk, which is capped at 3,000 operations/s. Write p99 over 10 s, in simulated ms:
+
+| bandwidth cap | fault-free | budget 10 MiB/s | 25 | 100 | 1,000 |
+| --- | --- | --- | --- | --- | --- |
+| 125 MiB/s | 5.1 | 5.4 | 6.7 | 5.5 | 6.7 |
+| 250 MiB/s | 1.5 | 1.8 | 1.7 | 1.4 | 1.3 |
+| 500 MiB/s | 1.2 | 1.1 | 1.0 | 1.1 | 1.0 |
+
+No run had an election. At 125 MiB/s the 5 ms goal is missed without any fault, probably because the
+store zeroes new segments in writes of 1 MiB, which take 8 ms there. The test uses 250 MiB/s. It does not
+check the ratio of 1.2, because one window of 2,500 writes varies by about that much. The replay is
+only 32 MB, so the test shows that 500 reconfigurations are harmless, not that the budget protects p99.
+
+## Review of two changed checks
+
+- The store fuzzer had begun to accept any entry in the tail. That was weaker than before: it allowed
+  every watermark to be lost, also without damage, and did not check the entry's block. Now only the last
+  watermark may be lost, only after damage, and the entry is committed and read like the others.
+- The drill's `failover_seconds` stands in for the probes that the full-scale scenario omits. It ended
+  at the first good `status` reply, so it missed a quiet volume that became unavailable later. It now
+  includes such periods. It is still the controller's view: a volume that is recorded as serving but does
+  not answer is caught only by the load and by the sampled probes.
+
+`control_log_fuzzer` found that a volume entry with the identifier 0 was accepted and then left out of
+snapshots. No leader writes one; it is now refused.
