@@ -104,6 +104,7 @@ SimulatedServer& Deployment::add_server() {
 }
 
 void Deployment::wipe_control_plane() {
+  get_observations().was_control_plane_wiped = true;
   for (SimulatedController& controller : controllers_) {
     controller.lose_power();
     controller.get_host().get_disk().restore_snapshot({});
