@@ -31,12 +31,19 @@ struct Counter {
   uint64_t value;
 };
 
+struct Stall {
+  Duration duration;
+  uint64_t seed;
+
+  auto operator<=>(const Stall&) const = default;
+};
+
 // Written by one worker at a time. It outlives a worker that aborts.
 struct JobState {
   uint64_t current_seed;
   uint64_t passed_count;
   uint64_t trace_hash_sum;
-  Duration longest_stall;
+  Stall longest_stall;
   std::array<Counter, 128> counters;
 };
 
@@ -76,7 +83,7 @@ void add_to_counter(JobState& job, const std::string& name, uint64_t value) {
       report_failure(shared, job.current_seed, result.verdict.error().message);
     }
     job.trace_hash_sum += result.trace_hash;
-    job.longest_stall = std::max(job.longest_stall, result.longest_stall);
+    job.longest_stall = std::max(job.longest_stall, Stall{result.longest_stall, job.current_seed});
     for (const auto& [name, value] : result.counters) add_to_counter(job, name, value);
   }
   std::fflush(stdout);
@@ -127,8 +134,8 @@ void print_summary(const ScheduleRange& range, const SharedState& shared) {
     }
   }
   for (const auto& [name, value] : counters) fmt::print("{:<32} {:>14}\n", name, value);
-  fmt::print("longest stall under the bound's conditions: {:.1f} s\n",
-             to_seconds(total.longest_stall));
+  fmt::print("longest stall under the bound's conditions: {:.1f} s, in seed {}\n",
+             to_seconds(total.longest_stall.duration), total.longest_stall.seed);
   const uint64_t run_count = total.passed_count + shared.failed_count;
   fmt::print("{} of {} schedules passed from seed {}, {:.1f} ms of CPU each, trace hash {:016x}\n",
              total.passed_count, run_count, range.first_seed,
