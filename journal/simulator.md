@@ -17,8 +17,8 @@
 
 ## Bugs found
 
-No schedule has lost or reverted a write, served a stale read or exceeded a budget. All bugs but 14
-have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
+No schedule has lost or reverted a write or served a stale read. The only traffic above a budget was
+112 bytes of replies at a budget of 0. All bugs but 14 have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
 
 | | symptom | cause | fix | seeds that failed |
 | --- | --- | --- | --- | --- |
@@ -128,7 +128,9 @@ store zeroes new segments in writes of 1 MiB, which take 8 ms there. The test us
 check the ratio of 1.2, because one window of 2,500 writes varies by about that much. The replay is
 only 32 MB, so the test shows that 500 reconfigurations are harmless, not that the budget protects p99.
 
-## Review of two changed checks
+## Review of changed checks
+
+Each check was reviewed by someone other than its author. The first review covered two:
 
 - The store fuzzer had begun to accept any entry in the tail. That was weaker than before: it allowed
   every watermark to be lost, also without damage, and did not check the entry's block. Now only the last
@@ -137,6 +139,19 @@ only 32 MB, so the test shows that 500 reconfigurations are harmless, not that t
   at the first good `status` reply, so it missed a quiet volume that became unavailable later. It now
   includes such periods. It is still the controller's view: a volume that is recorded as serving but does
   not answer is caught only by the load and by the sampled probes.
+
+The second review covered those two corrections, and every other change to a checker or a test's limit
+in 2833480..91914b1:
+
+| change | verdict |
+| --- | --- |
+| e3fe30b: `SlowLogTest` limits the mean term of 20 runs to 5, not the term of one run | Kept; it is stricter in effect. Over 200 start phases, 2833480 has a mean term of 6.1 and exceeds 5 in 130 of them, yet the old test passed on its one phase, with exactly 5. The new test fails there (6.7). The current policy has a mean of 4.0 (3.9 in the test), exceeds 5 in 28 phases, and reaches 11 in one. So "at most 5" is a mean, and never was a bound. |
+| 8c9b157: `check_copies` and `VolumeSetChecker` skip unconfirmed volumes, and the latter trusts `is_deleted` | Right after a restore, since a backup's record claims nothing about the disks, and the restore scenarios end with the full check. But both rules took the product's word in every schedule: a volume that was wrongly unconfirmed would have escaped the disk checks. They now apply only after the control plane was wiped. Otherwise an unconfirmed volume is a violation, and any missing volume counts as deleted. |
+| f8434d1: the store fuzzer's tail rule | Kept. Against the original rule it allows one thing more: after damage, the last entry may be back in the tail, and must then commit and read correctly. That is legal, because a watermark takes no position. It is stricter for an undamaged file. |
+| f8434d1: the drill's `failover_seconds` | Kept. It only adds a limit. `status` counts a volume as unavailable until its new configuration commits, and the figure also needs every affected volume to be degraded, so it cannot pass before the failure is noticed. A period of unavailability that lasts to the end is not in the figure, but fails `unhealthy_volumes`. |
+| The final reads wait for unfinished attaches (seed 20201418) | Kept. The trace shows two overlapping forced attaches, of which either may win. No more errors are accepted. |
+| 25408a0: the bench refuses probes later than 1 s | Kept. It refuses a configuration, and changes no measurement. |
+| Tests removed from `test_maintenance.py` and with `congestion_detector_test.cpp` | Moved to `test_restore.py` and `latency_feedback_test.cpp`. |
 
 `control_log_fuzzer` found that a volume entry with the identifier 0 was accepted and then left out of
 snapshots. No leader writes one; it is now refused.
