@@ -4,8 +4,12 @@ namespace buddy {
 namespace {
 
 constexpr size_t kSampleCount = 32;
-// Partners whose loads differ by fewer copies are chosen at random. Always taking the least loaded
-// locks the disks into fixed pairs, so that all of a lost disk's copies have the same source.
+// A lost disk is replaced as slowly as the partner that shares most with it can send. So for a new
+// volume, the bytes that a partner shares with the first member add to its load with this weight.
+constexpr uint64_t kSharedBytesWeight = 4;
+constexpr Duration kSharedBytesRefreshInterval = 1min;
+// For a copy, partners whose loads differ by fewer copies are chosen at random. Always taking the
+// least loaded locks the disks into fixed pairs.
 constexpr uint64_t kNoiseCopyCount = 3;
 
 // Penalties. Each outweighs the sum of those before it.
@@ -108,18 +112,17 @@ std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint
   return static_cast<double>(reserved_bytes) / static_cast<double>(disk.capacity_bytes);
 }
 
-const Disk* Placement::choose_reserved_partner(const Disk& member, uint64_t size_bytes,
-                                               const Volume* volume) {
+const Disk* Placement::choose_reserved_partner(
+    const Disk& member, uint64_t size_bytes, const Volume* volume,
+    const std::function<uint64_t(const Disk&)>& get_bias_bytes) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     if (disk.server == member.server) return std::nullopt;
     if (volume != nullptr && volume->find_copy(disk.id) != nullptr) return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
     if (!load) return std::nullopt;
-    const uint64_t noise_bytes =
-        context_.runtime.generate_random() % (kNoiseCopyCount * size_bytes + 1);
-    return Score{
-        get_separation_penalty(*disk.server, *member.server),
-        *load + static_cast<double>(noise_bytes) / static_cast<double>(disk.capacity_bytes)};
+    return Score{get_separation_penalty(*disk.server, *member.server),
+                 *load + static_cast<double>(get_bias_bytes(disk)) /
+                             static_cast<double>(disk.capacity_bytes)};
   };
   const Disk* partner = choose_partner(member, get_score, 0);
   if (partner == nullptr || partner->server->zone_index != member.server->zone_index ||
@@ -130,6 +133,16 @@ const Disk* Placement::choose_reserved_partner(const Disk& member, uint64_t size
   Choice best;
   search_fleet(get_score, 0, best);
   return best.disk;
+}
+
+void Placement::refresh_shared_bytes() {
+  const MonotonicTime now = context_.runtime.get_time();
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + kSharedBytesRefreshInterval;
+  shared_bytes_.clear();
+  for (const auto& [id, volume] : context_.state.volumes) {
+    shared_bytes_[std::minmax(volume.primary, volume.buddy)] += volume.size_bytes;
+  }
 }
 
 std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
@@ -144,8 +157,14 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
       },
       0, first);
   if (first.disk == nullptr) return std::nullopt;
-  Pair pair{first.disk, choose_reserved_partner(*first.disk, size_bytes, nullptr)};
+  refresh_shared_bytes();
+  const auto get_bias_bytes = [&](const Disk& disk) {
+    const auto entry = shared_bytes_.find(std::minmax(first.disk->id, disk.id));
+    return entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second;
+  };
+  Pair pair{first.disk, choose_reserved_partner(*first.disk, size_bytes, nullptr, get_bias_bytes)};
   if (pair.buddy == nullptr) return std::nullopt;
+  shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += size_bytes;
 
   const auto get_primary_rank = [&](const Disk& disk) {
     const uint64_t count = disk.primary_count + context_.get_activity(disk).pending_primary_count;
@@ -168,7 +187,9 @@ void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
 }
 
 const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member) {
-  return choose_reserved_partner(remaining_member, volume.size_bytes, &volume);
+  return choose_reserved_partner(remaining_member, volume.size_bytes, &volume, [&](const Disk&) {
+    return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
+  });
 }
 
 bool Placement::has_hung_loop(const ServerRecord& server) const {

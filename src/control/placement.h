@@ -10,6 +10,8 @@
 #include <span>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "control/leader_context.h"
 #include "control/partner_graph.h"
 
@@ -69,11 +71,16 @@ class Placement {
   const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
   bool has_hung_loop(const ServerRecord& server) const;
   std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes);
-  const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes,
-                                      const Volume* volume);
+  // `get_bias_bytes` adds to a disk's load.
+  const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,
+                                      const std::function<uint64_t(const Disk&)>& get_bias_bytes);
+  void refresh_shared_bytes();
 
   LeaderContext& context_;
   PartnerGraph partners_;
+  // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
+  boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;
+  MonotonicTime next_refresh_time_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

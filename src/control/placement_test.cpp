@@ -1,3 +1,5 @@
+#include <map>
+#include <ranges>
 #include <set>
 
 #include <gtest/gtest.h>
@@ -42,15 +44,19 @@ TEST(PlacementTest, BalancesCopiesAndPrimariesOverPartnersInDifferentZones) {
   }
 }
 
-TEST(PlacementTest, SpreadsEachServersVolumesOverManyPartners) {
+TEST(PlacementTest, SpreadsEachServersVolumesEvenlyOverItsPartners) {
   FakeCluster cluster(30);
-  ASSERT_EQ(cluster.create_volumes("v", 2000).error_message(), "");
+  // 160 copies per server, which is 10 per partner. The second half counts the first half's pairs.
+  ASSERT_EQ(cluster.create_volumes("v", 1200).error_message(), "");
+  cluster.world.run_for(61s);
+  ASSERT_EQ(cluster.create_volumes("w", 1200).error_message(), "");
   for (const auto& [id, disk] : cluster.get_state().disks) {
-    std::set<DiskId> partners;
+    std::map<DiskId, size_t> shared_counts;
     for (const VolumeId volume : disk.volumes) {
-      partners.insert(cluster.get_state().volumes.find(volume)->get_other_member(id));
+      ++shared_counts[cluster.get_state().volumes.find(volume)->get_other_member(id)];
     }
-    EXPECT_GE(partners.size(), 12U);
+    EXPECT_EQ(shared_counts.size(), 16U);
+    EXPECT_LE(std::ranges::max(shared_counts | std::views::values), 11U);
   }
 }
 
