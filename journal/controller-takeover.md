@@ -23,3 +23,55 @@ alive. The last two rules have not been measured on the saturated machine.
 
 The same run moved thousands of unstarted volumes, because a primary that was briefly silent or slow
 counted as dead. It must now be absent for 3 s.
+
+## Shortening the failover of a zone
+
+The full-load run (`full-scale-runs.md`) took 1.5 s to elect a leader and 2.5 s to commit. The rules above
+caused part of the first figure: etcd's own election looks like a silence that the leader ended, so the
+timeout tripled exactly when the leader's zone was lost. The timeout also started only when the last
+record became readable, after that election.
+
+| change | commit | reason |
+| --- | --- | --- |
+| With over 10% of the disks silent: factor 1 instead of 3, and the last record is backdated by up to 300 ms | `60a5220` | The two timeouts overlap. The takeover came 0.67 s after the cut with 108 servers, and 0.80 s with 2,000, both on separate machines. |
+| Slow or failed reads double the timeout, unless the servers give evidence | `4e6b286` | Keeps a slow log from causing takeovers |
+| Heartbeats say whether the server has a leader; if most have none, factor 0 | `8c672ca` | A killed leader that had been slow was replaced only after three times its longest silence. That is the likely cause of a 3.65 s stall in the `controller-kill` drill. |
+
+`SlowLogCausesFewTakeovers` reached term 6 when an unrelated change shifted the random sequence. Three
+quarters of its calls fail, so a leader sometimes steps down by chance. It now bounds the mean of 20 runs
+by the same 5 (`e3fe30b`).
+
+### The leader's processor time
+
+The local storm is a drill with 240 real servers and 150,000 volumes of 8 KiB on 12 saturated cores, which
+cuts the leader's zone. Each row is one run and includes the rows above it. The changes within a row were
+not measured separately, and two runs of one build differ by 0.15 s.
+
+| build | stall of 99% |
+| --- | --- |
+| Before (two runs) | 2.03, 1.88 s |
+| Takeover as above; commit requests batched for 30 ms; empty buddies' views deferred; route pushes paced; announcements spread; prefetching; a heap of huge pages (`60a5220` to `ef5c707`) | 2.82 s |
+| The heap populated in advance; prefetches that GCC does not remove (`e4f2706`) | 1.79 s |
+| The second and third takeover rules | 1.78 s |
+| Cheaper choice of an empty buddy; views only after the commits (`cb0fe5b`, `02f1753`) | 1.73 s |
+| One arena for outgoing messages; clients find sessions by hash (`7574a94`, `de79173`) | 1.52 s |
+
+- **The first build was slower**, in its one run. It had two defects: the first use of the 100 MB that a
+  failover allocates takes 0.35 s on a virtual machine, and GCC had removed the calls that only prefetched.
+- **The 30 ms batch delay put 54 ms into a SIGTERM handover.** Planned commits now skip it (`1da285c`).
+- In the fleet simulator (`failover.toml --charge-controller-time`, seeds 1 to 3, alternating), the longest
+  stall fell from 1.56, 1.92 and 1.57 s to 1.31, 1.42 and 1.38 s.
+
+### One-way cuts
+
+When a zone can send but not receive, its peers keep hearing it. They noticed only by the 1.4 s wait for a
+lease. The figures are the stall of 99% in a shortened `zone-one-way` drill.
+
+| option | stall | outcome |
+| --- | --- | --- |
+| Neither | 1.53, 1.60, 1.69, 1.84 s | |
+| An echo older than 250 ms shortens the 700 ms failure timeout by up to 350 ms (`bd1fce5`) | 1.41, 1.48, 1.52 s | Reverted (`ad27a26`). A peer that had been descheduled for 400 ms had only 150 ms of slack, too little on hosts with stolen processor time. |
+| A disk pauses its heartbeats after 500 ms of silence from the peer (`35deb8d`) | 1.29, 1.32, 1.45, 1.46 s | Kept. No timeout is shorter: a delay below 700 ms leaves the peer a gap of at most 600 ms. |
+
+The pause begins only once a heartbeat is unanswered. Otherwise two processes that were paused together
+would both wait.

@@ -35,7 +35,7 @@ about 150 copies and 41 TB.
 
 Up to 16 partners, each sends 91.6% of its budget as block data. The expected time for 16 was 7.4 h, the
 bytes over the total rate. That was wrong: each volume has one source, and the busiest partner holds twice
-the mean. Placement that evens out the bytes per partner would halve the time, and is not built.
+the mean. Placement now evens out the bytes per partner; see below.
 
 The zone outage does not depend on the count: with 4, 8, 16 and 32 partners the longest stall was 0.69 to
 0.72 s, and the heal took 1.10 to 1.11 times what the budget implies. More partners cost links and
@@ -62,3 +62,57 @@ weights, 2.5 s allocating and sending leases, and 1.3 s classifying disks. Its l
 others at most 7.3 ms. Weights are now refreshed in slices of 8 endpoints per tick; that gain was not measured by
 itself. A volume is still planned again after every change to its record, several times per heal, which is the
 next thing to reduce.
+
+## Many small replays
+
+On real servers, small replays finished at about 800 volumes/s and used a tenth of the budget. The fleet
+simulator did not show that until it charged the controller per packet (`controller_packet_time`,
+`cbc0dc8`): each volume cost its own directive, grant, commit, order, lease, result and release.
+
+Both cases have 2,000 servers, 150,000 volumes and 50 microseconds per packet, with one run per cell. The first
+has 64 KiB volumes, 5,000 writes/s, a 60 s cut and a zone budget of 10 MiB/s. The second has 512 KiB volumes,
+200,000 writes/s, a 30 s cut and 192 MiB/s. The cost per packet of the first three rows was 75 microseconds,
+so only the rows within each group compare.
+
+| build | 64 KiB: heal, packets | 512 KiB: heal, packets |
+| --- | --- | --- |
+| Before | 5,566 volumes left after 110 s, 2.69 million | 29,433 left after 100 s, 2.49 million |
+| A flow's small fills admitted together (`f3e1947`) | 82 s, 1.74 million | 349 left, 1.94 million |
+| Small rate changes at a bounded frequency (`af1b107`) | 86 s, 1.69 million | 584 left, 1.89 million |
+| The same at 50 microseconds | 47 s, 1.67 million | 68 s, 1.84 million |
+| Results batched for 200 ms (`bc80c0b`) | 46 s, 1.58 million | 58 s, 1.71 million |
+| The budget implies | 37 s | 42 s |
+
+Lease updates were the first suspect, and a wrong one: bounding them saved 3% of the packets and no time.
+Batched admission gave nearly all of the gain. With 120 real servers and 18,000 volumes of 64 KiB, the two
+changes shortened the heal from 13.6 to 12.5 s (one run each), of which 5 s is the hold-down.
+
+## Feedback that probes
+
+`server-remove` once used 48% of its budget, because other work on the machine had raised the write latency.
+The feedback descended to its floor before it accepted that, and each new flow started again at full rate.
+Now the share belongs to the server. When decreases have not lowered the latency by a tenth, it measures the
+remaining latency, sets the threshold to twice that, and returns to the full lease (`742b18f`).
+
+| `server-remove` beside 48 busy loops on its 12 cores, one run each | median budget use | heal |
+| --- | --- | --- |
+| Before | 90.4% | 25.3 s |
+| Probing | 91.8% | 22.7 s |
+
+That load did not reproduce the 48%. `latency_feedback_test.cpp` covers the cases: constant, fluctuating,
+proportional and saturated latency.
+
+## Bytes per partner
+
+A lost server heals as fast as its busiest partner sends. The test is `one_server.toml` with volumes of 0.5
+to 5 GB and 400 writes/s, so that it ends within the run; seeds 1 to 3. An even spread would take 265 s.
+
+| choice of a new volume's buddy | time to heal |
+| --- | --- |
+| The least loaded partner, with noise of three copies | 445, 462, 535 s |
+| Load plus 4 times the bytes that the pair shares | 311, 408, 450 s |
+| Load plus 16 times those bytes | 384, 326, 413 s |
+
+The weight is 4, because 16 is no better within the spread of the seeds. With equal sizes, the busiest
+partner holds 11 volumes where the mean is 10, against 13 to 18 before. The rest of the gap to 265 s was not
+traced. Full copies and moves still choose by load and noise.
