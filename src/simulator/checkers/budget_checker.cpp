@@ -1,6 +1,7 @@
 #include "simulator/checkers/budget_checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulator/checkers/violation.h"
 
@@ -10,7 +11,7 @@ namespace {
 constexpr uint64_t kWindowSeconds = 10;
 constexpr Duration kWindow = std::chrono::seconds(kWindowSeconds);
 // A lowered budget applies once the rate leases that were granted under the old one have ended.
-constexpr Duration kBudgetChangeDelay = 5s;
+constexpr Duration kBudgetChangeDelay = 3s;
 constexpr uint64_t kUnlimited = kTiB * kMiB;
 
 // Indexed by scope.
@@ -68,20 +69,33 @@ Result<> BudgetChecker::add_to_window(Scope scope, const std::string& name, uint
     window.total_bytes -= window.transfers.front().second;
     window.transfers.pop_front();
   }
-  const uint64_t limit_bytes = get_highest_recent_budget(scope) * kWindowSeconds;
-  if (window.total_bytes <= limit_bytes) return {};
-  return make_violation("budget: {} bytes went {} in {} s, expected at most {}", window.total_bytes,
-                        name, kWindowSeconds, limit_bytes);
+  return check_window(scope, name, window);
 }
 
-uint64_t BudgetChecker::get_highest_recent_budget(Scope scope) const {
-  const Duration first_time = deployment_.get_world().get_time() - kWindow - kBudgetChangeDelay;
-  uint64_t highest = 0;
-  for (auto budgets = budget_history_.rbegin(); budgets != budget_history_.rend(); ++budgets) {
-    highest = std::max(highest, budgets->bytes_per_second[scope]);
-    if (budgets->start_time <= first_time) break;
+// Checks the interval that ends now, and each later one that starts as a change of the budget takes
+// effect. Those have not ended, but no further transfer may come to check them.
+Result<> BudgetChecker::check_window(Scope scope, const std::string& name,
+                                     const Window& window) const {
+  const Duration now = deployment_.get_world().get_time();
+  uint64_t highest_budget = 0;
+  for (const Budgets& budgets : budget_history_ | std::views::reverse) {
+    highest_budget = std::max(highest_budget, budgets.bytes_per_second[scope]);
+    const bool is_change = &budgets != &budget_history_.front();
+    const Duration start_time =
+        std::max(is_change ? budgets.start_time + kBudgetChangeDelay : 0s, now - kWindow);
+    uint64_t size_bytes = window.total_bytes;
+    for (const auto& [time, transfer_bytes] : window.transfers) {
+      if (time >= start_time) break;
+      size_bytes -= transfer_bytes;
+    }
+    if (size_bytes > highest_budget * kWindowSeconds) {
+      return make_violation("budget: {} bytes went {} in {:.1f} s, expected at most {} in {} s",
+                            size_bytes, name, to_seconds(now - start_time),
+                            highest_budget * kWindowSeconds, kWindowSeconds);
+    }
+    if (start_time == now - kWindow) break;
   }
-  return highest;
+  return {};
 }
 
 }  // namespace buddy

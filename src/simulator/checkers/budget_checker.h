@@ -31,7 +31,7 @@ class BudgetChecker {
   void record_budgets();
   Result<> count_transfer(const StreamIdentity& stream, uint64_t size_bytes);
   Result<> add_to_window(Scope scope, const std::string& name, uint64_t size_bytes);
-  uint64_t get_highest_recent_budget(Scope scope) const;
+  Result<> check_window(Scope scope, const std::string& name, const Window& window) const;
 
   Deployment& deployment_;
   std::vector<Budgets> budget_history_;
