@@ -192,10 +192,11 @@ const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& rema
   });
 }
 
-bool Placement::has_hung_loop(const ServerRecord& server) const {
-  return server.disks.size() > 1 && std::ranges::any_of(server.disks, [this](DiskId id) {
-           return context_.monitor.get_status(context_.get_disk(id)).condition ==
-                  proto::CONDITION_HUNG_DISK;
+bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
+  return server.disks.size() > 1 && std::ranges::any_of(server.disks, [&](DiskId id) {
+           const Disk& disk = context_.get_disk(id);
+           return context_.monitor.get_status(disk).condition == proto::CONDITION_HUNG_DISK ||
+                  (!disk.is_lost && !is_allowed(disk));
          });
 }
 
@@ -210,11 +211,12 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     if (context_.monitor.get_status(disk).used_bytes >= limit_bytes || !is_allowed(disk)) {
       return std::nullopt;
     }
+    const bool is_failing =
+        (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
         (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
-        ((&server == absent.server && !absent.is_lost) || has_hung_loop(server) ? kOnFailingServer
-                                                                                : 0) +
+        (is_failing ? kOnFailingServer : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
     return Score{penalty, hash_copy(volume.id, disk.id)};

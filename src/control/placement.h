@@ -69,7 +69,8 @@ class Placement {
   // or less.
   template <typename Scorer>
   const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
-  bool has_hung_loop(const ServerRecord& server) const;
+  // Whether one of several event loops is hung, or is rejected by `is_allowed`.
+  bool has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const;
   std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes);
   // `get_bias_bytes` adds to a disk's load.
   const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,

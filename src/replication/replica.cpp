@@ -78,6 +78,10 @@ void Replica::poll() {
   }
   if (waiting_grant_ && !waiting_grant_->link->is_connecting()) {
     const std::unique_ptr<ReceivedGrant> received = std::move(waiting_grant_);
+    // Recorded even if the grant is now refused for another reason, such as isolation, or else the
+    // controller would name the same candidate again.
+    const PeerLink& link = *received->link;
+    if (!link.is_reachable()) requester_.record_candidate_failure(link.get_peer());
     handle_grant(received->message);
   }
   if (primary_) primary_->poll();

@@ -132,6 +132,28 @@ TEST_F(RegressionTest, PeerWhoseUnneededLinkDiedIsStillCandidate) {
   EXPECT_LT(measure_write(3), 2s);
 }
 
+// Seed 30136155. The primary reaches only the spare server. Unless that is one of its partners, it
+// hears no peer.
+TEST_F(RegressionTest, ProposerThatHearsNoPeerTriesEachUnreachableServerOnce) {
+  ClusterOptions options = make_options(900, /*server_count=*/6);
+  options.zone_count = 1;
+  options.settings.set_partner_count(2);
+  for (options.loop_count = 1; options.loop_count <= 3; ++options.loop_count) {
+    for (size_t spare_index = 0; spare_index < options.server_count; ++spare_index) {
+      SCOPED_TRACE(fmt::format("{} loops, spare {}", options.loop_count, spare_index));
+      start_cluster(options);
+      const SimulatedServer& spare = cluster->get_servers()[spare_index];
+      if (is_member(spare)) continue;
+      cluster->run_for(1s);
+      cluster->crash_server(*old_buddy);
+      for (const SimulatedServer& server : cluster->get_servers()) {
+        if (&server != &spare && &server != old_primary) partition_processes(*old_primary, server);
+      }
+      EXPECT_LT(measure_write(3), StallChecker::kStallBound);
+    }
+  }
+}
+
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {
   start_cluster();
   isolate_from_controllers(*old_buddy);
