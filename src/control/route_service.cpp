@@ -30,8 +30,10 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   if (validate_name("zone", request.zone())) session.zone = request.zone();
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
-  for (const std::string& name : request.names()) {
-    if (!answer_lookup(session, name)) confirm_unknown_name(connection, name);
+  if (!request.names().empty()) {
+    // A successor may have created or deleted a volume. The next append proves that there is none.
+    context_.queue.call_when_applied(
+        [this, connection, names = request.names()] { answer_lookups(connection, names); });
   }
   for (int index = 0; index < request.volumes_size(); ++index) {
     prefetch_group(index, request.volumes_size(), [&](int next_index) {
@@ -53,21 +55,21 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   flush_outbox(session);
 }
 
-bool RouteService::answer_lookup(Session& session, const std::string& name) {
-  const auto entry = context_.state.volume_ids.find(name);
-  if (entry == context_.state.volume_ids.end()) return false;
-  subscribe(session, entry->second);
-  add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
-  return true;
-}
-
-// A successor may have created the volume. The next append proves that there is none.
-void RouteService::confirm_unknown_name(ConnectionId connection, const std::string& name) {
-  context_.queue.call_when_applied([this, connection, name] {
-    const auto entry = sessions_.find(connection);
-    if (entry == sessions_.end() || answer_lookup(entry->second, name)) return;
-    get_outbox(entry->second).add_unknown_names(name);
-  });
+void RouteService::answer_lookups(ConnectionId connection,
+                                  const google::protobuf::RepeatedPtrField<std::string>& names) {
+  const auto session_entry = sessions_.find(connection);
+  if (session_entry == sessions_.end()) return;
+  Session& session = session_entry->second;
+  for (const std::string& name : names) {
+    const auto entry = context_.state.volume_ids.find(name);
+    if (entry == context_.state.volume_ids.end()) {
+      get_outbox(session).add_unknown_names(name);
+      continue;
+    }
+    subscribe(session, entry->second);
+    add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
+  }
+  flush_outbox(session);
 }
 
 void RouteService::handle_closed_connection(ConnectionId connection) {

@@ -36,9 +36,8 @@ class RouteService {
     proto::RouteUpdate* outbox = nullptr;  // Set only while the session is in pending_connections_.
   };
 
-  // Returns false if there is no such volume.
-  bool answer_lookup(Session& session, const std::string& name);
-  void confirm_unknown_name(ConnectionId connection, const std::string& name);
+  void answer_lookups(ConnectionId connection,
+                      const google::protobuf::RepeatedPtrField<std::string>& names);
   proto::RouteUpdate& get_outbox(Session& session);
   void subscribe(Session& session, VolumeId volume);
   void remove_subscriber(Session& session, VolumeId volume);

@@ -271,6 +271,23 @@ TEST_F(RegressionTest, DeposedLeaderDoesNotDenyNewVolume) {
   EXPECT_TRUE(is_retryable(result.error().code)) << result.error().message;
 }
 
+// Seed 30188588.
+TEST_F(RegressionTest, DeposedLeaderDoesNotResolveNameToDeletedVolume) {
+  start_cluster();
+  const SimulatedController& deposed = *cluster->find_leader();
+  for (const SimulatedController& controller : cluster->get_controllers()) {
+    if (&controller != &deposed) partition_processes(get_client(), controller);
+  }
+  cluster->get_log().set_reachable(deposed.get_host(), false);
+  cluster->run_for(2s);
+  const std::string name = cluster->get_volume(volume).name;
+  ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
+  ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
+  const Result<> result = cluster->attach_volume(cluster->get_state().volume_ids.at(name));
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(is_retryable(result.error().code)) << result.error().message;
+}
+
 TEST_F(RegressionTest, StoreWithDamagedMetadataIsReplacedWithoutRestart) {
   ClusterOptions options = make_options();
   options.capacity_bytes = 32 * kMiB;
