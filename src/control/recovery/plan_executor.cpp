@@ -19,6 +19,14 @@ constexpr size_t kVolumesPerDirective = 256;
 constexpr Duration kRecentDirectiveAge = 500ms;
 // A search for space that finds none has examined every disk; this many cost as much as one plan.
 constexpr size_t kSearchedDisksPerPlan = 32;
+// A replay grows until its target is a member again, so a large one moves back before it is
+// admitted. A small one gains more from sharing its control messages with a batch.
+constexpr uint64_t kMinEarlyReturnBytes = kMiB;
+
+bool is_early_return(const VolumePlan& plan) {
+  return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kReplay &&
+         plan.estimated_bytes >= kMinEarlyReturnBytes;
+}
 
 }  // namespace
 
@@ -35,7 +43,7 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   return plan_volume(inputs_, volume, hints);
 }
 
-void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
+void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_return_early) {
   ++work_count_;
   const Volume* volume = context_.get_state().volumes.find(id);
   const VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
@@ -60,9 +68,13 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now) {
     queue_.remove(id);
   } else if (now < task.backoff_end_time) {
     schedule_retry(id, task.backoff_end_time);
-  } else if (!task.fill &&
-             queue_.submit(id, {{plan.source, plan.target}, plan.priority, plan.estimated_bytes})) {
-    take_step(*volume, task, plan, now);
+  } else if (!task.fill) {
+    const FillRequest request{{plan.source, plan.target}, plan.priority, plan.estimated_bytes};
+    if (queue_.submit(id, request) || (may_return_early && is_early_return(plan))) {
+      take_step(*volume, task, plan, now);
+    } else if (is_early_return(plan)) {
+      early_returns_.insert(id);
+    }
   }
 }
 
@@ -77,8 +89,14 @@ void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
       std::max(kMinDirectiveLimit, context_.get_state().volumes.size() / kVolumesPerDirective);
   while (work_count_ < end && recent_directives_.size() < max_directive_count) {
     const std::vector<VolumeId> batch = queue_.admit_batch();
-    if (batch.empty()) return;
+    if (batch.empty()) break;
     for (const VolumeId volume : batch) advance_volume(volume, now);
+  }
+  // Half of the directives are left to admitted volumes, which keep the links busy.
+  while (work_count_ < end && recent_directives_.size() < max_directive_count / 2 &&
+         !early_returns_.empty()) {
+    const VolumeId volume = early_returns_.extract(early_returns_.begin()).value();
+    advance_volume(volume, now, /*may_return_early=*/true);
   }
 }
 

@@ -47,9 +47,11 @@ class PlanExecutor {
  public:
   PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer);
 
-  // Plans the volume anew, and takes the step if it is admitted.
-  void advance_volume(VolumeId volume, MonotonicTime now);
-  // Advances the volumes whose retry is due, and then admits queued ones, `limit` in all.
+  // Plans the volume anew, and takes the step if it is admitted. With `may_return_early`, a volume
+  // with a large replay moves back to its returned copy without admission.
+  void advance_volume(VolumeId volume, MonotonicTime now, bool may_return_early = false);
+  // Advances the volumes whose retry is due, admits queued ones, and then starts early returns,
+  // `limit` in all.
   void advance_due_volumes(MonotonicTime now, size_t limit);
 
   // Null unless the volume's running fill has this number.
@@ -84,6 +86,8 @@ class PlanExecutor {
   Rebalancer& rebalancer_;
   std::map<VolumeId, VolumeTask> tasks_;
   std::set<std::pair<MonotonicTime, VolumeId>> retries_;
+  // The volumes that await their turn to move back before admission.
+  std::set<VolumeId> early_returns_;
   // When each unanswered directive was sent, for the last moments only.
   std::map<VolumeId, MonotonicTime> recent_directives_;
   std::array<size_t, kWaitReasonCount> waiting_counts_{};

@@ -52,6 +52,16 @@ TEST_F(FleetSimulationTest, ZoneOutageHealsByReplayWithinTheBudget) {
   EXPECT_LE(report_.heal_seconds.value_or(1e9), 5 + 1.25 * report_.budget_implied_seconds);
 }
 
+TEST_F(FleetSimulationTest, LargeReplaysStopGrowingWhileTheyAwaitAdmission) {
+  scenario_.working_set_percent = 100;
+  scenario_.settings.set_server_bytes_per_second(kMiB);
+  add_event({.start_time = 10s, .duration = 60s, .zone_index = 0});
+  run_for(300s);
+  expect_healthy();
+  EXPECT_GT(report_.budget_implied_seconds, 60);
+  EXPECT_LT(report_.replay_bytes, report_.changed_bytes * 11 / 10);
+}
+
 TEST_F(FleetSimulationTest, FullCopiesUseTheBudgetAcrossLeaderChanges) {
   scenario_.settings.set_zone_bytes_per_second(20 * kMiB);
   add_event({.action = EventAction::kRemove, .server_count = 1});
