@@ -177,7 +177,10 @@ void Replica::handle_grant(const proto::Grant& grant) {
     return;
   }
   requester_.cancel_request();
-  if (epoch <= get_promise()) {
+  // The request may have overtaken the hung member's own report. A prepare would only time out.
+  const bool is_partner_hung =
+      has_role() && grant.is_other_member() && link->get_condition() == proto::CONDITION_HUNG_DISK;
+  if (epoch <= get_promise() || is_partner_hung) {
     abandon_grant(epoch);
     requester_.delay_next_attempt(kHeartbeatInterval);
   } else if (!link->is_reachable()) {
