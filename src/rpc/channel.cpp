@@ -64,6 +64,10 @@ class StreamChannel final : public Channel {
     return stream_ ? queued_bytes_ + stream_->get_unsent_bytes() : 0;
   }
 
+  void set_send_deadline(MonotonicTime deadline) override {
+    if (stream_) stream_->set_send_deadline(deadline);
+  }
+
   void set_receive_paused(bool is_paused) override {
     is_receive_paused_ = is_paused;
     if (is_ready()) stream_->set_receive_paused(is_paused);

@@ -69,6 +69,8 @@ class Channel {
   virtual MonotonicTime get_last_receive_time() const = 0;
   // Senders bound their queues with this.
   virtual size_t get_unsent_bytes() const = 0;
+  // See Stream::set_send_deadline. It covers the handshake too.
+  virtual void set_send_deadline(MonotonicTime deadline) = 0;
   virtual void set_receive_paused(bool is_paused) = 0;
 };
 

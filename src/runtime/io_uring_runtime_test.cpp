@@ -199,6 +199,19 @@ TEST_F(EventLoopTest, ReadsAllSocketsBeforeTimersAfterAPause) {
   EXPECT_EQ(silent_count, 0U);
 }
 
+TEST_F(EventLoopTest, SendsNothingAfterTheSendDeadline) {
+  listen(address_);
+  const Endpoint client(loop_->connect(address_));
+  client.stream->set_send_deadline(loop_->get_time() + 1h);
+  client.stream->send(make_pattern(10, 0));
+  ASSERT_TRUE(run_until([&] { return client.drained_count == 1 && !accepted_.empty(); }));
+  client.stream->send(make_pattern(10, 0));
+  client.stream->set_send_deadline(loop_->get_time() - 1ms);
+  ASSERT_TRUE(run_until([&] { return client.error && accepted_[0].error; }));
+  EXPECT_THAT(client.error, testing::Optional(testing::Field(&Error::code, ErrorCode::kTimeout)));
+  EXPECT_EQ(accepted_[0].received.size(), 10U);
+}
+
 TEST_F(EventLoopTest, StreamMayDestroyItselfWhileReceiving) {
   std::unique_ptr<Stream> server;
   const auto listener = loop_->listen(address_, [&](std::unique_ptr<Stream> stream) {

@@ -55,6 +55,9 @@ class Stream {
   virtual void send_copy(ByteSpan bytes) = 0;
   // Queued bytes that the operating system has not yet accepted.
   virtual size_t get_unsent_bytes() const = 0;
+  // Bytes that are still unsent after `deadline` are discarded, and the stream closes with
+  // kTimeout.
+  virtual void set_send_deadline(MonotonicTime deadline) = 0;
   // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.

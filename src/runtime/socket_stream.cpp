@@ -84,6 +84,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   size_t get_unsent_bytes() const { return send_queue_.get_size_bytes(); }
 
+  void set_send_deadline(MonotonicTime deadline) { send_deadline_ = deadline; }
+
   void set_receive_paused(bool is_paused) {
     if (is_paused == is_receive_paused_) return;
     is_receive_paused_ = is_paused;
@@ -202,6 +204,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_sending() {
     if (state_ != State::kConnected || send_.is_in_flight() || get_unsent_bytes() == 0) return;
+    if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
+      return fail({ErrorCode::kTimeout, fmt::format("send deadline passed for {}", peer_name_)});
+    }
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     context_.ring->start(send_, shared_from_this(), [&](io_uring_sqe* entry) {
@@ -257,6 +262,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RingOperation receive_{[this](const Completion& done) { finish_receiving(done); }};
 
   SendQueue send_queue_;
+  MonotonicTime send_deadline_ = MonotonicTime::max();
   std::unique_ptr<Timer> send_timer_;
   msghdr message_{};
   RingOperation send_{[this](const Completion& done) { finish_sending(done.result); }};
@@ -276,6 +282,9 @@ class SocketStream final : public Stream {
     if (SendQueue* queue = connection_->prepare_send()) queue->push_copy(bytes);
   }
   size_t get_unsent_bytes() const override { return connection_->get_unsent_bytes(); }
+  void set_send_deadline(MonotonicTime deadline) override {
+    connection_->set_send_deadline(deadline);
+  }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
   bool is_peer_local() const override { return connection_->is_peer_local(); }

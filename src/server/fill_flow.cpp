@@ -136,6 +136,8 @@ void FillFlow::advance_fills() {
     connection_ = std::make_unique<Connection>(
         runtime_, context_.addresses.get(target_).fill_address(), context_.credential, handler);
   }
+  // A slow connect, a closed window or a pause must not delay bytes beyond the lease.
+  connection_->get_channel().set_send_deadline(pacer_.get_expiry());
   bool can_send = true;
   size_t open_count = 0;
   for (auto& [key, fill] : fills_) {

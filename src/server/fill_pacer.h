@@ -18,6 +18,7 @@ class FillPacer {
   // Uses only `share` of the lease, at most 1.
   void set_share(double share, MonotonicTime now);
 
+  MonotonicTime get_expiry() const { return expiry_; }
   // The lease times the share; 0 without a lease.
   uint64_t get_rate(MonotonicTime now) const;
   // The block data to put in one frame: a few milliseconds' worth, and at most half a burst.

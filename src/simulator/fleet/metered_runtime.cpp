@@ -79,6 +79,7 @@ class MeteredRuntime::MeteredStream final : public Stream {
   }
   size_t get_unsent_bytes() const override { return stream_->get_unsent_bytes(); }
   bool has_peer_closed() const override { return stream_->has_peer_closed(); }
+  void set_send_deadline(MonotonicTime deadline) override { stream_->set_send_deadline(deadline); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
 
  private:

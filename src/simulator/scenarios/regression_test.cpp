@@ -154,6 +154,19 @@ TEST_F(RegressionTest, ProposerThatHearsNoPeerTriesEachUnreachableServerOnce) {
   }
 }
 
+// Seed 30285519. The controller hears of the hung disk later than the primary does.
+TEST_F(RegressionTest, HungMemberIsNotPreparedWhileItsReportIsDelayed) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  const SimulatedServer& hung = get_buddy();
+  get_network().get_link(hung.get_host(), cluster->find_leader()->get_host()).conditions = {
+      .minimum_delay = 15ms, .maximum_delay = 15ms};
+  set_disk_conditions(hung, {.is_hung = true});
+  EXPECT_LT(measure_write(4), 2700ms);
+}
+
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {
   start_cluster();
   isolate_from_controllers(*old_buddy);
@@ -347,6 +360,26 @@ TEST_F(RegressionTest, FillTargetDoesNotAnswerDelayedDataWithoutBudget) {
     old_primary->get_host().resume();
     ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget)));
     expect_convergence();
+  }
+}
+
+// Seed 30296440. One end is paused at some step of the fill channel's handshake.
+TEST_F(RegressionTest, PausedFillHandshakeDoesNotContinueWithoutBudget) {
+  for (const bool is_source_paused : {true, false}) {
+    for (Duration delay = 0us; delay < 2ms; delay += 50us) {
+      start_cluster(make_options(kShortWaitSeconds));
+      SimulatedServer& target = replace_buddy();
+      ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillOrder));
+      cluster->run_for(delay);
+      SimulatedHost& paused = (is_source_paused ? *old_primary : target).get_host();
+      paused.pause();
+      ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+      cluster->run_for(4s);
+      const uint64_t fill_bytes = cluster->get_fill_bytes();
+      paused.resume();
+      cluster->run_for(1s);
+      EXPECT_EQ(cluster->get_fill_bytes(), fill_bytes) << is_source_paused << " " << delay / 1us;
+    }
   }
 }
 

@@ -34,6 +34,7 @@ class SimulatedConnection::OpenStream final : public Stream {
     return !end_.is_open || end_.pending_error ||
            (sender.arrived_count > 0 && sender.segments[sender.arrived_count - 1].size_bytes == 0);
   }
+  void set_send_deadline(MonotonicTime deadline) override { end_.send_deadline = deadline; }
   void set_receive_paused(bool is_paused) override {
     if (std::exchange(end_.is_receive_paused, is_paused) && !is_paused) {
       end_.receive_event.start(0s);
@@ -145,6 +146,13 @@ void SimulatedConnection::queue_bytes(End& end, ByteSpan bytes) {
 
 void SimulatedConnection::send_unsent_bytes(End& end) {
   if (!is_established_ || !end.is_open || end.get_unsent_bytes() == 0) return;
+  if (end.host.get_time() > end.send_deadline) {
+    const auto self = shared_from_this();
+    const auto handlers = end.handlers;
+    close(end);
+    if (handlers->on_closed) handlers->on_closed({ErrorCode::kTimeout, "send deadline passed"});
+    return;
+  }
   while (true) {
     const size_t window_bytes = kWindowBytes - (end.accepted_offset - end.delivered_offset);
     const size_t size_bytes = std::min({end.get_unsent_bytes(), window_bytes, kMaxSegmentBytes});

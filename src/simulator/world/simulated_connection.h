@@ -58,6 +58,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     size_t arrived_count = 0;
     Duration retransmission_timeout{};
     Duration close_time{};
+    MonotonicTime send_deadline = MonotonicTime::max();
 
     EventQueue::Event send_event;     // On this host: hands unsent bytes to the kernel.
     EventQueue::Event arrival_event;  // On the network.
