@@ -1,10 +1,8 @@
 """Boots Linux from a volume, and runs a file-system workload through outages. See docs/nbd.md."""
 
 import itertools
-import os
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
@@ -13,9 +11,23 @@ from nbd_tools import get_reconnecting_options, run_tool, start_tool
 
 OUTAGE_SECONDS = 20
 ROOT_PARTITION_OFFSET = 64 * MIB
-
-pytestmark = pytest.mark.skipif("BUDDY_GUEST_TEST" not in os.environ,
-                                reason="downloads a kernel and takes minutes; set BUDDY_GUEST_TEST")
+LIBVIRT_DOMAIN = """
+<domain type='qemu'>
+  <name>guest</name>
+  <memory unit='MiB'>256</memory>
+  <os><type arch='x86_64'>hvm</type></os>
+  <features><acpi/></features>
+  <on_reboot>destroy</on_reboot>
+  <devices>
+    <disk type='network' device='disk'>
+      <driver name='qemu' type='raw' discard='unmap' error_policy='stop'/>
+      <source protocol='nbd' name='guest'><host transport='unix' socket='{socket}'/></source>
+      <target dev='vda' bus='virtio'/>
+    </disk>
+    <serial type='unix'><source mode='bind' path='{console_socket}'/></serial>
+  </devices>
+</domain>
+"""
 
 
 def list_primary_zone(cluster):
@@ -52,8 +64,12 @@ class Guest:
         longest = max(later - earlier for earlier, later in itertools.pairwise(times.values()))
         print(f"{description}: {max(times) - start_count} rounds, the longest {longest:.1f} s")
 
+    def stop_workload(self):
+        self.process.communicate("stop\n", timeout=300)
+        assert "workload passed" in self.read_console(), self.read_console()[-4000:]
 
-def inject_faults(cluster, guest):
+
+def inject_zone_outages(cluster, guest):
     guest.wait_for_progress("boot")
     guest.wait_for_progress("no fault", OUTAGE_SECONDS)
     outages = ((cluster.pause, cluster.resume), (cluster.kill, cluster.start))
@@ -63,14 +79,20 @@ def inject_faults(cluster, guest):
         guest.wait_for_progress(f"{begin_outage.__name__} of the primary's zone", OUTAGE_SECONDS)
         end_outage(*zone)
         cluster.wait_until_healthy()
+
+
+def restart_gateway(cluster, guest, resume_guest=lambda: None):
     (gateway,) = cluster.get_processes("gateway")
     for stop_gateway in (cluster.stop, cluster.kill):
         stop_gateway(gateway)
         cluster.start(gateway)
+        resume_guest()
         guest.wait_for_progress(f"{stop_gateway.__name__} of the gateway")
 
 
-def check_file_system(image, output_directory):
+def check_file_system(cluster, output_directory):
+    image = output_directory / "result.raw"
+    run_tool("nbdcopy", cluster.get_uri("guest"), image)
     partition = f"{image}?offset={ROOT_PARTITION_OFFSET}"
     print(run_tool("/sbin/e2fsck", "-f", "-n", partition))
     run_tool("/sbin/debugfs", "-R", f"rdump /data {output_directory}", partition)
@@ -80,25 +102,67 @@ def check_file_system(image, output_directory):
     print(f"{len(checksum_files)} checksums match")
 
 
-def test_guest_survives_zone_outages_and_gateway_restarts(create_cluster, scratch_directory):
-    run_tool(Path(__file__).parent / "build_image", scratch_directory)
-    image = scratch_directory / "guest.raw"
+@pytest.fixture
+def guest_cluster(create_cluster, image_directory):
+    """A cluster whose volume `guest` is bootable."""
+    image = image_directory / "guest.raw"
     cluster = create_cluster()
     cluster.create_volume("guest", "1G")
     run_tool("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, cluster.get_uri("guest"))
     image.unlink()
+    return cluster
 
+
+def test_qemu_survives_zone_outages_and_gateway_restarts(guest_cluster, scratch_directory):
+    disk_options = get_reconnecting_options(guest_cluster.socket, "guest")
     console_path = scratch_directory / "console.log"
     with console_path.open("w") as console, start_tool(
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-display", "none", "-nic", "none",
             "-monitor", "none", "-serial", "stdio", "-no-reboot",
-            "-blockdev", get_reconnecting_options(cluster.socket, "guest") + ",node-name=disk",
+            "-blockdev", f"{disk_options},node-name=disk",
             "-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report",
             stdin=subprocess.PIPE, stdout=console) as qemu:
         guest = Guest(qemu, console_path)
-        inject_faults(cluster, guest)
-        qemu.communicate("stop\n", timeout=300)
-        assert "workload passed" in guest.read_console(), guest.read_console()[-4000:]
+        inject_zone_outages(guest_cluster, guest)
+        restart_gateway(guest_cluster, guest)
+        guest.stop_workload()
+    check_file_system(guest_cluster, scratch_directory)
 
-    run_tool("nbdcopy", cluster.get_uri("guest"), image)
-    check_file_system(image, scratch_directory)
+
+def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, scratch_directory):
+    root = scratch_directory / "libvirt"
+    (root / "etc").mkdir(parents=True)
+    (root / "etc/qemu.conf").write_text('stdio_handler = "file"\n')
+    console_socket = scratch_directory / "console.sock"
+    (root / "guest.xml").write_text(
+        LIBVIRT_DOMAIN.format(socket=guest_cluster.socket, console_socket=console_socket))
+    # The embedded driver needs no daemon. As root, it would need the user libvirt-qemu.
+    virsh = ("unshare", "--map-user=1", "--map-group=1",
+             "virsh", "--connect", f"qemu:///embed?root={root}")
+
+    def is_paused():
+        return "paused" in run_tool(*virsh, "domstate", "guest")
+
+    def try_resume_guest():
+        run_tool(*virsh, "resume", "guest")
+        time.sleep(2)
+        return not is_paused()
+
+    # QEMU reconnects in the background, so the first retried request can pause the guest again.
+    def resume_guest():
+        wait_until(is_paused, "the guest pauses")
+        wait_until(try_resume_guest, "the guest keeps running")
+
+    run_tool(*virsh, "create", "--validate", root / "guest.xml")
+    console_path = scratch_directory / "console.log"
+    try:
+        with console_path.open("w") as console, start_tool(
+                "socat", "-t", "300", "-", f"UNIX-CONNECT:{console_socket},shut-none",
+                stdin=subprocess.PIPE, stdout=console) as relay:
+            guest = Guest(relay, console_path)
+            inject_zone_outages(guest_cluster, guest)
+            restart_gateway(guest_cluster, guest, resume_guest)
+            guest.stop_workload()
+    finally:
+        subprocess.run([*virsh, "destroy", "guest"], capture_output=True)
+    check_file_system(guest_cluster, scratch_directory)
