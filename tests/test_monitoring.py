@@ -18,12 +18,12 @@ def fetch_text(address, path):
         return response.read().decode()
 
 
-def render_page(url, profile_directory):
+def render_page(url, profile_directory, virtual_milliseconds=2500):
     """Returns the document after Chromium has run the page's scripts."""
     command = ["chromium", "--headless", "--no-sandbox", "--no-proxy-server",
                "--disable-background-networking", "--disable-component-update",
-               f"--user-data-dir={profile_directory}", "--virtual-time-budget=2500", "--dump-dom",
-               url]
+               f"--user-data-dir={profile_directory}", "--dump-dom",
+               f"--virtual-time-budget={virtual_milliseconds}", url]
     return subprocess.run(command, check=True, capture_output=True, text=True, timeout=120).stdout
 
 
@@ -69,3 +69,10 @@ def test_dashboard_shows_a_zone_outage(cluster, scratch_directory):
         assert len(re.findall(r'title="server-\d+: down', page)) == 2
         assert status["reasons"][0]["reason"] in page
         assert "://" not in page
+
+
+def test_dashboard_without_a_leader_says_that_it_is_outdated(cluster, scratch_directory):
+    address = cluster.get_processes()["controller-1"]["dashboard_address"]
+    cluster.kill("etcd-2", "etcd-3")
+    page = render_page(f"http://{address}/", scratch_directory, virtual_milliseconds=8000)
+    assert "Outdated: this controller hears no leader" in page

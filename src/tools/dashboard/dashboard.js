@@ -5,11 +5,14 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const HISTORY_MS = 10 * 60 * 1000;
+// An idle leader appends a record every 100 ms.
+const MAX_LOG_SILENCE_MS = 3000;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
 const samples = [];
 const collator = new Intl.Collator("en", { numeric: true });
 let renderedFleet = "";
+let lastLogChange = { index: null, time: 0 };
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -59,6 +62,13 @@ function renderVerdict(className, text) {
   document.title = `Buddy: ${text}`;
 }
 
+// A controller that is cut off would report the rest of the cluster as down.
+function isOutdated({ control }) {
+  const time = performance.now();
+  if (control.log_index !== lastLogChange.index) lastLogChange = { index: control.log_index, time };
+  return time - lastLogChange.time > MAX_LOG_SILENCE_MS;
+}
+
 function renderHeader(status) {
   const { volumes, fleet, control } = status;
   const absentCount = fleet.server_count - fleet.up_server_count;
@@ -78,7 +88,8 @@ function formatTimeToHeal(status) {
 }
 
 function renderFigures(status) {
-  const { volumes, fleet, traffic, recopy } = status;
+  const { volumes, fleet, traffic, recopy, control } = status;
+  const getLeaderDetail = (text) => (control.append_count > 0 ? text : "shown by the leader");
   const createFigure = (label, value, detail, className = "") =>
     createElement("div", "panel", createElement("h2", "", label),
       createElement("div", `value ${className}`, value), createElement("div", "muted", detail));
@@ -93,10 +104,10 @@ function renderFigures(status) {
       fleet.up_server_count < fleet.server_count ? "warning" : ""),
     createFigure("Write p99",
       traffic.writes_per_second > 0 ? formatDuration(traffic.write_p99_seconds) : "–",
-      `${formatCount(traffic.writes_per_second)} writes/s`),
+      getLeaderDetail(`${formatCount(traffic.writes_per_second)} writes/s`)),
     createFigure("Time to heal", formatTimeToHeal(status),
-      recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
-        : "no re-copy is running"));
+      getLeaderDetail(recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
+        : "no re-copy is running")));
 }
 
 function createChart(title, key, formatValue) {
@@ -152,7 +163,7 @@ function renderBudgets({ budget, recopy }) {
     return [scope, busiest.name, bar, formatRate(busiest.used_bytes_per_second),
       limit === 0 ? createElement("span", "warning", "paused") : formatRate(limit)];
   });
-  replaceContent("budgets", createTable(["Scope", "Busiest", "", "Used", "Budget"], rows),
+  replaceContent("budgets", createTable(["Scope", "Busiest", "", "Last 5 s", "Budget"], rows),
     createElement("div", "muted",
       `${formatCount(recopy.running_fill_count)} running, ` +
       `${formatCount(recopy.queued_fill_count)} queued. In total ` +
@@ -211,7 +222,9 @@ async function refreshPage() {
     renderReasons(status);
     renderBudgets(status);
     renderFleet(status, servers);
-    document.body.classList.remove("stale");
+    const isStale = isOutdated(status);
+    if (isStale) renderVerdict("bad", "Outdated: this controller hears no leader. Try another one");
+    document.body.classList.toggle("stale", isStale);
   } catch (error) {
     renderVerdict("bad", `No answer from this controller (${error.message})`);
     document.body.classList.add("stale");
