@@ -83,7 +83,7 @@ def test_unusable_cluster_gets_a_clear_error(cluster, create_cluster):
     (["status", "--config", "/nonexistent/cluster.toml"], "/nonexistent/cluster.toml"),
     (["volume", "create", "disk"], "--size"),
     (["volume", "create", "disk", "--size", "1Q"], "'1Q'"),
-    (["volume", "shrink"], "shrink"),
+    (["volume", "shrink", "disk"], "unknown command 'shrink'"),
     (["budget", "set", "--server", "fast"], "'fast'"),
 ])
 def test_usage_error_is_one_line(arguments, expected_text):

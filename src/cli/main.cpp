@@ -83,6 +83,13 @@ CLI::App& find_selected_parser(CLI::App& parser, std::string& full_name) {
   return find_selected_parser(*selected.front(), full_name);
 }
 
+std::string describe_parse_error(CLI::App& parser, const CLI::ParseError& error) {
+  const std::vector<std::string> extras = parser.remaining();
+  const bool is_group = !parser.get_subcommands({}).empty();
+  if (!is_group || extras.empty() || extras.front().starts_with('-')) return error.what();
+  return fmt::format("unknown command '{}'", extras.front());
+}
+
 int run_program(int argument_count, char** arguments) {
   CLI::App root("Buddy, a network block store that keeps each volume on two servers", "buddy");
   root.set_version_flag("--version", "buddy " BUDDY_VERSION);
@@ -98,8 +105,8 @@ int run_program(int argument_count, char** arguments) {
   } catch (const CLI::Success& success) {
     return root.exit(success);
   } catch (const CLI::ParseError& error) {
-    find_selected_parser(root, full_name);
-    fmt::print(stderr, "error: {} (see `{} --help`)\n", error.what(), full_name);
+    const std::string message = describe_parse_error(find_selected_parser(root, full_name), error);
+    fmt::print(stderr, "error: {} (see `{} --help`)\n", message, full_name);
     return kUsageExitStatus;
   }
 
