@@ -1,6 +1,7 @@
 """Boots Linux from a volume, and runs a file-system workload through outages. See docs/nbd.md."""
 
 import itertools
+import re
 import subprocess
 import time
 
@@ -65,7 +66,9 @@ class Guest:
         print(f"{description}: {max(times) - start_count} rounds, the longest {longest:.1f} s")
 
     def stop_workload(self):
-        self.process.communicate("stop\n", timeout=300)
+        print("stop", file=self.process.stdin, flush=True)
+        wait_until(lambda: re.search("Power down|Kernel panic", self.read_console()),
+                   "the guest ends", 300)
         assert "workload passed" in self.read_console(), self.read_console()[-4000:]
 
 
@@ -129,16 +132,26 @@ def test_qemu_survives_zone_outages_and_gateway_restarts(guest_cluster, scratch_
     check_file_system(guest_cluster, scratch_directory)
 
 
-def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, scratch_directory):
-    root = scratch_directory / "libvirt"
-    (root / "etc").mkdir(parents=True)
-    (root / "etc/qemu.conf").write_text('stdio_handler = "file"\n')
+@pytest.fixture
+def virsh(scratch_directory):
+    """The command that controls a private libvirt daemon."""
+    directory = scratch_directory / "libvirt"
+    directory.mkdir()
+    (directory / "qemu.conf").write_text('stdio_handler = "file"\n')
+    variables = [f"XDG_{name}={scratch_directory}"
+                 for name in ("CONFIG_HOME", "CACHE_HOME", "RUNTIME_DIR")]
+    # As root, it would be the system's daemon.
+    with start_tool("unshare", "--map-user=1", "--map-group=1", "env", *variables,
+                    "/usr/sbin/libvirtd"):
+        wait_until((directory / "libvirt-sock").exists, "libvirtd listens")
+        yield ("virsh", "--connect", f"qemu+unix:///session?socket={directory}/libvirt-sock")
+
+
+def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, virsh, scratch_directory):
     console_socket = scratch_directory / "console.sock"
-    (root / "guest.xml").write_text(
+    domain_path = scratch_directory / "guest.xml"
+    domain_path.write_text(
         LIBVIRT_DOMAIN.format(socket=guest_cluster.socket, console_socket=console_socket))
-    # The embedded driver needs no daemon. As root, it would need the user libvirt-qemu.
-    virsh = ("unshare", "--map-user=1", "--map-group=1",
-             "virsh", "--connect", f"qemu:///embed?root={root}")
 
     def is_paused():
         return "paused" in run_tool(*virsh, "domstate", "guest")
@@ -153,11 +166,11 @@ def test_libvirt_guest_is_resumed_after_gateway_restarts(guest_cluster, scratch_
         wait_until(is_paused, "the guest pauses")
         wait_until(try_resume_guest, "the guest keeps running")
 
-    run_tool(*virsh, "create", "--validate", root / "guest.xml")
+    run_tool(*virsh, "create", "--validate", domain_path)
     console_path = scratch_directory / "console.log"
     try:
         with console_path.open("w") as console, start_tool(
-                "socat", "-t", "300", "-", f"UNIX-CONNECT:{console_socket},shut-none",
+                "socat", "-", f"UNIX-CONNECT:{console_socket}",
                 stdin=subprocess.PIPE, stdout=console) as relay:
             guest = Guest(relay, console_path)
             inject_zone_outages(guest_cluster, guest)
