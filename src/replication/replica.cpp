@@ -310,9 +310,11 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
   if (buddy_ && view_.is_buddy_complete && !view_.is_primary_complete) {
     return proto::REASON_BECOME_COMPLETE_PRIMARY;
   }
-  const bool is_slow_beside_hung = host_.get_condition() == proto::CONDITION_SLOW_DISK &&
-                                   partner_link_->get_condition() == proto::CONDITION_HUNG_DISK;
-  if (!is_self_healthy && !is_slow_beside_hung) return std::nullopt;
+  const bool is_partner_blocking = partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
+                                   partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
+  const bool is_slow_beside_blocking =
+      host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;
+  if (!is_self_healthy && !is_slow_beside_blocking) return std::nullopt;
   if (!is_partner_healthy) return proto::REASON_REPLACE_PARTNER;
   if (buddy_ && view_.is_buddy_complete && now < handover_end_) {
     return proto::REASON_CLIENT_HANDOVER;

@@ -205,6 +205,23 @@ TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
   EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
 }
 
+// Seed 30333348.
+TEST_F(RegressionTest, RecentlySlowPrimaryReplacesFullBuddy) {
+  start_cluster();
+  isolate_from_controllers(*old_buddy);
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {});
+  set_disk_conditions(*old_buddy, {.is_full = true});
+  const Duration start_time = cluster->get_world().get_time();
+  for (int count = 0; count < 64 && is_member(*old_buddy); ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+  }
+  EXPECT_FALSE(is_member(*old_buddy));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3s);
+}
+
 TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   start_cluster(make_options(900, /*server_count=*/3));
   set_disk_conditions(*old_buddy, {.is_hung = true});
