@@ -71,9 +71,9 @@ Result<ByteSpan> decode_envelope(ByteSpan bytes, Magic magic, uint64_t seed) {
   if (envelope.checksum != compute_envelope_checksum(encoded, seed)) {
     return make_error(ErrorCode::kDamaged, "checksum mismatch");
   }
-  if (envelope.version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version {}, expected {}",
-                      envelope.version, kFormatVersion);
+  if (envelope.version < kMinFormatVersion || envelope.version > kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "format version {}, expected {} to {}",
+                      envelope.version, kMinFormatVersion, kFormatVersion);
   }
   return payload.first(envelope.payload_bytes);
 }

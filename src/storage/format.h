@@ -13,7 +13,11 @@
 namespace buddy::storage {
 
 // Covers every structure in this file, including the index pages, which have no header.
-inline constexpr uint32_t kFormatVersion = 1;
+// A new operation code needs a new version too: a program that does not know the code takes it for
+// damage, whereas it refuses an unknown version in the superblock, which every opening rewrites.
+inline constexpr uint32_t kFormatVersion = 2;
+// Version 1 differs only in lacking kSetCopyRecord and kAppendCopyRecord.
+inline constexpr uint32_t kMinFormatVersion = 1;
 
 // A block's index in the file. Segment 0 holds only the superblocks.
 using Location = uint64_t;
@@ -176,7 +180,7 @@ struct Superblock {
 };
 
 Buffer encode_superblock(const Superblock& superblock);
-// Fails with kNotFound for a block of zeros, kFailedPrecondition for another format version, and
+// Fails with kNotFound for a block of zeros, kFailedPrecondition for an unknown format version, and
 // kDamaged otherwise.
 Result<Superblock> decode_superblock(ByteSpan block);
 
