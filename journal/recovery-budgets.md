@@ -116,3 +116,39 @@ to 5 GB and 400 writes/s, so that it ends within the run; seeds 1 to 3. An even 
 The weight is 4, because 16 is no better within the spread of the seeds. With equal sizes, the busiest
 partner holds 11 volumes where the mean is 10, against 13 to 18 before. The rest of the gap to 265 s was not
 traced. Full copies and moves still choose by load and noise.
+
+## Moving back before admission
+
+A volume kept its temporary buddy until its replay was admitted. The smallest replay goes first, so the
+busiest volumes waited longest, and everything that they wrote meanwhile had to be replayed too. A volume with
+at least 1 MiB to replay now moves back at once, using at most half of the directives (`991300f`). Every
+write still has two copies, because the temporary buddy is retained. Smaller replays wait for their batch.
+
+| one run each | replayed / changed bytes | time to heal | volume-hours without two complete copies |
+| --- | --- | --- | --- |
+| `fast_writers.toml --scale-percent 3` | 1.14 -> 1.00 | 484 -> 417 s | 534 -> 533 |
+| `comparison.toml` | 1.03 -> 1.01 | 76 -> 74 s | 518 -> 525 |
+| `headroom.toml --outage 1m --run-time 4m` | 1.57 -> 1.57 | 71 -> 71 s | 12,880 -> 12,890 |
+
+- The exposure can rise a little. The likely cause: a large replay of an admitted batch now starts before the
+  small ones have moved back, and they queue behind it.
+- The last row gains nothing. Half a million mostly small replays probably use all 250 plans of each tick, and
+  early returns get only what admission leaves. Giving them their own share was not tried.
+- No schedule of `buddy simulate` is known to reach the threshold, so 3,000 were run with it set to 0. All passed.
+
+## Repeated at `991300f`
+
+The comparisons at the top of this page, with the same commands:
+
+| scope | feedback | worst p99, affected / others | false suspicions | busiest link / budget | time to heal |
+| --- | --- | --- | --- | --- | --- |
+| server only | off | 1,110 / 4.0 ms | 766 | 2.54 | 41 s |
+| server only | on | 579 / 3.6 ms | 38 | 2.16 | 47 s |
+| server, rack, zone | off or on | 3.1 / 2.8 ms | 0 | 0.99 | 74 s |
+
+| partners | 4 | 8 | 16 | 32 | 64 |
+| --- | --- | --- | --- | --- | --- |
+| estimated time to replace a server | 30 h | 15 h | 8.9 h | 7.1 h | 4.4 h |
+
+The conclusions hold. The heals are longer because this random sequence changes 9% more bytes. Even bytes per
+partner cut the replacement with 16 partners from 15 h to 8.9 h, where 7.4 h is the limit.

@@ -45,6 +45,16 @@ simulation slow.
   reconfigurations, against 7,627 with replay. By the end 4,377 of the 4,500 volumes were degraded. Latency
   feedback, which was on, did not help: its floor is 10% of the lease, and the lease has no limit.
 
+Repeated at `991300f`, after batched admission, probing feedback and early returns, the ranking is the same:
+
+| policy | outage | longest stall | worst p99 | bytes copied | time to two complete copies |
+| --- | --- | --- | --- | --- | --- |
+| wait | 10 s, 2 min | 10 s, 120 s | 2.4 ms | 0 | 1 s |
+| replay | 10 s, 2, 10, 45 min | 0.71 s | 2.6 to 3.1 ms | 0.51, 4.4, 20.5, 84 GB | 8, 21, 74, 285 s |
+| budgeted full copy | the same | 0.71 s | 4.4 ms | 88, 194, 477, 1,928 GB | 16 days (estimate) |
+| unbudgeted full copy | 10 s, 10 min | 14 s, 19 s | 9.6 s, 9.9 s | 1,671, 11,282 GB | not in the run |
+| replay | permanent | 0.71 s | 4.4 ms | 1,043 GB | 1 h + 16 days (estimate) |
+
 ## The default waits
 
 Starting full copies early buys almost nothing in a mass outage. After an hour they would have finished
@@ -52,7 +62,7 @@ Starting full copies early buys almost nothing in a mass outage. After an hour t
 for that hour. So the outage wait could be longer than an hour at little cost. It stays at an hour
 because a lost rack also counts as a mass outage, and its copies should take about a day, not 16.
 
-One server takes about 15 hours (`journal/recovery-budgets.md`), so 15 minutes adds under 2% to its
+One server takes about 9 hours (`journal/recovery-budgets.md`), so 15 minutes adds under 3% to its
 exposure, and covers a reboot or an upgrade. Neither wait is a cliff: a server that returns just after it
 still gets the replay, because the cheaper path wins.
 
