@@ -336,6 +336,22 @@ TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }
 
+// Seed 30421096 of the simulator: two volumes displaced each other for ever.
+TEST_F(PlannerTest, UnfinishedMoveDoesNotDisplaceAnotherVolumeFromItsTarget) {
+  const Volume& other = add_volume(kC, kE);
+  for (const DiskId disk : all_disks) {
+    state.disks[disk].capacity_bytes = 12 * kVolumeBytes;
+    state.disks[disk].reserved_bytes = (disk == kB ? 3 : 1) * kVolumeBytes;
+  }
+  run_for(31s);
+  commit_directive(kA, kB, 100);
+  expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  state.disks[kC].reserved_bytes += kVolumeBytes;
+  run_for(10s);
+  EXPECT_FALSE(directives.contains(other.id));
+  EXPECT_EQ(other.copies.size(), 2U);
+}
+
 TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
   volume_.preferred_zone = state.disks[kB].server->zone;
   run_for(31s);

@@ -17,6 +17,11 @@ constexpr double kUtilizationThreshold = 0.1;
 // Roles swap only if the members' numbers of primaries, beyond half their copies, differ by more.
 constexpr int64_t kPrimaryThreshold = 4;
 
+double compute_utilization(const Disk& disk, int64_t added_bytes) {
+  return (static_cast<double>(disk.reserved_bytes) + static_cast<double>(added_bytes)) /
+         static_cast<double>(std::max<uint64_t>(disk.capacity_bytes, 1));
+}
+
 }  // namespace
 
 Rebalancer::Rebalancer(RecoveryContext& context, const AvailabilityTracker& disks,
@@ -55,11 +60,10 @@ void Rebalancer::start_move(const Volume& volume, Move move) {
   on_move_started_(volume.id);
 }
 
-// The target's share counts twice once it is reserved, which only errs towards moving less.
 void Rebalancer::add_pending_change(const ActiveMove& active, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(active.size_bytes);
-  pending_changes_[active.move.from].bytes -= bytes;
-  pending_changes_[active.move.to].bytes += bytes;
+  pending_changes_[active.move.from].outgoing_bytes += bytes;
+  pending_changes_[active.move.to].incoming_bytes += bytes;
   pending_changes_[active.move.to].incoming_count += sign;
 }
 
@@ -77,11 +81,16 @@ bool Rebalancer::can_receive(DiskId disk) const {
          (pending == pending_changes_.end() || pending->second.incoming_count < kMaxIncomingMoves);
 }
 
-double Rebalancer::get_utilization(const Disk& disk, int64_t added_bytes) const {
+double Rebalancer::get_min_utilization(const Disk& disk, int64_t removed_bytes) const {
   const auto pending = pending_changes_.find(disk.id);
-  if (pending != pending_changes_.end()) added_bytes += pending->second.bytes;
-  return (static_cast<double>(disk.reserved_bytes) + static_cast<double>(added_bytes)) /
-         static_cast<double>(std::max<uint64_t>(disk.capacity_bytes, 1));
+  if (pending != pending_changes_.end()) removed_bytes += pending->second.outgoing_bytes;
+  return compute_utilization(disk, -removed_bytes);
+}
+
+double Rebalancer::get_max_utilization(const Disk& disk, int64_t added_bytes) const {
+  const auto pending = pending_changes_.find(disk.id);
+  if (pending != pending_changes_.end()) added_bytes += pending->second.incoming_bytes;
+  return compute_utilization(disk, added_bytes);
 }
 
 void Rebalancer::examine_volumes() {
@@ -136,14 +145,14 @@ bool Rebalancer::should_swap_roles(const Volume& volume,
 // Looks for a volume for the next disk that is much emptier than the fullest.
 void Rebalancer::examine_disks() {
   const std::vector<const Disk*>& disks = context_.get_state().disks_by_index;
-  double max_utilization = 0;
+  double highest_utilization = 0;
   for (const Disk* disk : disks) {
     if (!disks_.get_availability(disk->id).accepts_copies) continue;
-    max_utilization = std::max(max_utilization, get_utilization(*disk));
+    highest_utilization = std::max(highest_utilization, get_min_utilization(*disk));
   }
   for (size_t count = 0; count < disks.size(); ++count) {
     const Disk& disk = *disks[next_disk_index_++ % disks.size()];
-    if (get_utilization(disk) + kUtilizationThreshold >= max_utilization) continue;
+    if (get_max_utilization(disk) + kUtilizationThreshold >= highest_utilization) continue;
     if (!can_receive(disk.id)) continue;
     move_volume_to(disk);
     return;
@@ -155,7 +164,7 @@ void Rebalancer::examine_disks() {
 void Rebalancer::move_volume_to(const Disk& target) {
   const ClusterState& state = context_.get_state();
   const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id);
-  double best_utilization = get_utilization(target) + kUtilizationThreshold;
+  double best_utilization = get_max_utilization(target) + kUtilizationThreshold;
   const Volume* best_volume = nullptr;
   DiskId best_outgoing_disk{};
   for (const DiskId partner_id : context_.get_partners(target.id)) {
@@ -165,11 +174,11 @@ void Rebalancer::move_volume_to(const Disk& target) {
       const Volume& volume = *state.volumes.find(volume_id);
       if (!volume.is_member(partner_id) || volume.size_bytes > reservable_bytes) continue;
       const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
-      const double utilization = get_utilization(outgoing_disk);
+      const double utilization = get_min_utilization(outgoing_disk);
       if (utilization <= best_utilization || !is_movable(volume)) continue;
 
       const auto size_bytes = static_cast<int64_t>(volume.size_bytes);
-      if (get_utilization(outgoing_disk, -size_bytes) < get_utilization(target, size_bytes))
+      if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
         continue;
       const auto get_separation = [&](const Disk& disk) {
         return std::pair(disk.server->zone_index != partner.server->zone_index,

@@ -33,13 +33,17 @@ class Rebalancer {
 
   // What the active moves will change on a disk.
   struct PendingChange {
-    int64_t bytes = 0;
+    int64_t incoming_bytes = 0;
+    int64_t outgoing_bytes = 0;
     int64_t incoming_count = 0;
   };
 
   bool is_movable(const Volume& volume) const;
   bool can_receive(DiskId disk) const;
-  double get_utilization(const Disk& disk, int64_t added_bytes = 0) const;
+  // Bounds of the reserved share after the active moves, each of which may or may not be reflected
+  // in the reservations yet. A source is judged by the lower bound and a target by the upper one.
+  double get_min_utilization(const Disk& disk, int64_t removed_bytes = 0) const;
+  double get_max_utilization(const Disk& disk, int64_t added_bytes = 0) const;
   void start_move(const Volume& volume, Move move);
   void add_pending_change(const ActiveMove& active, int64_t sign);
   void examine_volumes();
