@@ -18,6 +18,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
       is_restarted_(is_restarted),
+      is_last_resort_(grant.is_other_member() &&
+                      link_->get_condition() == proto::CONDITION_HUNG_DISK),
       deadline_(host.get_runtime().get_time() + kPrepareTimeout) {
   Store& store = host_.get_store();
   store.record_promise(volume_, get_epoch(), link_->get_peer());
@@ -41,9 +43,8 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 void Proposal::advance(MonotonicTime lease_end) {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
-    const bool is_replacement_hung =
-        !grant_.is_other_member() && link_->get_condition() == proto::CONDITION_HUNG_DISK;
-    if (!link_->is_reachable() || is_replacement_hung || now >= deadline_) {
+    const bool is_hung = link_->get_condition() == proto::CONDITION_HUNG_DISK && !is_last_resort_;
+    if (!link_->is_reachable() || is_hung || now >= deadline_) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
       send_prepare();

@@ -45,6 +45,8 @@ class Proposal {
   const VolumeId volume_;
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
+  // The other member was granted although its disk was already hung, so it is awaited.
+  const bool is_last_resort_;
   Step step_ = Step::kPreparing;
   StorePosition promise_position_ = 0;
   StorePosition candidate_position_ = 0;
