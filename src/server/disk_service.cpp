@@ -65,10 +65,7 @@ void DiskService::accept_stream(std::unique_ptr<Stream> stream) {
 }
 
 void DiskService::accept_fill_stream(std::unique_ptr<Stream> stream) {
-  if (!fill_receiver_.is_gate_open()) return;
-  // After a pause, the handshake would otherwise continue before the gate is updated.
-  stream->set_send_deadline(fill_receiver_.get_gate_expiry());
-  fill_acceptor_.accept(std::move(stream));
+  if (fill_receiver_.is_gate_open()) fill_acceptor_.accept(std::move(stream));
 }
 
 void DiskService::start_handover() {

@@ -11,8 +11,6 @@ class FillPortGate {
  public:
   bool is_open(MonotonicTime now) const { return is_open_ && now <= expiry_; }
 
-  MonotonicTime get_expiry() const { return expiry_; }
-
   // Call every kHeartbeatInterval, and when the settings arrive. After a pause of the process
   // `is_budget_available` may be outdated, so the gate stays closed until the next call.
   void update(bool is_budget_available, MonotonicTime now) {

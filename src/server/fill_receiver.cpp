@@ -128,10 +128,7 @@ class FillReceiver::Source final : private Connection::Handler {
   void send_reply(Reply& reply) {
     if (!owner_.is_gate_open()) close_connection();
     reply.header.backoff_percent = std::lround(100 * (1 - owner_.feedback_.get_share()));
-    if (connection_) {
-      connection_->get_channel().set_send_deadline(owner_.get_gate_expiry());
-      connection_->get_channel().send(reply.header);
-    }
+    if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
     result.set_volume(to_integer(reply.header.volume));

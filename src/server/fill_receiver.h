@@ -23,7 +23,6 @@ class FillReceiver {
   // See FillPortGate. Closes every channel if the gate is closed.
   void update_gate(bool is_budget_available);
   bool is_gate_open() const { return gate_.is_open(host_.get_runtime().get_time()); }
-  MonotonicTime get_gate_expiry() const { return gate_.get_expiry(); }
   // Call about once a second. Returns whether data has arrived since the previous call.
   bool maintain();
 

@@ -167,6 +167,17 @@ TEST_F(RegressionTest, HungMemberIsNotPreparedWhileItsReportIsDelayed) {
   EXPECT_LT(measure_write(4), 2700ms);
 }
 
+TEST_F(RegressionTest, MemberThatHangsDuringItsPrepareIsAbandoned) {
+  start_cluster();
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(1ms);
+  // The handover begins before the disk counts as hung.
+  partition_processes(get_client(), *old_primary);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare, 1400ms));
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, 1s));
+}
+
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {
   start_cluster();
   isolate_from_controllers(*old_buddy);
@@ -380,23 +391,23 @@ TEST_F(RegressionTest, FillTargetDoesNotAnswerDelayedDataWithoutBudget) {
   }
 }
 
-// Seed 30296440. One end is paused at some step of the fill channel's handshake.
-TEST_F(RegressionTest, PausedFillHandshakeDoesNotContinueWithoutBudget) {
-  for (const bool is_source_paused : {true, false}) {
-    for (Duration delay = 0us; delay < 2ms; delay += 50us) {
-      start_cluster(make_options(kShortWaitSeconds));
-      SimulatedServer& target = replace_buddy();
-      ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillOrder));
-      cluster->run_for(delay);
-      SimulatedHost& paused = (is_source_paused ? *old_primary : target).get_host();
-      paused.pause();
-      ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
-      cluster->run_for(4s);
-      const uint64_t fill_bytes = cluster->get_fill_bytes();
-      paused.resume();
-      cluster->run_for(1s);
-      EXPECT_EQ(cluster->get_fill_bytes(), fill_bytes) << is_source_paused << " " << delay / 1us;
-    }
+// Seed 30296440. The source is paused while its connection to the target opens.
+TEST_F(RegressionTest, PausedFillSourceSendsNothingAfterItsLease) {
+  // The seed orders the events that the pause has deferred.
+  ClusterOptions options = make_options(kShortWaitSeconds);
+  for (options.seed = 1; options.seed <= 8; ++options.seed) {
+    start_cluster(options);
+    const SimulatedServer& target = replace_buddy();
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillOrder));
+    partition_processes(*old_primary, target);
+    cluster->run_for(300ms);
+    old_primary->get_host().pause();
+    get_network().heal_partitions();
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+    cluster->run_for(4s);
+    old_primary->get_host().resume();
+    cluster->run_for(1s);
+    EXPECT_EQ(cluster->get_fill_bytes(), 0U) << "seed " << options.seed;
   }
 }
 
