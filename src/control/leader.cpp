@@ -1,9 +1,8 @@
 #include "control/leader.h"
 
-#include "control/recovery/budget_allocator.h"
-
 #include "common/log.h"
 #include "control/prefetch.h"
+#include "control/recovery/budget_allocator.h"
 
 namespace buddy {
 namespace {
@@ -28,7 +27,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       copies_(context_, sessions_, placement_, reconfigurator_, routes_),
       creator_(context_, placement_),
       confirmer_(context_, sessions_, creator_),
-      admin_(context_, placement_, registrar_, creator_, confirmer_, queries),
+      change_writer_(context_, placement_, registrar_, creator_, confirmer_),
+      admin_(context_, change_writer_, creator_, queries),
       traffic_(runtime.get_time()),
       planner_(create_recovery_planner(copies_)),
       query_sources_{context_, traffic_, *planner_},

@@ -46,6 +46,7 @@ class Leader {
   CopyOperations copies_;
   VolumeCreator creator_;
   VolumeConfirmer confirmer_;
+  ChangeWriter change_writer_;
   AdminService admin_;
   FleetStatistics traffic_;
   std::unique_ptr<RecoveryPlanner> planner_;

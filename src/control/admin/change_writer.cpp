@@ -1,0 +1,133 @@
+#include "control/admin/change_writer.h"
+
+#include "common/log.h"
+#include "common/quantities.h"
+#include "control/admin/query_service.h"
+#include "control/admin/request_ticket.h"
+#include "control/last_copy_check.h"
+#include "control/settings.h"
+#include "control/validation.h"
+
+namespace buddy {
+namespace {
+
+using Request = proto::AdminRequest;
+
+proto::LogEntry make_entry(const Request& request) {
+  proto::LogEntry entry;
+  *entry.mutable_request() = make_request_record(request);
+  return entry;
+}
+
+}  // namespace
+
+Result<> ChangeWriter::queue_change(const Request& request) {
+  if (request.has_create_volumes()) {
+    return creator_.create_volumes(make_request_record(request), request.create_volumes());
+  }
+  if (request.has_resize_volume()) return resize_volume(request);
+  if (request.has_set_volume_limits()) return set_volume_limits(request);
+  if (request.has_delete_volume()) return delete_volume(request);
+  if (request.has_confirm_volume()) {
+    return find_volume(context_.state, request.confirm_volume().name())
+        .and_then([&](const Volume* volume) {
+          return confirmer_.confirm_volume(*volume, request.confirm_volume().is_forced());
+        });
+  }
+  if (request.has_set_server_mode()) return set_server_mode(request);
+  return update_settings(request);
+}
+
+Result<> ChangeWriter::resize_volume(const Request& request) {
+  const Result<const Volume*> found = find_volume(context_.state, request.resize_volume().name());
+  RETURN_IF_ERROR(found);
+  const Volume& volume = **found;
+  const uint64_t size_bytes = request.resize_volume().size_bytes();
+  RETURN_IF_ERROR(validate_volume_size(size_bytes));
+  if (size_bytes < volume.size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "volume '{}' cannot shrink from {} to {} bytes",
+                      volume.name, volume.size_bytes, size_bytes);
+  }
+  const uint64_t growth_bytes = size_bytes - volume.size_bytes;
+  for (const Copy& copy : volume.copies) {
+    const Disk& disk = context_.get_disk(copy.disk);
+    const uint64_t free_bytes = placement_.get_reservable_bytes(disk);
+    if (!copy.is_reserved || free_bytes >= growth_bytes) continue;
+    return make_error(ErrorCode::kNoSpace,
+                      "no space to grow volume '{}' by {}: server {} has {} free", volume.name,
+                      format_size(growth_bytes), disk.server->name, format_size(free_bytes));
+  }
+  proto::LogEntry entry = make_entry(request);
+  entry.mutable_change_volume()->set_volume(to_integer(volume.id));
+  entry.mutable_change_volume()->set_size_bytes(size_bytes);
+  context_.add_volume_entry(volume.id, std::move(entry));
+  for (const Copy& copy : volume.copies) {
+    if (copy.is_reserved) placement_.hold_space(context_.get_disk(copy.disk), growth_bytes);
+  }
+  return {};
+}
+
+Result<> ChangeWriter::set_volume_limits(const Request& request) {
+  const proto::SetVolumeLimits& limits = request.set_volume_limits();
+  const Result<const Volume*> volume = find_volume(context_.state, limits.name());
+  RETURN_IF_ERROR(volume);
+  RETURN_IF_ERROR(
+      validate_volume_limits(limits.max_operations_per_second(), limits.max_bytes_per_second()));
+  proto::LogEntry entry = make_entry(request);
+  proto::VolumeChange& change = *entry.mutable_change_volume();
+  change.set_volume(to_integer((*volume)->id));
+  if (limits.has_max_operations_per_second()) {
+    change.set_max_operations_per_second(limits.max_operations_per_second());
+  }
+  if (limits.has_max_bytes_per_second()) {
+    change.set_max_bytes_per_second(limits.max_bytes_per_second());
+  }
+  context_.add_volume_entry((*volume)->id, std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::delete_volume(const Request& request) {
+  return find_volume(context_.state, request.delete_volume().name()).map([&](const Volume* volume) {
+    log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
+    proto::LogEntry entry = make_entry(request);
+    entry.set_delete_volume(to_integer(volume->id));
+    context_.add_volume_entry(volume->id, std::move(entry));
+  });
+}
+
+Result<> ChangeWriter::set_server_mode(const Request& request) {
+  const proto::SetServerMode& change = request.set_server_mode();
+  const Result<const ServerRecord*> found = find_server(context_.state, change.name());
+  RETURN_IF_ERROR(found);
+  const ServerRecord& server = **found;
+  if (!proto::ServerMode_IsValid(change.mode())) {
+    return make_error(ErrorCode::kInvalidArgument, "server mode {} is unknown",
+                      static_cast<int>(change.mode()));
+  }
+  if (server.mode == proto::MODE_REMOVED && change.mode() != proto::MODE_ACTIVE &&
+      change.mode() != proto::MODE_REMOVED) {
+    return make_error(ErrorCode::kFailedPrecondition, "server {} has been removed", server.name);
+  }
+  if (change.mode() == proto::MODE_REMOVED && !change.is_forced()) {
+    RETURN_IF_ERROR(check_no_last_copy(
+        context_, server, server.disks,
+        "drain it or wait for their other copies, or force the removal to give them up"));
+  }
+  log_event(LogLevel::kInfo, "server_mode_changed", "server={} mode={} is_forced={}", server.name,
+            proto::ServerMode_Name(change.mode()), change.is_forced());
+  registrar_.set_server_mode(server, change.mode(), make_entry(request));
+  return {};
+}
+
+Result<> ChangeWriter::update_settings(const Request& request) {
+  const auto settings = merge_settings(context_.state.settings, request.update_settings());
+  RETURN_IF_ERROR(settings);
+  log_event(LogLevel::kInfo, "settings_changed", "changes=\"{}\"",
+            request.update_settings().ShortDebugString());
+  proto::LogEntry entry = make_entry(request);
+  *entry.mutable_change_settings() = *settings;
+  context_.queue.add_entry(std::move(entry));
+  return {};
+}
+
+}  // namespace buddy

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/admin/volume_creator.h"
+#include "control/registrar.h"
+#include "control/restore/volume_confirmer.h"
+
+namespace buddy {
+
+// Validates an administrative change against the cluster state, and queues its log entries.
+class ChangeWriter {
+ public:
+  ChangeWriter(LeaderContext& context, Placement& placement, Registrar& registrar,
+               VolumeCreator& creator, VolumeConfirmer& confirmer)
+      : context_(context),
+        placement_(placement),
+        registrar_(registrar),
+        creator_(creator),
+        confirmer_(confirmer) {}
+
+  // The object that `request` changes has no other change in the log queue.
+  Result<> queue_change(const proto::AdminRequest& request);
+
+ private:
+  Result<> resize_volume(const proto::AdminRequest& request);
+  Result<> set_volume_limits(const proto::AdminRequest& request);
+  Result<> delete_volume(const proto::AdminRequest& request);
+  Result<> set_server_mode(const proto::AdminRequest& request);
+  Result<> update_settings(const proto::AdminRequest& request);
+
+  LeaderContext& context_;
+  Placement& placement_;
+  Registrar& registrar_;
+  VolumeCreator& creator_;
+  VolumeConfirmer& confirmer_;
+};
+
+}  // namespace buddy
