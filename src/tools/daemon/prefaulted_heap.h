@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// Keeps the allocator inside address space that is marked for huge pages, and populates as much of
+// it as a leader needs. A failover visits most volumes in random order, which misses the TLB with
+// 4 KiB pages, and allocates about 100 MB, whose first use takes 0.35 s on a virtual machine.
+class PrefaultedHeap {
+ public:
+  PrefaultedHeap(Runtime& runtime, std::function<size_t()> get_volume_count);
+
+ private:
+  void populate_page();
+
+  const std::function<size_t()> get_volume_count_;
+  uintptr_t start_address_ = 0;
+  size_t populated_bytes_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy
