@@ -43,8 +43,8 @@ class ServerSessions {
   struct Session {
     ConnectionId connection{};
     AddressTracker addresses;
-    proto::ControllerMessage* outbox =
-        nullptr;  // Set only while the session is in pending_indexes_.
+    // Set only while the session is in pending_indexes_.
+    proto::ControllerMessage* outbox = nullptr;
     bool needs_views = false;
     std::vector<VolumeId> deferred_volumes;  // Empty while needs_views is set.
   };

@@ -40,6 +40,12 @@ Duration get_doubled_timeout(std::deque<MonotonicTime>& event_times, MonotonicTi
   return kSilenceTimeout * (1 << (std::max(event_times.size(), free_count) - free_count));
 }
 
+// The timeout is at least this multiple of the longest recent silence of a live leader.
+int get_silence_factor(FleetEvidence evidence) {
+  if (evidence == FleetEvidence::kLeaderless) return 0;
+  return evidence == FleetEvidence::kOutage ? 1 : kSilenceFactor;
+}
+
 }  // namespace
 
 FleetEvidence assess_fleet(uint32_t leader_disk_count, uint32_t own_disk_count,
@@ -97,12 +103,9 @@ bool TakeoverPolicy::is_leader_isolated(uint32_t leader_disk_count, uint32_t own
 }
 
 Duration TakeoverPolicy::get_timeout(MonotonicTime now, FleetEvidence evidence) {
-  const int silence_factor = evidence == FleetEvidence::kNone     ? kSilenceFactor
-                             : evidence == FleetEvidence::kOutage ? 1
-                                                                  : 0;
   const Duration timeout = std::max(
       {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
-       silence_factor * longest_silence_,
+       get_silence_factor(evidence) * longest_silence_,
        progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
   const Duration overload_timeout =
       get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);

@@ -16,8 +16,7 @@ inline constexpr Duration kLogPollInterval = 50ms;
 // What the servers' heartbeats tell a standby about a silent leader.
 enum class FleetEvidence {
   kNone,
-  // Over a tenth of the disks that the leader last heard have fallen silent, so volumes are
-  // waiting.
+  // Over 10% of the disks that the leader last heard are unreachable, so volumes are waiting.
   kOutage,
   // Most disks have lost their session, as when the leader's process has ended.
   kLeaderless,

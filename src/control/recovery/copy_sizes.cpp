@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "common/units.h"
 
 namespace buddy {
@@ -53,8 +55,8 @@ uint64_t CopySizes::estimate_changed_bytes(const Volume& volume,
 
 CopySizes::CopySize& CopySizes::add_copy(const Volume& volume, DiskId disk) {
   auto& copies = volumes_[volume.id].copies;
-  const auto is_released = [&](const CopySize& size) { return !volume.find_copy(size.disk); };
-  copies.erase(std::remove_if(copies.begin(), copies.end(), is_released), copies.end());
+  boost::remove_erase_if(copies,
+                         [&](const CopySize& size) { return !volume.find_copy(size.disk); });
   const auto size = std::ranges::find(copies, disk, &CopySize::disk);
   return size != copies.end() ? *size : copies.emplace_back(CopySize{.disk = disk});
 }

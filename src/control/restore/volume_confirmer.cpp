@@ -1,17 +1,13 @@
 #include "control/restore/volume_confirmer.h"
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "common/log.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kReviewInterval = 500ms;
-
-template <typename Predicate>
-void erase_copies(Volume& volume, Predicate is_erased) {
-  auto& copies = volume.copies;
-  copies.erase(std::remove_if(copies.begin(), copies.end(), is_erased), copies.end());
-}
 
 }  // namespace
 
@@ -80,7 +76,8 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     }
   }
 
-  erase_copies(volume, [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
+  boost::remove_erase_if(volume.copies,
+                         [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
   if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
       (volume.find_copy(volume.primary) == nullptr && volume.find_copy(volume.buddy) == nullptr)) {
     return make_error(
@@ -158,7 +155,7 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
   } else if (recorded != nullptr && recorded->epoch == volume.epoch) {
     return;
   }
-  erase_copies(volume, [&](const Copy& copy) { return is_unknown(copy.disk); });
+  boost::remove_erase_if(volume.copies, [&](const Copy& copy) { return is_unknown(copy.disk); });
   volume.is_unconfirmed = true;
   record_volume(volume);
 }
