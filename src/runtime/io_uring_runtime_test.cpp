@@ -109,9 +109,10 @@ TEST_F(EventLoopTest, PostAndStopWakeAnIdleLoop) {
 }
 
 TEST_F(EventLoopTest, HandlesTerminationSignal) {
-  loop_->set_termination_handler([&] { loop_->stop(); });
+  bool is_handled = false;
+  loop_->set_termination_handler([&] { is_handled = true; });
   raise(SIGTERM);
-  loop_->run();
+  EXPECT_TRUE(run_until([&] { return is_handled; }));
   for (const int signal_number : {SIGTERM, SIGINT}) signal(signal_number, SIG_DFL);
 }
 
