@@ -9,7 +9,7 @@
 
 namespace buddy {
 
-// A command that talks to the leader.
+// A command that sends requests to the leader.
 class AdminCommand : public Command {
  protected:
   virtual Result<> execute() = 0;

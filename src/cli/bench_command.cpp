@@ -114,7 +114,7 @@ class BenchCommand : public Command {
                      "Print \"ready\", then read the start time from standard input");
     options.add_duration("--io-timeout", client_.io_timeout, "When a request fails");
     options.add_duration("--completion-timeout", bench_.completion_timeout,
-                         "Outside the load, give up when nothing completes for this long");
+                         "Outside the load, fail when nothing completes for this long");
   }
 
   void declare_measurement_options(OptionList& options) {

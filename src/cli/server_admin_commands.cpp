@@ -71,7 +71,7 @@ class ModeCommand : public AdminCommand {
     request.mutable_list_servers()->set_name(name_);
     uint64_t copy_count = 0;
     uint64_t unchanged_poll_count = 0;
-    std::string obstacle;
+    std::string explanation;
     for (;; get_client().pause(250ms)) {
       auto reply = call(request);
       if (!reply || reply->server_list().servers().empty()) return reply;
@@ -84,13 +84,13 @@ class ModeCommand : public AdminCommand {
       }
       if (std::exchange(copy_count, server.copy_count()) != server.copy_count()) {
         unchanged_poll_count = 0;
-        obstacle.clear();
+        explanation.clear();
       } else if (++unchanged_poll_count % kPollsPerExplanation == 0) {
-        obstacle = explain_remaining_copy().value_or("");
+        explanation = explain_remaining_copy().value_or("");
       }
       report_progress(fmt::format("draining {} ({}): {} copies with {} remain{}", name_,
                                   server.state(), copy_count, format_size(server.used_bytes()),
-                                  obstacle));
+                                  explanation));
     }
   }
 

@@ -250,7 +250,7 @@ class ConfirmCommand : public VolumeCommand {
     VolumeCommand::declare_options(options);
     options.add_flag(
         "--force", is_forced_,
-        "Accept the latest reported configuration, and give up the writes of any later one");
+        "Accept the latest reported configuration, and discard the writes of any later one");
   }
 
   Result<> execute() override {

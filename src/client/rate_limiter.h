@@ -7,12 +7,13 @@
 
 namespace buddy {
 
-// A token bucket that may go into debt, so that an amount larger than the burst still passes.
+// A token bucket whose balance may be negative, so that an amount larger than the burst still
+// passes.
 class RateLimiter {
  public:
-  // 0 is unlimited. A change cancels the debt.
+  // 0 is unlimited. A change refills the bucket.
   void set_rate(uint64_t amount_per_second) {
-    if (amount_per_second != amount_per_second_) repayment_time_ = {};
+    if (amount_per_second != amount_per_second_) refill_time_ = {};
     amount_per_second_ = amount_per_second;
   }
 
@@ -21,20 +22,20 @@ class RateLimiter {
   // How long to wait before the next `consume`.
   Duration get_delay(MonotonicTime now) const {
     if (!is_limited()) return Duration::zero();
-    return std::max(repayment_time_ - now - kBurstDuration, Duration::zero());
+    return std::max(refill_time_ - now - kBurstDuration, Duration::zero());
   }
 
   void consume(MonotonicTime now, uint64_t amount) {
     if (!is_limited()) return;
     const double seconds = static_cast<double>(amount) / static_cast<double>(amount_per_second_);
-    repayment_time_ = std::max(repayment_time_, now) + from_seconds(seconds);
+    refill_time_ = std::max(refill_time_, now) + from_seconds(seconds);
   }
 
  private:
   static constexpr Duration kBurstDuration = 100ms;
 
   uint64_t amount_per_second_ = 0;
-  MonotonicTime repayment_time_{};
+  MonotonicTime refill_time_{};
 };
 
 }  // namespace buddy

@@ -42,7 +42,7 @@ class ServerLink {
 
   DiskId get_disk() const { return hello_.server; }
   bool is_ready() const { return channel_ != nullptr && channel_->is_ready(); }
-  // The server has owed an answer for over a second.
+  // A reply from the server has been outstanding for over a second.
   bool is_unreachable() const;
   // The server has been answering for as long as is_unreachable() takes to become true.
   bool is_stable() const;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
-// A background detach never gives up: this client's keepalives would otherwise hold the volume.
+// A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
 
 bool is_final(ReplyStatus status) {

@@ -86,7 +86,7 @@ class CopyOperations final : public RecoveryContext {
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;
   std::set<CopyKey> releasing_copies_;
   std::vector<EndedFill> ended_fills_;
-  // Reported copies without a record that a grant or a queued change may still legitimize.
+  // Reported copies without a record that a grant or a queued change may still record.
   std::set<CopyKey> unrecorded_copies_;
   std::unique_ptr<Timer> event_timer_;
   std::unique_ptr<Timer> recheck_timer_;

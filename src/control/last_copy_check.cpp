@@ -14,7 +14,7 @@ Result<> check_no_last_copy(LeaderContext& context, const ServerRecord& server,
   const HeartbeatMonitor& monitor = context.monitor;
   std::vector<std::string_view> names;
   for (const DiskId disk_id : disks) {
-    // A live server's data is given up only if it is reachable elsewhere.
+    // A live server's data is discarded only if it is reachable elsewhere.
     const bool is_alive = monitor.is_alive(context.get_disk(disk_id));
     const auto is_remaining = [&](const Copy& copy) {
       const Disk& disk = context.get_disk(copy.disk);

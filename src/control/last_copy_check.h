@@ -7,7 +7,7 @@
 
 namespace buddy {
 
-// Fails if recording `disks`, which belong to `server`, as lost would give up acknowledged data.
+// Fails if recording `disks`, which belong to `server`, as lost would discard acknowledged data.
 // The error names the volumes and ends with `remedy`.
 Result<> check_no_last_copy(LeaderContext& context, const ServerRecord& server,
                             std::span<const DiskId> disks, std::string_view remedy);

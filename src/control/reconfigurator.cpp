@@ -125,7 +125,7 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
 Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   const VolumeId id = proposal.volume.id;
   // A leader that is cut off from its log could commit nothing, and its grants would only make the
-  // servers beside it prepare in vain.
+  // servers that it still reaches run prepares that cannot commit.
   if (!context_.log.is_leadership_confirmed()) return tl::unexpected(kHoldRetryDelay);
   if (context_.has_pending_change(id)) return tl::unexpected(kPendingChangeRetryDelay);
   IssuedGrant* grant = context_.find_valid_grant(id);
@@ -246,7 +246,7 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
         proposal.is_excluded(disk)) {
       continue;
     }
-    // A complete proposer wants the smallest gap, and an incomplete one the most of its own gap.
+    // A complete proposer prefers the smallest gap, and an incomplete one the most of its own gap.
     const SequenceRanges ranges =
         own_coverage.is_complete() ? copy.coverage : copy.coverage.subtract(own_coverage);
     const uint64_t count = ranges.count_sequences();

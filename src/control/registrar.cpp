@@ -137,7 +137,7 @@ Result<> Registrar::register_new_disk(ConnectionId connection,
       // An empty data directory may only mean that a file system was not mounted.
       RETURN_IF_ERROR(check_no_last_copy(
           context_, server->second, {&id, 1},
-          "start it with its previous disk, or force its removal to give them up"));
+          "start it with its previous disk, or force its removal to discard them"));
       retire_disk(old_disk, {}, "a new disk has registered under its name");
     }
     if (server->second.mode == proto::MODE_REMOVED) {

@@ -7,7 +7,7 @@
 namespace buddy {
 namespace {
 
-// Room for the client's limit, twice over, because abandoned attempts may still be queued.
+// Twice the client's limit, because abandoned attempts may still be queued.
 constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
 
 bool is_query(Operation operation) {

@@ -94,7 +94,7 @@ class Replica {
 
   GrantRequester requester_;
   std::unique_ptr<ReceivedGrant> waiting_grant_;      // For a session with the candidate.
-  std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For room in the store.
+  std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For space in the store.
   std::unique_ptr<Timer> poll_timer_;
 
   // Until this process has been in a committed configuration, its disk may have been rolled back
@@ -103,7 +103,7 @@ class Replica {
   Epoch last_role_epoch_{};
   // The end of every lease that this server granted as a buddy of this volume.
   MonotonicTime granted_lease_end_;
-  // The other member has left this epoch for good.
+  // The other member has permanently left this epoch.
   Epoch partner_left_epoch_{};
   MonotonicTime directive_end_{};
   MonotonicTime handover_end_{};

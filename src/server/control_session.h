@@ -10,7 +10,7 @@
 
 namespace buddy {
 
-// A server's conversation with the controllers: registration, heartbeats and outgoing batches. It
+// A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
 class ControlSession {
  public:

@@ -11,7 +11,7 @@ constexpr double kSlowShareThreshold = 0.6;
 constexpr double kSmoothingFactor = 0.05;
 // A slow disk must behave for this long before it gets roles again.
 constexpr Duration kRecoveryDuration = 10s;
-// A disk that hangs for this long gives up even the roles that no complete copy can take.
+// A disk that hangs for this long releases even the roles that no complete copy can take.
 constexpr Duration kFailedIoAge = 10s;
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 namespace buddy {
 
-// Judges a disk by its I/O progress, since a server with a hung disk still sends heartbeats.
+// Classifies a disk by its I/O progress, since a server with a hung disk still sends heartbeats.
 class DiskMonitor {
  public:
   // Call every kHeartbeatInterval. Returns the disk's condition.

@@ -5,7 +5,7 @@
 namespace buddy {
 
 // Decides what share of their leases the fills from and to this server may use, so that they do not
-// hurt its foreground writes. The share falls multiplicatively while the latency is above a
+// delay its foreground writes. The share falls multiplicatively while the latency is above a
 // threshold, and otherwise rises additively. If a decrease does not lower the latency, a probe at
 // kMinShare measures how much of it has another cause, and the threshold is set above that.
 class LatencyFeedback {
@@ -15,7 +15,7 @@ class LatencyFeedback {
   static constexpr double kMinShare = 0.1;
 
   // Call about once a second with the kQuantile latency of that second's small writes, or zero if
-  // there were too few to tell.
+  // there were too few samples.
   void observe(Duration latency, bool was_filling);
 
   double get_share() const { return probe_interval_count_ > 0 ? kMinShare : share_; }

@@ -16,7 +16,7 @@ class Server {
  public:
   virtual ~Server() = default;
 
-  // Hands every role to other servers, then stops. Gives up on the remaining roles after a timeout.
+  // Hands every role to other servers, then stops. Abandons the remaining roles after a timeout.
   virtual void shut_down() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 

@@ -13,7 +13,7 @@ class TrafficStatistics {
   void record_fill(uint64_t data_bytes, bool is_full_copy);
 
   // Ends the current latency interval. Returns its small writes' latency at `quantile`, or zero if
-  // there were too few to tell.
+  // there were too few samples.
   Duration finish_interval(double quantile);
   // Moves the increments since the previous call into `report`.
   void write_report(proto::Statistics& report, uint64_t repaired_block_count);

@@ -104,10 +104,10 @@ bool SimulatedCluster::is_synchronized(VolumeId volume) const {
 Result<> SimulatedCluster::attach_volume(VolumeId volume, size_t client_index, bool is_forced) {
   SimulatedClient& client = get_clients().at(client_index);
   if (client.get_attachments().contains(volume)) {
-    const auto is_settled = [&] {
+    const auto is_attachment_decided = [&] {
       return !client.get_attachments().contains(volume) || client.find_usable_attachment(volume);
     };
-    if (!run_until(is_settled)) {
+    if (!run_until(is_attachment_decided)) {
       return make_error(ErrorCode::kTimeout, "an attach or a detach never finished");
     }
   }

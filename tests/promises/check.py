@@ -3,7 +3,7 @@
 
 --faults is a JSON list of {"start": UNIX_SECONDS, "end": UNIX_SECONDS, "description": TEXT}. A
 fault that puts volumes outside the conditions of the stall bound names them in "exempt", or has
-"exempt": "all". No fault excuses a wrong read or a second writer.
+"exempt": "all". No fault exempts a wrong read or a second writer.
 """
 
 import argparse

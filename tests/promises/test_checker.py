@@ -1,4 +1,4 @@
-"""The checker accepts correct records, and rejects each kind of doctored one."""
+"""The checker accepts correct records, and rejects each kind of corrupted one."""
 
 import itertools
 import json

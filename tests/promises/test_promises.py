@@ -13,7 +13,7 @@ def run_faults(output_directory, *faults):
                     output_directory, *faults], check=True, timeout=600)
 
 
-def test_promises_hold_and_a_doctored_record_fails(scratch_directory):
+def test_promises_hold_and_a_corrupted_record_fails(scratch_directory):
     run_faults(scratch_directory, "partition_leader_zone", "force_attach", "kill_every_process")
 
     paths = sorted(scratch_directory.glob("record-*.jsonl"))

@@ -111,7 +111,7 @@ Result<> ChangeWriter::set_server_mode(const Request& request) {
   if (change.mode() == proto::MODE_REMOVED && !change.is_forced()) {
     RETURN_IF_ERROR(check_no_last_copy(
         context_, server, server.disks,
-        "drain it or wait for their other copies, or force the removal to give them up"));
+        "drain it or wait for their other copies, or force the removal to discard them"));
   }
   log_event(LogLevel::kInfo, "server_mode_changed", "server={} mode={} is_forced={}", server.name,
             proto::ServerMode_Name(change.mode()), change.is_forced());

@@ -24,7 +24,7 @@ VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
       finish_timer_(context.runtime.create_timer([this] { finish_creations(); })),
       check_timer_(context.runtime.create_timer([this] {
         find_unstarted_volumes();
-        move_stranded_volumes();
+        relocate_unstartable_volumes();
         finish_creations();
         check_timer_->start(kCheckInterval);
       })) {
@@ -47,7 +47,7 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     volume_entry.set_creation_request_id(record.id());
     if (&volume == &volumes->back()) *entry.mutable_request() = record;
     record_volume(std::move(entry), volume.pair);
-    queued_volumes_.insert(volume.specification->name());
+    reserved_names_.insert(volume.specification->name());
   }
   return {};
 }
@@ -82,13 +82,13 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
     }
     const auto entry = state.volume_ids.find(name);
     const bool exists = entry != state.volume_ids.end();
-    if (!names.insert(name).second || queued_volumes_.contains(name) ||
+    if (!names.insert(name).second || reserved_names_.contains(name) ||
         (exists && state.volumes.find(entry->second)->creation_request_id != request_id)) {
       return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
     }
     if (!exists) volumes.push_back({&specification});
   }
-  if (state.volumes.size() + queued_volumes_.size() + volumes.size() > kMaxVolumeCount) {
+  if (state.volumes.size() + reserved_names_.size() + volumes.size() > kMaxVolumeCount) {
     return make_error(ErrorCode::kOutOfRange, "a cluster holds at most {} volumes",
                       kMaxVolumeCount);
   }
@@ -128,7 +128,7 @@ void VolumeCreator::record_volume(proto::LogEntry entry, const Placement::Pair& 
   context_.add_volume_entry(id, std::move(entry));
   context_.queue.call_when_applied([this, pair, size_bytes, name] {
     placement_.release_pair(pair, size_bytes);
-    queued_volumes_.erase(name);
+    reserved_names_.erase(name);
   });
 }
 
@@ -169,17 +169,17 @@ void VolumeCreator::find_unstarted_volumes() {
 }
 
 // A live primary replaces a dead buddy by itself, so only the primary matters here.
-void VolumeCreator::move_stranded_volumes() {
+void VolumeCreator::relocate_unstartable_volumes() {
   size_t moved_count = 0;
   for (const VolumeId id : unstarted_volumes_) {
     const Volume& volume = *context_.state.volumes.find(id);
     const Disk& primary = context_.get_disk(volume.primary);
     const DiskStatus& status = context_.monitor.get_status(primary);
-    const bool is_stranded =
+    const bool is_primary_unusable =
         status.is_reachable ? status.condition == proto::CONDITION_FAILED_DISK ||
                                   status.condition == proto::CONDITION_FULL_DISK
                             : context_.runtime.get_time() - status.change_time >= kAbsenceTimeout;
-    if (!is_stranded || volume.is_unconfirmed || context_.has_pending_change(id)) continue;
+    if (!is_primary_unusable || volume.is_unconfirmed || context_.has_pending_change(id)) continue;
     const auto pair = placement_.reserve_pair(volume.size_bytes, volume.preferred_zone);
     if (!pair) return;
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,

@@ -25,11 +25,11 @@ class VolumeCreator {
   void call_when_started(const proto::CreateVolumes& request, Callback callback);
   // `volume` is null if it has been deleted.
   void handle_volume_change(VolumeId id, const Volume* volume);
-  // Keeps `name` from other volumes until release_name. False if it is in use.
-  bool hold_name(const std::string& name) {
-    return !context_.state.volume_ids.contains(name) && queued_volumes_.insert(name).second;
+  // Reserves `name` until release_name. False if it is in use.
+  bool reserve_name(const std::string& name) {
+    return !context_.state.volume_ids.contains(name) && reserved_names_.insert(name).second;
   }
-  void release_name(const std::string& name) { queued_volumes_.erase(name); }
+  void release_name(const std::string& name) { reserved_names_.erase(name); }
 
  private:
   struct Creation {
@@ -50,13 +50,13 @@ class VolumeCreator {
   void record_volume(proto::LogEntry entry, const Placement::Pair& pair);
   void finish_creations();
   void find_unstarted_volumes();
-  void move_stranded_volumes();
+  void relocate_unstartable_volumes();
 
   LeaderContext& context_;
   Placement& placement_;
   VolumeId last_volume_id_{};
-  // The names of the new volumes in the log queue.
-  std::set<std::string> queued_volumes_;
+  // The names of the new or renamed volumes in the log queue.
+  std::set<std::string> reserved_names_;
   std::list<Creation> creations_;
   absl::btree_set<VolumeId> unstarted_volumes_;
   // An earlier leader's unstarted volumes have been found through this one.

@@ -17,7 +17,7 @@ struct VolumeHealth {
   std::string_view remedy;
 };
 
-// Judges by the volume's record and the disks' heartbeats. `lacks_candidate` says that the last
+// Evaluates the volume's record and the disks' heartbeats. `lacks_candidate` says that the last
 // request for a new buddy found no disk.
 VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
                            const Volume& volume, bool lacks_candidate);

@@ -39,7 +39,7 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
     EXPECT_FALSE(retry_call<bool>([&](auto done) { log_->append(stale, 2, "stale", done); }));
   }
 
-  // A repeated request recognizes its own record, but not a rival's equal one.
+  // A repeated request recognizes its own record, but not another writer's equal one.
   const auto client = create_client();
   const auto append = [&](uint64_t nonce) {
     return retry_call<bool>([&](auto done) {

@@ -110,12 +110,12 @@ std::vector<BudgetAllocator::Flow*> BudgetAllocator::select_flows(
   }
   std::ranges::sort(candidates);
 
-  const auto has_room = [&](uint32_t link) {
+  const auto has_capacity = [&](uint32_t link) {
     return flow_counts[link] < std::max<uint64_t>(1, get_budget(link) / kMinRatePerFlow);
   };
   std::vector<Flow*> selected;
   for (const auto& [priority, serial_number, flow] : candidates) {
-    if (!std::ranges::all_of(flow->demand.path, has_room)) continue;
+    if (!std::ranges::all_of(flow->demand.path, has_capacity)) continue;
     for (const uint32_t link : flow->demand.path) ++flow_counts[link];
     selected.push_back(flow);
   }

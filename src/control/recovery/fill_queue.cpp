@@ -51,7 +51,7 @@ void FillQueue::insert_entry(VolumeId volume, const FillRequest& request, Stage 
     endpoints_[id].flows.insert(request.flow);
   ++entry_counts_[to_integer(request.priority)];
 
-  // The upper limit keeps a small fill from crawling beside a huge one.
+  // The upper limit keeps a large fill from starving a small one.
   const uint64_t max_weight = std::max(kMinWeight, kAdmittedSeconds * server_budget_);
   Entry& entry =
       entries_[volume] = {.request = request,
@@ -104,7 +104,7 @@ std::vector<VolumeId> FillQueue::admit_batch() {
       Flow& flow = flows_.at(id);
       if (flow.queued.empty()) continue;
       if (best != nullptr && *best->queued.begin() < *flow.queued.begin()) continue;
-      if (has_room(id, std::get<FillPriority>(*flow.queued.begin()))) best = &flow;
+      if (can_admit(id, std::get<FillPriority>(*flow.queued.begin()))) best = &flow;
     }
     if (best != nullptr) return admit_requests(*best);
     admission_candidates_.erase(candidate);
@@ -133,7 +133,7 @@ std::vector<VolumeId> FillQueue::admit_requests(Flow& flow) {
 
 // The two loads are summed, so that an idle endpoint can start although its peer is fully loaded.
 // Less urgent fills do not count, because the allocator takes their rate away.
-bool FillQueue::has_room(FlowId flow, FillPriority priority) const {
+bool FillQueue::can_admit(FlowId flow, FillPriority priority) const {
   if (server_budget_ == kUnlimitedRate) return true;
   const auto full_weight = static_cast<double>(kAdmittedSeconds * server_budget_ + 1);
   double load_sum = 0;

@@ -40,8 +40,8 @@ class FillQueue {
   bool submit(VolumeId volume, const FillRequest& request);
   void remove(VolumeId volume);
   bool is_admitted(VolumeId volume) const;
-  // Admits the first request of a flow that has room, and the small ones that follow it. A batch
-  // shares its control messages, disk flushes and connection. Empty if no flow has room.
+  // Admits the first request of a flow with free capacity, and the small ones that follow it. A
+  // batch shares its control messages, disk flushes and connection. Empty if no flow has any.
   std::vector<VolumeId> admit_batch();
 
   // Whether the admitted request's fill has been ordered, so that its flow needs a rate.
@@ -103,7 +103,7 @@ class FillQueue {
   void add_remaining_bytes(Entry& entry, int64_t bytes);
   void add_admitted_load(const Entry& entry, int64_t sign);
   std::vector<VolumeId> admit_requests(Flow& flow);
-  bool has_room(FlowId flow, FillPriority priority) const;
+  bool can_admit(FlowId flow, FillPriority priority) const;
   void publish_demand(FlowId id, const Flow& flow);
 
   BudgetAllocator& allocator_;
@@ -112,7 +112,7 @@ class FillQueue {
   boost::unordered_flat_map<VolumeId, Entry> entries_;  // Never iterated.
   std::map<FlowId, Flow> flows_;
   std::map<EndpointId, Endpoint> endpoints_;
-  // Endpoints that may have room for a queued request, and those whose flows' weights changed.
+  // Endpoints that may have capacity for a queued request, and those whose flows' weights changed.
   std::set<EndpointId> admission_candidates_;
   EndpointId last_admission_endpoint_;
   std::set<EndpointId> changed_endpoints_;

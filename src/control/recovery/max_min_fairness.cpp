@@ -42,7 +42,7 @@ std::vector<double> share_capacities(std::span<const WeightedFlow> flows,
                                      std::vector<double>& capacities) {
   const FlowsByLink flows_by_link(flows, capacities.size());
   std::vector<double> rates(flows.size(), kUnassigned);
-  // Sums afresh each time: subtracting weights of very different magnitudes loses the small ones.
+  // Recomputes the sum: subtracting weights of very different magnitudes loses the small ones.
   const auto sum_unassigned_weights = [&](uint32_t link) {
     double sum = 0;
     for (const uint32_t index : flows_by_link.get_flow_indexes(link)) {

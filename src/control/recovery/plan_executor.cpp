@@ -185,7 +185,7 @@ bool PlanExecutor::send_directive(const Volume& volume, VolumeTask& task, const 
   return true;
 }
 
-// Gives up the admission, so that a volume that cannot progress does not block others.
+// Releases the admission, so that a volume that cannot progress does not block others.
 void PlanExecutor::back_off(VolumeId volume, VolumeTask& task, MonotonicTime now) {
   const Duration delay = kMinBackoff * (1 << std::min(task.failure_count++, 10U));
   task.backoff_end_time = now + add_jitter(context_.get_runtime(), std::min(delay, kMaxBackoff));

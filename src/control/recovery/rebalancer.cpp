@@ -68,11 +68,11 @@ void Rebalancer::add_pending_change(const ActiveMove& active, int64_t sign) {
 }
 
 bool Rebalancer::is_movable(const Volume& volume) const {
-  const auto is_settled = [&](DiskId disk) {
+  const auto is_stable = [&](DiskId disk) {
     return volume.is_complete(disk) && disks_.get_availability(disk).accepts_copies;
   };
-  return volume.has_started() && volume.copies.size() == 2 && is_settled(volume.primary) &&
-         is_settled(volume.buddy) && !moves_.contains(volume.id);
+  return volume.has_started() && volume.copies.size() == 2 && is_stable(volume.primary) &&
+         is_stable(volume.buddy) && !moves_.contains(volume.id);
 }
 
 bool Rebalancer::can_receive(DiskId disk) const {

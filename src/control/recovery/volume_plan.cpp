@@ -9,7 +9,7 @@ namespace {
 
 // Above this, a volume's fills are urgent and its partial copies are merged into the buddy.
 constexpr size_t kMaxRetainedCopies = 3;
-// A member or a move's target is not given up for an absence that is shorter than this.
+// A member or a move's target is not replaced for an absence that is shorter than this.
 constexpr Duration kShortAbsence = 1min;
 
 class VolumePlanner {

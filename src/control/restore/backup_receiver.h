@@ -6,7 +6,7 @@
 
 namespace buddy {
 
-// Takes the place of a Leader while the log holds no cluster. It receives a backup and writes it to
+// Runs instead of a Leader while the log holds no cluster. It receives a backup and writes it to
 // the log, with every volume unconfirmed, and with terms and volume identifiers continuing far
 // above any that were used after the backup. The leader then steps down, to take over in such a
 // term.
@@ -15,7 +15,7 @@ class BackupReceiver {
   BackupReceiver(ReplicatedLog& log, ConnectionTable& connections, QueryService& queries)
       : log_(log), connections_(connections), queries_(queries) {}
 
-  // Notes the terms that the server has seen.
+  // Records the terms that the server has seen.
   void handle_server_message(const proto::ServerMessage& message);
   void handle_admin_request(ConnectionId connection, const proto::AdminRequest& request);
 

@@ -69,23 +69,23 @@ bool ReportedVolume::is_copy_intact(const Volume& volume, DiskId disk) const {
 Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Volume& volume) const {
   const auto proposal = find_last_proposal(volume);
   if (!proposal || volume.is_member(proposal->candidate)) return {};
-  const auto make_doubt = [&](std::string_view cause) {
+  const auto make_proposal_error = [&](std::string_view cause) {
     return make_error(ErrorCode::kFailedPrecondition, "{} proposed epoch {} to {}, {}",
                       describe_disk(state, proposal->proposer), proposal->epoch,
                       describe_disk(state, proposal->candidate), cause);
   };
-  if (!has_report(proposal->candidate)) return make_doubt("which has not reported");
+  if (!has_report(proposal->candidate)) return make_proposal_error("which has not reported");
   const Report& candidate = reports_.at(proposal->candidate);
   if (candidate.promise < proposal->epoch) return {};
   if (!candidate.is_unreleased_since(proposal->epoch)) {
-    return make_doubt("whose copy has been replaced or released since");
+    return make_proposal_error("whose copy has been replaced or released since");
   }
   // The proposer may have served reads of its tail before its view was durable. Only a restarted
   // member never drops the other's longer log.
   const DiskId other = volume.get_other_member(proposal->proposer);
   if (reports_.at(other).last_sequence < reports_.at(proposal->proposer).last_sequence &&
       get_term(state.disks.find(other)->start_epoch) <= state.restored_term) {
-    return make_doubt(fmt::format("and {} needs a restart", describe_disk(state, other)));
+    return make_proposal_error(fmt::format("and {} needs a restart", describe_disk(state, other)));
   }
   return {};
 }

@@ -110,11 +110,11 @@ Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool
   if (is_copy_usable(volume, member)) return {};
   const Disk* disk = context_.state.disks.find(member);
   std::string_view cause =
-      "has not reported; start it, or if it is lost for good, remove it and pass --force";
+      "has not reported; start it, or if it is permanently lost, remove it and pass --force";
   if (disk == nullptr || disk->is_lost) {
     if (is_forced) return {};
     cause = disk == nullptr
-                ? "has not registered; start it, or if it is lost for good, pass --force"
+                ? "has not registered; start it, or if it is permanently lost, pass --force"
                 : "has lost its disk; start every other server, then pass --force";
   } else if (reports_.at(volume.id).has_report(member)) {
     cause =
@@ -183,13 +183,13 @@ bool VolumeConfirmer::choose_name(Volume& volume) {
     if (context_.has_pending_change(holder->second)) return false;
     Volume superseded = *state.volumes.find(holder->second);
     superseded.name = fmt::format("superseded-{}", superseded.id);
-    if (creator_.hold_name(superseded.name)) queue_volume(superseded);
+    if (creator_.reserve_name(superseded.name)) queue_volume(superseded);
     return false;
   }
   if (holder != state.volume_ids.end() || volume.name.empty()) {
     volume.name = fmt::format("recovered-{}", volume.id);
   }
-  return creator_.hold_name(volume.name);
+  return creator_.reserve_name(volume.name);
 }
 
 void VolumeConfirmer::queue_volume(const Volume& volume) {

@@ -8,7 +8,7 @@
 namespace buddy {
 
 // Checks that no request waits longer than the stall bound while the bound's conditions hold and no
-// further fault begins. The conditions are judged from the simulated network and the control log:
+// further fault begins. The conditions are derived from the simulated network and the control log:
 // the client reaches a complete member; both reach the control plane; and that member reaches a
 // healthy server, which must be its partner if it has restarted since the latest configuration.
 class StallChecker {

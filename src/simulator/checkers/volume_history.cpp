@@ -18,7 +18,7 @@ bool is_possible(const VolumeHistory::SectorState& state, WriteId write) {
 uint64_t VolumeHistory::begin_request(const Request& request) {
   const bool is_fenced = attach_end_events_.at(request.attachment) < latest_attachment_;
   entries_.push_back({.request = request, .is_fenced = is_fenced});
-  return judged_count_ + entries_.size() - 1;
+  return checked_count_ + entries_.size() - 1;
 }
 
 void VolumeHistory::finish_attach(uint64_t attachment) {
@@ -27,12 +27,12 @@ void VolumeHistory::finish_attach(uint64_t attachment) {
 }
 
 Result<> VolumeHistory::finish_request(uint64_t number, Buffer data) {
-  entries_.at(number - judged_count_).data = std::move(data);
+  entries_.at(number - checked_count_).data = std::move(data);
   return set_outcome(number, Outcome::kSucceeded);
 }
 
 Result<> VolumeHistory::finish_block_status(uint64_t number, std::vector<bool> is_zero_by_sector) {
-  entries_.at(number - judged_count_).is_zero_by_sector = std::move(is_zero_by_sector);
+  entries_.at(number - checked_count_).is_zero_by_sector = std::move(is_zero_by_sector);
   return set_outcome(number, Outcome::kSucceeded);
 }
 
@@ -42,17 +42,17 @@ Result<> VolumeHistory::fail_request(uint64_t number) {
 
 VolumeHistory::SectorMap VolumeHistory::get_sectors() const {
   SectorMap sectors = sectors_;
-  // An error is reported when its entry is judged.
+  // An error is reported when its entry is checked.
   for (const Entry& entry : entries_) static_cast<void>(apply_entry(entry, sectors));
   return sectors;
 }
 
 Result<> VolumeHistory::set_outcome(uint64_t number, Outcome outcome) {
-  entries_.at(number - judged_count_).outcome = outcome;
+  entries_.at(number - checked_count_).outcome = outcome;
   while (!entries_.empty() && entries_.front().outcome != Outcome::kPending) {
     const Entry entry = std::move(entries_.front());
     entries_.pop_front();
-    ++judged_count_;
+    ++checked_count_;
     RETURN_IF_ERROR(check_single_writer(entry));
     RETURN_IF_ERROR(apply_entry(entry, sectors_));
   }

@@ -44,7 +44,7 @@ class VolumeHistory {
 
   // For a successful attach. Fences every attachment that was finished before it began.
   void finish_attach(uint64_t attachment);
-  // These three return the first violation among the requests that can now be judged. `data` is
+  // These three return the first violation among the requests that can now be checked. `data` is
   // what a read returned.
   Result<> finish_request(uint64_t number, Buffer data = {});
   Result<> finish_block_status(uint64_t number, std::vector<bool> is_zero_by_sector);
@@ -76,9 +76,9 @@ class VolumeHistory {
   static Result<> apply_read(const Entry& entry, SectorMap& sectors);
   static Result<> check_block_status(const Entry& entry, const SectorMap& sectors);
 
-  // The result of the first `judged_count_` requests. `entries_` holds the rest.
+  // The result of the first `checked_count_` requests. `entries_` holds the rest.
   SectorMap sectors_;
-  uint64_t judged_count_ = 0;
+  uint64_t checked_count_ = 0;
   std::deque<Entry> entries_;
 
   // Beginnings and ends of attaches are numbered together. An attachment is named by its beginning.

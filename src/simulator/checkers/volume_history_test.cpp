@@ -50,7 +50,7 @@ TEST_F(VolumeHistoryTest, AcceptsEitherOutcomeOfFailedWriteButNoFlip) {
   EXPECT_FALSE(read_sector(2));
 }
 
-TEST_F(VolumeHistoryTest, JudgesReadAfterEarlierWriteFinishes) {
+TEST_F(VolumeHistoryTest, ChecksReadAfterEarlierWriteFinishes) {
   const uint64_t write = begin_write(1);
   ASSERT_TRUE(read_sector(0));
   EXPECT_FALSE(history.finish_request(write));

@@ -57,7 +57,7 @@ bool FleetModel::is_connected(DiskId first, DiskId second) {
          !silent_links_.contains(std::minmax(first, second));
 }
 
-bool FleetModel::is_believed_reachable(DiskId observer, DiskId peer) {
+bool FleetModel::is_reported_reachable(DiskId observer, DiskId peer) {
   return !get_server(peer).is_suspected() && !silent_links_.contains(std::minmax(observer, peer));
 }
 
@@ -156,7 +156,7 @@ void FleetModel::handle_grant(DiskId receiver, const proto::Grant& grant) {
   const PairLoad& pair = load_.get_pair(get_server_index(receiver), get_server_index(candidate));
   Duration delay =
       from_seconds(kPrepareLatencyCount * (LoadModel::kBaseLatencySeconds + pair.delay_seconds));
-  if (!is_connected(receiver, candidate) && is_believed_reachable(receiver, candidate)) {
+  if (!is_connected(receiver, candidate) && is_reported_reachable(receiver, candidate)) {
     delay = kHeartbeatInterval;
   }
   world_.schedule(delay, [this, &volume, epoch = grant.epoch(), candidate] {
@@ -231,7 +231,7 @@ std::optional<ModelProposal> FleetModel::choose_proposal(const ModelVolume& volu
   const DiskId proposer = is_buddy ? volume.buddy : volume.primary;
   const DiskId partner = is_buddy ? volume.primary : volume.buddy;
 
-  if (!is_believed_reachable(proposer, partner)) {
+  if (!is_reported_reachable(proposer, partner)) {
     return ModelProposal{proposer, proto::REASON_REPLACE_PARTNER};
   }
   if (!is_primary_up || !is_buddy_up) return std::nullopt;

@@ -45,9 +45,10 @@ class FleetModel {
   // Volumes have consecutive identities from 1.
   ModelVolume& get_volume(uint64_t id) { return volumes_.at(id - 1); }
 
-  // Whether packets pass between the two servers, and whether `observer` believes that they do.
+  // Whether packets pass between the two servers, and whether `observer`'s failure detector says
+  // so.
   bool is_connected(DiskId first, DiskId second);
-  bool is_believed_reachable(DiskId observer, DiskId peer);
+  bool is_reported_reachable(DiskId observer, DiskId peer);
   void set_servers_up(const std::vector<DiskId>& disks, bool is_up);
 
   void handle_view(DiskId receiver, const proto::VolumeView& view);

@@ -19,7 +19,7 @@ namespace buddy::fleet {
 enum class EventAction {
   kCut,       // Partitions the selected servers from everything.
   kPowerOff,  // Also restarts their processes when the event ends.
-  kRemove,    // Powers them off for good, and declares them lost.
+  kRemove,    // Powers them off permanently, and declares them lost.
   kDrain,
   kAddServers,  // Adds `server_count` empty servers.
   kKillLeader,

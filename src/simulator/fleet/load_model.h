@@ -21,7 +21,7 @@ struct PairLoad {
   uint32_t buddy_index = 0;
   LinkPath path;
   std::array<double, 2> writes_per_second{};  // By VolumeGroup.
-  // Mean delays. A heartbeat suffers only the network's.
+  // Mean delays. A heartbeat has only the network's.
   double network_delay_seconds = 0;
   double delay_seconds = 0;
 };

@@ -122,7 +122,7 @@ proto::ServerMessage& ModelServer::get_batch() {
 void ModelServer::send_batch() {
   if (batch_.partner_requests_size() > 0) {
     for (const DiskId partner : partners_) {
-      if (!model_.is_believed_reachable(disk_, partner)) {
+      if (!model_.is_reported_reachable(disk_, partner)) {
         batch_.add_unreachable_peers(to_integer(partner));
       }
     }

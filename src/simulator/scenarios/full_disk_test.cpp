@@ -8,7 +8,7 @@ namespace {
 class FullDiskTest : public ScenarioTest {
  protected:
   // Three volumes on three servers reserve about 85% of each.
-  void start_crowded_cluster(uint32_t wait_seconds) {
+  void start_nearly_full_cluster(uint32_t wait_seconds) {
     constexpr uint64_t kVolumeBytes = 42 * kGiB;
     ClusterOptions options = make_options(wait_seconds, /*server_count=*/3);
     options.capacity_bytes = 108 * kGiB;
@@ -26,7 +26,7 @@ class FullDiskTest : public ScenarioTest {
 };
 
 TEST_F(FullDiskTest, CopiesQueueWithReasonWhileWritesContinue) {
-  start_crowded_cluster(kShortWaitSeconds);
+  start_nearly_full_cluster(kShortWaitSeconds);
   replace_buddy();
   cluster->run_for(60s);
   EXPECT_EQ(cluster->get_fill_bytes(), 0U);
@@ -83,7 +83,7 @@ TEST_F(FullDiskTest, QueuedCopyIsPlannedAgainWhenItsTargetFills) {
 }
 
 TEST_F(FullDiskTest, CrashLoopInCrowdedClusterLeaksNoSpace) {
-  start_crowded_cluster(kShortWaitSeconds);
+  start_nearly_full_cluster(kShortWaitSeconds);
   const uint64_t reserved_bytes = get_reserved_bytes();
   cluster->crash_server(*old_buddy);
   for (int round = 0; round < 6; ++round) {
@@ -99,7 +99,7 @@ TEST_F(FullDiskTest, CrashLoopInCrowdedClusterLeaksNoSpace) {
 }
 
 TEST_F(FullDiskTest, RepeatedOutagesLeakNoSpaceAndOldBuddyIsReused) {
-  start_crowded_cluster(kShortWaitSeconds);
+  start_nearly_full_cluster(kShortWaitSeconds);
   const uint64_t reserved_bytes = get_reserved_bytes();
   for (int round = 0; round < 4; ++round) {
     replace_buddy();

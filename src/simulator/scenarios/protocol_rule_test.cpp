@@ -25,14 +25,14 @@ class ProtocolRuleTest : public ScenarioTest {
   }
 
   // Leaves an acknowledged write of block 5 in the buddy's tail, above its watermark.
-  void strand_write_in_buddy_tail() {
+  void leave_write_in_buddy_tail() {
     ASSERT_TRUE(cluster->write_blocks(volume, 5));
     cluster->isolate_process(get_buddy());
     ASSERT_TRUE(cluster->write_blocks(volume, 6));
   }
 
-  // Leaves a write of block 3 that has timed out at the client and is stuck on its way.
-  void strand_write_in_network() {
+  // Leaves a write of block 3 that has timed out at the client and is still in flight.
+  void delay_write_in_network() {
     get_network().set_max_retransmission_timeout(20s);
     get_network().block_link(get_client().get_host(), old_primary->get_host());
     submit_write(3);
@@ -111,7 +111,7 @@ TEST_F(ProtocolRuleTest, CopyFromUncommittedPrepareIsReleased) {
 
 TEST_F(ProtocolRuleTest, PrepareKeepsAcknowledgedTailOfRetainedCopy) {
   start_cluster();
-  strand_write_in_buddy_tail();
+  leave_write_in_buddy_tail();
   expect_convergence();
   EXPECT_TRUE(is_member(*old_buddy));
 }
@@ -120,7 +120,7 @@ TEST_F(ProtocolRuleTest, FillIncludesAcknowledgedTailOfRetainedSource) {
   start_cluster();
   // The oldest copy becomes the target, so the second is a source without ever being prepared.
   replace_buddy();
-  strand_write_in_buddy_tail();
+  leave_write_in_buddy_tail();
   cluster->wipe_server(*old_primary);
 
   expect_convergence();
@@ -141,7 +141,7 @@ TEST_F(ProtocolRuleTest, DelayedWriteDoesNotRevertLaterWriteInSameEpoch) {
   start_cluster();
   partition_processes(get_client(), *old_buddy);
   const Epoch epoch = get_epoch();
-  strand_write_in_network();
+  delay_write_in_network();
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
   cluster->run_for(20s);
   EXPECT_EQ(get_epoch(), epoch);
@@ -150,7 +150,7 @@ TEST_F(ProtocolRuleTest, DelayedWriteDoesNotRevertLaterWriteInSameEpoch) {
 
 TEST_F(ProtocolRuleTest, DelayedWriteDoesNotRevertLaterWriteAfterPrimaryReturns) {
   start_cluster();
-  strand_write_in_network();
+  delay_write_in_network();
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
   ASSERT_EQ(&get_primary(), old_buddy);
   old_buddy->shut_down();

@@ -134,7 +134,7 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--work-directory", type=Path, help="where the cluster keeps its data")
     run.add_argument("--isolated-directory", type=Path, help=argparse.SUPPRESS)
 
-    report = commands.add_parser("report", help="merge and judge the records of any machines")
+    report = commands.add_parser("report", help="merge and check the records of any machines")
     report.set_defaults(function=report_run)
     report.add_argument("directories", type=Path, nargs="+", help="searched recursively")
     report.add_argument("--scenario", type=Path, help="supplies the name, limits and goals")

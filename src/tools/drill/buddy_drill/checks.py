@@ -1,4 +1,4 @@
-"""Judges a run's measurements against the promises, the scenario's limits and its goals."""
+"""Checks a run's measurements against the promises, the scenario's limits and its goals."""
 
 import itertools
 import json

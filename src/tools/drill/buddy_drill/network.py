@@ -108,22 +108,22 @@ def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
 
 def shape_zone_link(number: int, subnet: str, rate: str) -> None:
     """Routes what enters the zone through a shaped veth pair whose ends are both in the router."""
-    entrance, outlet = f"zone{number}-in", f"zone{number}-out"
+    ingress, egress = f"zone{number}-in", f"zone{number}-out"
     next_hop = f"10.255.255.{number}"
     run_batch(
         ["ip"],
         [
-            f"link add name {entrance} {LINK_OPTIONS} type veth peer name {outlet} {LINK_OPTIONS}",
-            *format_link_commands(entrance, next_hop),
-            *format_link_commands(outlet, next_hop),
-            f"route add default via {next_hop} dev {entrance} onlink table {number}",
-            f"rule add priority 1 iif {outlet} lookup main",
+            f"link add name {ingress} {LINK_OPTIONS} type veth peer name {egress} {LINK_OPTIONS}",
+            *format_link_commands(ingress, next_hop),
+            *format_link_commands(egress, next_hop),
+            f"route add default via {next_hop} dev {ingress} onlink table {number}",
+            f"rule add priority 1 iif {egress} lookup main",
             f"rule add priority 1 iif lo to {subnet} lookup main",
             f"rule add priority 1 from {subnet} to {subnet} lookup main",
             f"rule add priority 2 to {subnet} lookup {number}",
         ],
     )
-    run_batch(["tc"], [format_shaping_command(entrance, rate)])
+    run_batch(["tc"], [format_shaping_command(ingress, rate)])
 
 
 class Partition:
