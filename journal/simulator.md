@@ -18,7 +18,7 @@
 ## Bugs found
 
 No schedule has lost or reverted a write or served a stale read. The only traffic above a budget was
-112 bytes of replies at a budget of 0. All bugs but 14 have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
+112 and 44 bytes at a budget of 0. All bugs but 14 have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
 
 | | symptom | cause | fix | seeds that failed |
 | --- | --- | --- | --- | --- |
@@ -111,6 +111,33 @@ Seed 30030819 stalled for over 5 s, the only failure in 30,000 schedules. Three 
 | 1.1 s | A directive had just been refused with a retry delay of 1 s, which also held back the failover. | That delay applies to directives only. |
 | 2.6 s | The candidate's disk was hung. Its heartbeats said so after 0.7 s, but the proposer waited for the prepare's timeout. | The proposer abandons a hung candidate. |
 | the rest | The next candidate was the other, idle event loop of the hung server. | A server with any hung loop is the last choice. |
+
+## Near misses
+
+At one failure in several hundred thousand schedules, waiting for the next is slow. Two things found
+bugs faster:
+
+- The summary names the seed with the longest stall. Two such maxima, 4.2 s and 4.4 s, would have
+  passed 5 s if a repair had not ended them, and a third was an avoidable wait.
+- A temporary build began faults in bursts, made half of them last 8 to 14 s, and left 6 to 8 s between
+  bursts, since the stall clock restarts with each fault. Its longest stall per 5,000 schedules was 3.8
+  to 5.1 s, against 2.7 to 4.2 s per 20,000 normally. It showed the same kinds, and was not kept.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 30136155 | 4.2 s; endless in a directed test | Since 1da285c a grant waits for the connection to its candidate. When that failed, every link of the proposer was silent, so it counted as isolated and dropped the grant without recording the failure. The controller named the same candidate again. | The failure is always recorded. That alone left stalls over 5 s with two or three event loops per server, each tried in turn, so the other loops of an unreachable server now come last. The directed test's worst case fell from unbounded to 3.8 s. |
+| 30285519 | 4.0 s | The request to replace a hung member overtook that member's own report. The only other disks were recently slow, so the controller granted the hung member, and the prepare took its 2.5 s timeout. | A pair that still has its epoch declines that grant. A member that hangs during its prepare is abandoned. |
+| 30333348 | 4.4 s; up to 10 s | Bug 10 again, for a full disk: a recently slow primary did not replace a full buddy. | It does. |
+| 30188588 | An attach reached a deleted volume | A paused, deposed leader resolved a reused name from its old state. Bug 4 had confirmed only unknown names. | Every lookup by name waits for an append. Answering while leadership is confirmed would have been free, but that holds for 1 s and a takeover needs only 450 ms. |
+| 30421096 | Two volumes moved between three disks for 10 minutes | A move's target counted the volume twice, as pending and as reserved. A comment said that this errs towards moving less, but it made the target the source of the next move. | A source is judged by a lower bound, and a target by an upper bound. |
+| 30296440 | 44 bytes at a budget of 0 | A source was paused while it connected, and sent its handshake 8.6 s after the change. | `Stream::set_send_deadline`, set to the lease's end. A deadline for the target was removed again: no test failed without it, because the timer that closes its port runs before any send. |
+
+The last one appeared only after the budget checker had become stricter. It had allowed 5 s for a
+lowered budget, where the promise is 3 s. It also checked only the windows that end with a transfer, so
+a lone byte passed for 15 s after a change to 0. It now checks the windows that start 3 s after a change.
+
+Left as it is: a member with a slow disk is replaced only after about 4 s, and not by a recently slow
+one. Requests then succeed slowly. In the burst build the oldest one sometimes waited over 3.4 s.
 
 ## A shared disk
 
