@@ -30,6 +30,11 @@ class VolumeHandle final : public AttachedVolume {
     session_->submit({Operation::kRead, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
+  void read_pieces(uint64_t offset_bytes, uint64_t length_bytes,
+                   Callback<BufferList> callback) override {
+    session_->submit({Operation::kRead, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
   void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
     const uint64_t length_bytes = data.size();
     session_->submit(

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include <boost/container/small_vector.hpp>
+
 #include "common/buffer.h"
 #include "common/identifiers.h"
 #include "common/metrics.h"
@@ -24,6 +26,8 @@ struct ClientOptions {
   // Lookups and attaches wait at most 30 s.
   Duration io_timeout = 5s;
 };
+
+using BufferList = boost::container::small_vector<Buffer, 1>;
 
 struct VolumeInfo {
   VolumeId id{};
@@ -56,6 +60,13 @@ class AttachedVolume {
   virtual VolumeInfo get_info() const = 0;
 
   virtual void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) = 0;
+  // Like read, but returns the data in consecutive pieces, which saves a copy of a long range.
+  virtual void read_pieces(uint64_t offset_bytes, uint64_t length_bytes,
+                           Callback<BufferList> callback) {
+    read(offset_bytes, length_bytes, [callback = std::move(callback)](Result<Buffer> data) {
+      callback(std::move(data).map([](Buffer piece) { return BufferList{std::move(piece)}; }));
+    });
+  }
   virtual void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) = 0;
   // Makes the range read as zero, and frees its whole blocks.
   virtual void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes,

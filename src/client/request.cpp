@@ -1,7 +1,6 @@
 #include "client/request.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace buddy {
 namespace {
@@ -37,7 +36,15 @@ void pass_result(VolumeRequest&, const AttachedVolume::Callback<void>& callback)
 }
 
 void pass_result(VolumeRequest& request, const AttachedVolume::Callback<Buffer>& callback) {
-  callback(std::move(request.data));
+  if (request.pieces.size() == 1) return callback(std::move(request.pieces.front()));
+  Buffer data = Buffer::allocate(request.length_bytes);
+  std::byte* destination = data.data();
+  for (const Buffer& piece : request.pieces) destination = copy_bytes(piece.span(), destination);
+  callback(std::move(data));
+}
+
+void pass_result(VolumeRequest& request, const AttachedVolume::Callback<BufferList>& callback) {
+  callback(std::move(request.pieces));
 }
 
 void pass_result(VolumeRequest& request,
@@ -64,13 +71,7 @@ bool RequestPart::store_reply_payload(Buffer payload) const {
   }
   if (operation != Operation::kRead) return true;
   if (payload.size() != length_bytes) return false;
-  if (length_bytes == request->length_bytes) {
-    request->data = std::move(payload);
-    return true;
-  }
-  if (request->data.empty()) request->data = Buffer::allocate(request->length_bytes);
-  std::memcpy(request->data.data() + (offset_bytes - request->offset_bytes), payload.data(),
-              length_bytes);
+  request->pieces[piece_index] = std::move(payload);
   return true;
 }
 
@@ -93,6 +94,10 @@ RequestPart split_next_part(RequestList::iterator request) {
     part.length_bytes = std::min(remaining_bytes, kBlockBytes - misalignment_bytes);
   } else {
     part.length_bytes = round_down_to_block(remaining_bytes);
+  }
+  if (request->operation == Operation::kRead) {
+    part.piece_index = request->pieces.size();
+    request->pieces.emplace_back();
   }
   request->split_bytes += std::min(part.length_bytes, remaining_bytes);
   ++request->unfinished_part_count;

@@ -15,13 +15,16 @@ struct VolumeRequest {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
-  // The data of a write, the result of a read, or the StatusRun array of a block status request.
+  // The data of a write, or the StatusRun array of a block status request.
   Buffer data;
   std::variant<AttachedVolume::Callback<void>, AttachedVolume::Callback<Buffer>,
+               AttachedVolume::Callback<BufferList>,
                AttachedVolume::Callback<std::vector<BlockStatus>>>
       callback;
   MonotonicTime deadline{};
   std::optional<Error> error;
+  // The result of a read: one piece per part, in order.
+  BufferList pieces;
 
   // Earlier unfinished requests that conflict with this one.
   uint32_t blocker_count = 0;
@@ -42,6 +45,7 @@ struct RequestPart {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
+  size_t piece_index = 0;  // For kRead.
   // Of the unanswered attempt. request_id is 0 if there is none.
   uint64_t request_id = 0;
   uint64_t connection_number = 0;

@@ -57,6 +57,17 @@ TEST_F(ClientRequestTest, ReassemblesLargeReadFromReorderedReplies) {
       std::ranges::equal(read.get_value().span(), content.slice(512, 2 * kMaxRequestBytes).span()));
 }
 
+TEST_F(ClientRequestTest, ReturnsPiecesOfLargeReadInOffsetOrder) {
+  Outcome<BufferList> read;
+  volume->read_pieces(0, kMaxRequestBytes + 512, read.make_callback());
+  ASSERT_EQ(list_received_ranges().size(), 2U);
+  primary.requests[1].reply({}, Buffer::allocate_zeroed(512));
+  primary.requests[0].reply({}, Buffer::allocate_zeroed(kMaxRequestBytes));
+  world.run_for(20ms);
+  EXPECT_THAT(read.get_value(), ElementsAre(testing::Property(&Buffer::size, kMaxRequestBytes),
+                                            testing::Property(&Buffer::size, 512U)));
+}
+
 TEST_F(ClientRequestTest, SplitsUnalignedZeroing) {
   volume->write_zeroes(100, 400 * kGiB, {});
   EXPECT_THAT(list_received_ranges(),

@@ -158,7 +158,7 @@ void NbdTransmission::submit_command() {
   const uint64_t length_bytes = header_.length_bytes;
   switch (header_.command) {
     case nbd::kRead:
-      return volume.read(offset_bytes, length_bytes, make_callback<Buffer>());
+      return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>());
     case nbd::kWrite:
       return volume.write(offset_bytes, std::move(payload_), make_callback<void>());
     case nbd::kBlockStatus:
@@ -190,19 +190,20 @@ void NbdTransmission::send_result(const nbd::RequestHeader& command) {
   socket_.send_struct(nbd::SimpleReply{.cookie = command.cookie});
 }
 
-void NbdTransmission::send_result(const nbd::RequestHeader& command, Buffer data) {
-  counters_.read_bytes += data.size();
+void NbdTransmission::send_result(const nbd::RequestHeader& command, BufferList pieces) {
+  const uint64_t length_bytes = command.length_bytes;
+  counters_.read_bytes += length_bytes;
   if (!negotiated_.has_structured_replies) {
     send_result(command);
-  } else if (data.empty()) {
+  } else if (length_bytes == 0) {
     socket_.send_struct(nbd::ChunkHeader{.type = nbd::kChunkNone, .cookie = command.cookie});
   } else {
     socket_.send_struct(nbd::ChunkHeader{.type = nbd::kChunkData,
                                          .cookie = command.cookie,
-                                         .length_bytes = sizeof(nbd::Big64) + data.size()});
+                                         .length_bytes = sizeof(nbd::Big64) + length_bytes});
     socket_.send_struct(command.offset_bytes);
   }
-  socket_.send(std::move(data));
+  for (Buffer& piece : pieces) socket_.send(std::move(piece));
 }
 
 void NbdTransmission::send_result(const nbd::RequestHeader& command,

@@ -47,7 +47,7 @@ class NbdTransmission {
   void account_for_reply(const nbd::RequestHeader& command);
 
   void send_result(const nbd::RequestHeader& command);
-  void send_result(const nbd::RequestHeader& command, Buffer data);
+  void send_result(const nbd::RequestHeader& command, BufferList pieces);
   void send_result(const nbd::RequestHeader& command, const std::vector<BlockStatus>& statuses);
   void send_error(const nbd::RequestHeader& command, nbd::ErrorNumber error,
                   std::string_view message);
