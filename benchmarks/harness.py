@@ -1,13 +1,14 @@
 """Runs a local cluster, fio and `buddy bench` for the measures of measures.py."""
 
+import http.client
 import json
 import os
 import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -38,14 +39,35 @@ def time_command(*arguments: object) -> float:
     return time.monotonic() - start_time
 
 
-def run_fio(uri: str, pattern: str, block_size: str, depth: int, *options: str) -> Figures:
+@contextmanager
+def run_in_background(*arguments: object) -> Iterator[None]:
+    with subprocess.Popen([str(word) for word in arguments], stdout=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise BenchmarkError(f"no {description} after {COMMAND_TIMEOUT_SECONDS} s")
+        time.sleep(0.02)
+
+
+def build_fio_command(uri: str, pattern: str, block_size: str, depth: int) -> list[str]:
     """Writes a header with the offset and a CRC into each 4 KiB; every read verifies them."""
-    output = run_command(
+    return [
         "fio", "--name=benchmark", "--ioengine=nbd", f"--uri={uri}", f"--rw={pattern}",
         f"--bs={block_size}", f"--iodepth={depth}", "--randrepeat=0", "--norandommap",
         "--verify=crc32c", "--verify_interval=4k", "--verify_pattern=0x5aa5c33c",
         "--verify_fatal=1", "--verify_state_save=0", f"--do_verify={int('read' in pattern)}",
-        "--lat_percentiles=1", "--output-format=json", *options)
+        "--lat_percentiles=1", "--output-format=json", "--thread"]
+
+
+def run_fio(uri: str, pattern: str, block_size: str, depth: int, *options: str) -> Figures:
+    output = run_command(*build_fio_command(uri, pattern, block_size, depth), *options)
     return parse_fio_output(output, pattern)
 
 
@@ -108,6 +130,19 @@ class Cluster:
         processes = json.loads(self.control("ps", "--json"))
         return [entry["pid"] for entry in processes if entry["role"] == role and entry["pid"]]
 
+    def read_peak_memory_mib(self, role: str) -> float:
+        peak_kib = max(read_process_counter(pid, "status", "VmHWM") for pid in self.get_pids(role))
+        return peak_kib / 1024
+
+    def read_metric(self, process_name: str, metric_name: str) -> float:
+        groups = json.loads((self.directory / "prometheus_targets.json").read_text())
+        address = next(group["targets"][0] for group in groups
+                       if group["labels"]["instance"] == process_name)
+        with closing(http.client.HTTPConnection(address)) as connection:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(metric_name))
+
     def get_uri(self, volume: str) -> str:
         return f"nbd+unix:///{volume}?socket={self.directory}/nbd.sock"
 
@@ -138,13 +173,11 @@ class Cluster:
                 "p50_ms": requests["p50_ms"], "p99_ms": requests["p99_ms"]}
 
     def wait_until_healthy(self) -> None:
-        deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
+        def is_healthy() -> bool:
             states = self.query("status")["volumes"]
-            if states["degraded"] + states["unavailable"] == 0:
-                return
-            time.sleep(0.05)
-        raise BenchmarkError(f"volumes are not healthy after {COMMAND_TIMEOUT_SECONDS} s")
+            return bool(states["degraded"] + states["unavailable"] == 0)
+
+        wait_until(is_healthy, "healthy state of all volumes")
 
 
 @contextmanager
@@ -157,3 +190,18 @@ def start_cluster(executable: Path, parent_directory: Path, *options: object) ->
     finally:
         cluster.control("down")
         shutil.rmtree(directory)
+
+
+@contextmanager
+def start_ceph(parent_directory: Path, size_bytes: int) -> Iterator[str]:
+    """Yields the NBD URI of an empty image on three OSDs."""
+    script = Path(__file__).with_name("ceph_rbd.sh")
+    size_mib = size_bytes // MIB
+    run_command(script, "install")
+    with tempfile.TemporaryDirectory(prefix="ceph-benchmark-", dir=parent_directory) as directory:
+        output = run_command("env", f"IMAGE_SIZE_MIB={size_mib}", f"OSD_SIZE_MIB={size_mib + 4096}",
+                             script, "start", directory)
+        try:
+            yield dict(line.split("=") for line in output.splitlines())["nbd_uri"]
+        finally:
+            run_command(script, "stop", directory)

@@ -10,9 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from pathlib import Path
 
-from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, read_kernel_thread_cpu_seconds,
-                     read_process_counter, read_process_cpu_seconds, run_command, run_disk_fio,
-                     run_fio, start_cluster, time_command)
+from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_command,
+                     read_kernel_thread_cpu_seconds, read_process_counter, read_process_cpu_seconds,
+                     run_command, run_disk_fio, run_fio, run_in_background, start_ceph,
+                     start_cluster, time_command, wait_until)
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
 RANDOM_READS = ("--pattern", "random", "--write-fraction", 0)
@@ -29,6 +30,7 @@ class Benchmark:
         self.options = options
         self.seconds: float = options.seconds
         self.size_bytes: int = options.size_gib * GIB
+        self.pass_count = max(6 * GIB // self.size_bytes, 1)
         self.time_limit = ("--time_based", f"--runtime={int(self.seconds * 1000)}ms")
 
     def start_cluster(self) -> AbstractContextManager[Cluster]:
@@ -44,7 +46,8 @@ class Benchmark:
         print_figures("prefill", run_fio(uri, "write", "1M", 16), "mib_s")
         print_figures("write_1m", run_fio(uri, "write", "1M", 16, *self.time_limit), "mib_s")
         # With verification, fio ends a sequential read after one pass even if it is time-based.
-        print_figures("read_1m", run_fio(uri, "read", "1M", 16, "--loops=2"), "mib_s")
+        print_figures("read_1m", run_fio(uri, "read", "1M", 16, f"--loops={self.pass_count}"),
+                      "mib_s")
         for name, pattern, block_size, depth, keys in (
                 ("read_qd1", "randread", "4k", 1, ["p50_ms", "p99_ms"]),
                 ("read_qd128", "randread", "4k", 128, ["iops"]),
@@ -70,6 +73,19 @@ class Benchmark:
         print_figures("write_qd128", figures, *keys)
         print_figures("read_1m_fragmented", run_fio(uri, "read", "1M", 16), "mib_s")
 
+    def wait_for_log_peak(self, cluster: Cluster, server: str) -> None:
+        """Records the longest log for --sustained-seconds, then waits for 95% of that length."""
+        end_time = time.monotonic() + self.options.sustained_seconds
+        max_bytes = 0.0
+
+        def is_at_peak() -> bool:
+            nonlocal max_bytes
+            log_bytes = cluster.read_metric(server, "buddy_store_log_bytes")
+            max_bytes = max(max_bytes, log_bytes)
+            return time.monotonic() > end_time and log_bytes >= 0.95 * max_bytes
+
+        wait_until(is_at_peak, "peak of the log's length")
+
     def measure_disk(self) -> None:
         """the disk's own limits, with fio on a file; this measure verifies no data"""
         with tempfile.TemporaryDirectory(dir=self.options.directory) as directory:
@@ -87,6 +103,20 @@ class Benchmark:
                                        f"--numjobs={job_count}")
                 print_figures(f"disk_{name}", figures, key)
 
+    def measure_fio(self) -> None:
+        """fio's own limits: the jobs of `nbd` against nbdkit, with one copy in memory"""
+        with tempfile.TemporaryDirectory() as directory:
+            socket = Path(directory) / "nbd.sock"
+            with run_in_background("nbdkit", "--foreground", "--unix", socket, "memory",
+                                   self.size_bytes, "allocator=malloc"):
+                wait_until(socket.exists, "socket of nbdkit")
+                self.run_fio_jobs(f"nbd+unix:///?socket={socket}", [])
+
+    def measure_ceph(self) -> None:
+        """the jobs of `nbd` against a local Ceph cluster; installs Ceph, and needs root"""
+        with start_ceph(self.options.directory, self.size_bytes) as uri:
+            self.run_fio_jobs(uri, [])
+
     def measure_nbd(self) -> None:
         """fio over NBD: 1 MiB sequential and 4 KiB random I/O, and writes per CPU-second"""
         if self.options.peer_uri:
@@ -94,20 +124,25 @@ class Benchmark:
         with self.start_cluster() as cluster:
             uri = cluster.create_volume("main", self.size_bytes)
             self.run_fio_jobs(uri, cluster.get_pids("server"))
+            print_figures("peak", {"server_mib": cluster.read_peak_memory_mib("server")})
 
     def measure_native(self) -> None:
-        """the native client: 4 KiB, mixed and unaligned requests"""
+        """the native client: 4 KiB, 1 MiB, mixed and unaligned requests"""
         with self.start_cluster() as cluster:
             cluster.create_volume("main", self.size_bytes)
             cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
+            sequential = ("--pattern", "sequential", "--block-size", "1M", "--queue-depth", 16)
             for name, options in (
+                    ("native_write_1m", (*sequential, "--write-fraction", 1)),
+                    ("native_read_1m", (*sequential, "--write-fraction", 0)),
                     ("native_qd1", (*RANDOM_WRITES, "--queue-depth", 1)),
                     ("native_qd128", (*RANDOM_WRITES, "--queue-depth", 128)),
                     ("mixed_qd32", ("--profile", "mixed", "--queue-depth", 32)),
                     ("unaligned_qd1", ("--unaligned-fraction", 1, "--queue-depth", 1))):
-                figures = cluster.run_bench(
-                    self.seconds, "--volume", "main", "--prefilled", *options)
-                print_figures(name, figures, "mib_s" if "mixed" in name else "iops", "p50_ms")
+                seconds = self.options.sustained_seconds if name == "native_qd128" else self.seconds
+                figures = cluster.run_bench(seconds, "--volume", "main", "--prefilled", *options)
+                print_figures(name, figures, "p50_ms" if name.endswith("qd1") else
+                              "iops" if name == "native_qd128" else "mib_s")
 
     def measure_fairness(self) -> None:
         """write p99 of light volumes (native and NBD) beside a saturating one on the same pair"""
@@ -144,17 +179,22 @@ class Benchmark:
             run_fio(uri, "read", "1M", 16)
 
     def measure_restart(self) -> None:
-        """from starting three killed servers of 150 copies each to the first verified read"""
+        """from starting three servers of 150 copies each, killed at a peak of the log, to a read"""
         with self.start_cluster() as cluster:
             cluster.run("volume", "create", "small", "--count", 224, "--size", "1G")
             uri = self.create_prefilled_volume(cluster)
-            run_fio(uri, "randwrite", "4k", 128, *self.time_limit)
             servers = ["server-1", "server-2", "server-3"]
-            cluster.control("stop", "--timeout", 0, *servers)
+            primary = cluster.get_members("main")[0]
+            with run_in_background(*build_fio_command(uri, "randwrite", "4k", 128),
+                                   "--time_based", "--runtime=1h"):
+                self.wait_for_log_peak(cluster, primary)
+                cluster.control("stop", "--timeout", 0, *servers)
             start_time = time.monotonic()
             cluster.control("start", *servers)
             run_fio(uri, "read", "4k", 1, "--size=4k")
-            print_figures("restart", {"seconds": time.monotonic() - start_time})
+            print_figures("restart", {
+                "seconds": time.monotonic() - start_time,
+                "log_mib": cluster.read_metric(primary, "buddy_store_log_bytes") / MIB})
             run_fio(uri, "read", "1M", 16)
 
     def measure_tools(self) -> None:
@@ -176,24 +216,31 @@ class Benchmark:
             figures["replay_s"] = time.monotonic() - start_time
             run_command("qemu-io", "-f", "raw", "-c", "read -P 7 400G 4k", uri)
             size_bytes = cluster.query("volume", "show", "main")["size_bytes"]
-            for name, command in (("trim_s", "discard"), ("zero_s", "write -z")):
+            ranges = [(offset, min(GIB, size_bytes - offset))
+                      for offset in range(0, size_bytes, GIB)]
+            qemu_io = ("qemu-io", "-f", "raw", "-d", "unmap", uri)
+            for name, command in (
+                    ("trim_s", (*qemu_io, *(f"-cdiscard {start} {size}" for start, size in ranges))),
+                    ("zero_s", (*qemu_io, *(f"-cwrite -z {start} {size}" for start, size in ranges))),
+                    ("zero_libnbd_s", ("/usr/bin/python3", "-m", "nbd", "-u", uri, "-c",
+                                       f"for start, size in {ranges}: h.zero(size, start)"))):
                 run_command("qemu-io", "-f", "raw", "-c", "write -P 7 400G 4k", uri)
-                commands = [f"-c{command} {offset} {min(GIB, size_bytes - offset)}"
-                            for offset in range(0, size_bytes, GIB)]
-                figures[name] = time_command("qemu-io", "-f", "raw", "-d", "unmap", *commands, uri)
+                figures[name] = time_command(*command)
                 run_command("qemu-io", "-f", "raw", "-c", "read -P 0 400G 4k", uri)
             print_figures("tools", figures)
 
     def measure_memory(self) -> None:
-        """peak server memory with a sparsely written 5 TB volume and 1,500 copies per server"""
-        with self.start_cluster() as cluster:
-            cluster.create_volume("main", "5000GB")
-            cluster.run("volume", "create", "small", "--count", 2250, "--size", "64M")
-            for volumes in (("--volume", "main"), ("--prefix", "small", "--count", 2250)):
-                cluster.run_bench(self.seconds, *volumes, "--rate", 3000, *RANDOM_WRITES)
-            peak_kib = max(read_process_counter(pid, "status", "VmHWM")
-                           for pid in cluster.get_pids("server"))
-            print_figures("memory", {"server_mib": peak_kib / 1024})
+        """peak memory with a sparse 500 GB volume and 150 copies per server, then ten times both"""
+        for factor in (1, 10):
+            with self.start_cluster() as cluster:
+                cluster.create_volume("main", f"{500 * factor}GB")
+                count = ("--count", 225 * factor)
+                cluster.run("volume", "create", "small", *count, "--size", "64M")
+                for volumes in (("--volume", "main"), ("--prefix", "small", *count)):
+                    cluster.run_bench(self.seconds, *volumes, "--rate", 3000, *RANDOM_WRITES)
+                print_figures(f"memory_{factor}x", {
+                    f"{role}_mib": cluster.read_peak_memory_mib(role)
+                    for role in ("server", "controller")})
 
     def measure_scaling(self) -> None:
         """4 KiB random I/O on 96 volumes in tmpfs, by the number of servers and of event loops"""
@@ -217,8 +264,8 @@ MEASURES: dict[str, Callable[[Benchmark], None]] = {
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="benchmarks/run", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measures", nargs="*", metavar="MEASURE", help="default: all\n" + "\n".join(
-        f"{name}: {function.__doc__}" for name, function in MEASURES.items()))
+    parser.add_argument("measures", nargs="*", metavar="MEASURE", help="\n".join(
+        ["default: all but ceph", *(f"{name}: {code.__doc__}" for name, code in MEASURES.items())]))
     parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
                         default=Path(__file__).resolve().parents[1] / "build/release/buddy")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
@@ -227,7 +274,7 @@ def parse_options() -> argparse.Namespace:
                         help="the same for `scaling`, which one disk limits (default: /dev/shm)")
     parser.add_argument("--seconds", type=float, default=8, help="length of a job (default: 8)")
     parser.add_argument("--sustained-seconds", type=int, default=60,
-                        help="length of the NBD writes at depth 128 (default: 60)")
+                        help="length of the writes at depth 128 (default: 60)")
     parser.add_argument("--size-gib", type=int, default=2, help="volume size (default: 2)")
     parser.add_argument("--peer-uri", help="run only `nbd`, and OVERWRITE this NBD export")
     options = parser.parse_args()
@@ -239,7 +286,8 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     exit_status = 0
-    for name in ["nbd"] if options.peer_uri else options.measures or MEASURES:
+    names = options.measures or [name for name in MEASURES if name != "ceph"]
+    for name in ["nbd"] if options.peer_uri else names:
         try:
             MEASURES[name](Benchmark(options))
         except BenchmarkError as error:
