@@ -15,8 +15,8 @@ inline constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 // What a client may have in flight per volume.
 inline constexpr size_t kMaxRequestsInFlight = 256;
 inline constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
-// The limit while the latest reply has is_contended set.
-inline constexpr uint64_t kMaxContendedBytesInFlight = kMiB;
+// The limit while the latest reply has is_contended set. See journal/data-path.md.
+inline constexpr uint64_t kMaxContendedBytesInFlight = 768 * kKiB;
 // A server refuses a request that it could not finish within this time.
 inline constexpr Duration kServerHoldTimeout = 3s;
 // A client sends a frame at least this often to the primary of each attached volume.
