@@ -17,7 +17,9 @@ from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_comma
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
 RANDOM_READS = ("--pattern", "random", "--write-fraction", 0)
+SEQUENTIAL_1M = ("--pattern", "sequential", "--block-size", "1M", "--queue-depth", 16)
 LIGHT_RATE = 200
+NBD_REQUEST_METRIC = "buddy_gateway_requests_total"
 
 
 def print_figures(name: str, figures: Figures, *keys: str) -> None:
@@ -131,10 +133,9 @@ class Benchmark:
         with self.start_cluster() as cluster:
             cluster.create_volume("main", self.size_bytes)
             cluster.run_bench(0, "--volume", "main", "--prefill", "--verify", "none")
-            sequential = ("--pattern", "sequential", "--block-size", "1M", "--queue-depth", 16)
             for name, options in (
-                    ("native_write_1m", (*sequential, "--write-fraction", 1)),
-                    ("native_read_1m", (*sequential, "--write-fraction", 0)),
+                    ("native_write_1m", (*SEQUENTIAL_1M, "--write-fraction", 1)),
+                    ("native_read_1m", (*SEQUENTIAL_1M, "--write-fraction", 0)),
                     ("native_qd1", (*RANDOM_WRITES, "--queue-depth", 1)),
                     ("native_qd128", (*RANDOM_WRITES, "--queue-depth", 128)),
                     ("mixed_qd32", ("--profile", "mixed", "--queue-depth", 32)),
@@ -143,6 +144,20 @@ class Benchmark:
                 figures = cluster.run_bench(seconds, "--volume", "main", "--prefilled", *options)
                 print_figures(name, figures, "p50_ms" if name.endswith("qd1") else
                               "iops" if name == "native_qd128" else "mib_s")
+
+    def measure_parallel(self) -> None:
+        """1 MiB sequential I/O of three native clients, whose primaries are on three servers"""
+        with self.start_cluster() as cluster:
+            for index in range(3):
+                cluster.run("volume", "create", f"large{index}", "--size", self.size_bytes // 2,
+                            "--zone", f"zone-{index + 1}")
+            volumes = ("--volume", "large0", "--volume", "large1", "--volume", "large2",
+                       "--threads", 3)
+            cluster.run_bench(0, *volumes, "--prefill", "--verify", "none")
+            for name, write_fraction in (("parallel_write_1m", 1), ("parallel_read_1m", 0)):
+                print_figures(name, cluster.run_bench(
+                    self.seconds, *volumes, "--prefilled", *SEQUENTIAL_1M,
+                    "--write-fraction", write_fraction), "mib_s")
 
     def measure_fairness(self) -> None:
         """write p99 of light volumes (native and NBD) beside a saturating one on the same pair"""
@@ -219,13 +234,17 @@ class Benchmark:
             ranges = [(offset, min(GIB, size_bytes - offset))
                       for offset in range(0, size_bytes, GIB)]
             qemu_io = ("qemu-io", "-f", "raw", "-d", "unmap", uri)
+            arguments = [f"{start} {size}" for start, size in ranges]
             for name, command in (
-                    ("trim_s", (*qemu_io, *(f"-cdiscard {start} {size}" for start, size in ranges))),
-                    ("zero_s", (*qemu_io, *(f"-cwrite -z {start} {size}" for start, size in ranges))),
-                    ("zero_libnbd_s", ("/usr/bin/python3", "-m", "nbd", "-u", uri, "-c",
-                                       f"for start, size in {ranges}: h.zero(size, start)"))):
+                    ("trim", (*qemu_io, *(f"-cdiscard {text}" for text in arguments))),
+                    ("zero", (*qemu_io, *(f"-cwrite -z {text}" for text in arguments))),
+                    ("zero_libnbd", ("/usr/bin/python3", "-m", "nbd", "-u", uri, "-c",
+                                     f"for start, size in {ranges}: h.zero(size, start)"))):
                 run_command("qemu-io", "-f", "raw", "-c", "write -P 7 400G 4k", uri)
-                figures[name] = time_command(*command)
+                start_count = cluster.read_metric("gateway-1", NBD_REQUEST_METRIC)
+                figures[f"{name}_s"] = time_command(*command)
+                figures[f"{name}_requests"] = (
+                    cluster.read_metric("gateway-1", NBD_REQUEST_METRIC) - start_count)
                 run_command("qemu-io", "-f", "raw", "-c", "read -P 0 400G 4k", uri)
             print_figures("tools", figures)
 
