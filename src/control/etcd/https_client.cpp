@@ -1,17 +1,12 @@
 #include "control/etcd/https.h"
 
-#include <list>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
-#include "runtime/file_system.h"
+#include "control/etcd/tls_connection.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -24,43 +19,8 @@ using AsioError = boost::system::error_code;
 using asio::ip::tcp;
 
 constexpr size_t kMaxResponseBytes = 256 * kMiB;
-constexpr size_t kReadBufferBytes = 64 * kKiB;
 // How long the client stays with another address before it tries the first one again.
 constexpr Duration kFailbackDelay = 10s;
-constexpr size_t kMaxResponderConnections = 64;
-
-Result<asio::ssl::context> create_tls_context(const TlsFiles& tls) {
-  const Result<std::string> key = read_private_file(tls.key_path);
-  if (!key) return tl::unexpected(key.error());
-  try {
-    asio::ssl::context context(asio::ssl::context::tls);
-    SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-    context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-    context.load_verify_file(tls.certificate_path);
-    context.use_certificate_file(tls.certificate_path, asio::ssl::context::pem);
-    context.use_private_key(asio::buffer(*key), asio::ssl::context::pem);
-    return context;
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load {} and {}: {}",
-                      tls.certificate_path, tls.key_path, error.code().message());
-  }
-}
-
-struct Connection {
-  Connection(asio::io_context& io, asio::ssl::context& tls) : stream(io, tls) {
-    buffer.reserve(kReadBufferBytes);
-  }
-
-  void close() {
-    AsioError ignored;
-    (void)stream.next_layer().close(ignored);
-    is_closed = true;
-  }
-
-  asio::ssl::stream<tcp::socket> stream;
-  boost::beast::flat_buffer buffer;
-  bool is_closed = false;
-};
 
 // One request at one address. Its pending handler keeps it alive.
 struct Attempt : std::enable_shared_from_this<Attempt> {
@@ -110,7 +70,7 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
   }
 
   size_t server_index = 0;
-  std::unique_ptr<Connection> connection;
+  std::unique_ptr<TlsConnection> connection;
   bool is_connection_reused = false;
   http::request<http::string_body> request;
   http::response_parser<http::string_body> parser;
@@ -122,7 +82,7 @@ class HedgingClient final : public HttpsClient {
   struct Server {
     std::string address;
     HostAndPort host_and_port;
-    std::unique_ptr<Connection> idle_connection;
+    std::unique_ptr<TlsConnection> idle_connection;
   };
 
   HedgingClient(asio::ssl::context tls, std::vector<Server> servers)
@@ -181,7 +141,7 @@ class HedgingClient final : public HttpsClient {
       attempt.connection = std::move(server.idle_connection);
       attempt.write_request();
     } else {
-      attempt.connection = std::make_unique<Connection>(io_, tls_);
+      attempt.connection = std::make_unique<TlsConnection>(io_, tls_);
       attempt.resolve_and_connect(resolver_, server.host_and_port);
     }
   }
@@ -226,60 +186,6 @@ class HedgingClient final : public HttpsClient {
   Clock::time_point failback_time_;
 };
 
-class FixedResponder final : public HttpsResponder {
- public:
-  FixedResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, HttpsResponse response)
-      : tls_(std::move(tls)), acceptor_(io_, endpoint) {
-    response_.result(response.status);
-    response_.body() = std::move(response.body);
-    response_.keep_alive(false);
-    response_.prepare_payload();
-    accept_connection();
-    thread_ = std::jthread([this] { io_.run(); });
-  }
-
-  ~FixedResponder() override { io_.stop(); }
-
- private:
-  struct Session : Connection {
-    using Connection::Connection;
-    http::request<http::string_body> request;
-  };
-
-  // The oldest connection makes room, so silent peers cannot exhaust the responder.
-  void accept_connection() {
-    const auto session = std::make_shared<Session>(io_, tls_);
-    sessions_.push_back(session);
-    if (sessions_.size() > kMaxResponderConnections) {
-      if (const auto oldest = sessions_.front().lock()) oldest->close();
-      sessions_.pop_front();
-    }
-    acceptor_.async_accept(session->stream.next_layer(), [this, session](AsioError) {
-      accept_connection();
-      session->stream.async_handshake(asio::ssl::stream_base::server,
-                                      [this, session](AsioError error) {
-                                        if (!error) answer_request(session);
-                                      });
-    });
-  }
-
-  void answer_request(const std::shared_ptr<Session>& session) {
-    http::async_read(session->stream, session->buffer, session->request,
-                     [this, session](AsioError error, size_t) {
-                       if (!error)
-                         http::async_write(session->stream, response_,
-                                           [session](AsioError, size_t) {});
-                     });
-  }
-
-  asio::ssl::context tls_;
-  http::response<http::string_body> response_;
-  asio::io_context io_;
-  tcp::acceptor acceptor_;
-  std::list<std::weak_ptr<Session>> sessions_;
-  std::jthread thread_;
-};
-
 }  // namespace
 
 Result<std::unique_ptr<HttpsClient>> HttpsClient::create(
@@ -294,23 +200,6 @@ Result<std::unique_ptr<HttpsClient>> HttpsClient::create(
     servers.push_back({address, *parsed});
   }
   return std::make_unique<HedgingClient>(std::move(*context), std::move(servers));
-}
-
-Result<std::unique_ptr<HttpsResponder>> HttpsResponder::create(const TlsFiles& tls,
-                                                               const std::string& listen_address,
-                                                               HttpsResponse response) {
-  Result<asio::ssl::context> context = create_tls_context(tls);
-  if (!context) return tl::unexpected(context.error());
-  const Result<HostAndPort> parsed = parse_host_and_port(listen_address);
-  if (!parsed) return tl::unexpected(parsed.error());
-  try {
-    return std::make_unique<FixedResponder>(
-        std::move(*context), tcp::endpoint(asio::ip::make_address(parsed->host), parsed->port),
-        std::move(response));
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", listen_address,
-                      error.code().message());
-  }
 }
 
 }  // namespace buddy
