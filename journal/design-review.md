@@ -62,3 +62,62 @@ other as unreachable, presumably because a TLS handshake exceeded the probe's 50
 | `survivor`, `victim` (of the cleaner) and `wipe`. | Established terms, and `survivor` and `wipe` are in a flag and in the scenario format. |
 | Rebalancing compares absolute shares of capacity. | A relative threshold would move data that causes no harm. |
 | The primaries of a new server can stay well below half of its copies. | The threshold of 5 is deliberate, and small beside 150 copies per server. |
+
+## Second review
+
+Again by a model that wrote none of the code. It read the changes to production code since `2833480`,
+and repeated the scripts over every file. For the vocabulary it listed each distinct word of the code,
+tests and scripts, and looked up the doubtful ones. It did not read the older source files again.
+
+| question | finding |
+| --- | --- |
+| Layers | Production includes follow the order of the architecture page. |
+| Size | No source file has more than 421 lines, and no production function more than about 50. |
+| Copied text | One pair of files or places shares 6 identical lines, in the regression scenarios. |
+| Dead code | No unreferenced function, constant or protobuf field, and no code only for old programs. |
+| Links | None is broken. |
+
+### A rollback emptied the servers
+
+The restore work added two store operations and left the format version at 1. The changelog said that
+0.1.0 "cannot open" such a store. In fact it took the unknown operations for damage.
+
+The trial wrote a volume with `2833480`, restarted the cluster with the new program, wrote again, and
+then started the old program.
+
+| store version | the old servers | the volume, after upgrading again |
+| --- | --- | --- |
+| 1 | Both members quarantined their stores and registered as empty disks | Unavailable |
+| 2 | Exited with `format version 2, expected 1` | Healthy, with the last write |
+
+Version 2 is written and versions 1 and 2 are read. Every opening rewrites the superblock before it logs
+an operation, so no migration is needed. Three golden tests changed in their version byte and checksum.
+
+The changelog also had the upgrade order reversed. The new command creates a volume through old
+controllers, and the old command is refused by new ones, so the command goes first.
+
+### Simplified
+
+The trace hash of 300 schedules was the same before and after each of these changes.
+
+| finding | change |
+| --- | --- |
+| `AdminService` ordered requests, validated changes and served backups. | `ChangeWriter` and `BackupSender` took the last two jobs. |
+| `https.cpp` held a client and a server. | One file each. |
+| Allocator tuning was most of the controller's start-up file. | `PrefaultedHeap` has its own file. |
+| Two erase-remove idioms, one behind a template. | `boost::remove_erase_if`. |
+| `HandlesTerminationSignal` could fail only by hanging or dying. | It asserts that the handler ran. |
+| Names such as `make_doubt`, `stranded`, `has_room`, `obstacle`, `repayment_time_` and `judged_count_`, and about 50 comments and messages with "in vain", "for good" or "give up". | Technical terms. |
+
+### Not changed
+
+| finding | reason |
+| --- | --- |
+| `ServerSessions` and `RouteService` each keep a list of sessions with a pending message. | They share `OutboxArena`. The rest is about ten lines each, with different flush rules. |
+| The tests, the benchmarks, the drill and the independent check each wrap `buddy cluster` in Python. | The drill is installed without the others, and the check must share no code. The benchmarks could use the tests' harness once that has types. |
+| `scenarios/fleet/` has simulator inputs and `scenarios/fleets/` has drill topologies. | Both are installed, and documented commands and `extends` keys name them. |
+| `etcd_files.cpp` reads two formats. | They share their helper functions, and have one caller. |
+| The counter `fault.aimed`. | It is in the output of `buddy simulate`. |
+| Two disabled tests in `controller_test.cpp` are profiling runs. | They need the test fakes, and assert the outcome of the failover. |
+| The controller tunes glibc's allocator with `mallopt` and `madvise`. | The gain is measured, and with another allocator it only has no effect. |
+| No fixture holds a version 2 store. | A fixture belongs to a release. The next one needs its archive. |
