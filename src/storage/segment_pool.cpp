@@ -5,6 +5,8 @@ namespace {
 
 // Allocation and deallocation lock the file, so their size bounds the delay of log writes.
 constexpr uint64_t kMaxRunSegments = 64;
+// Deallocation is slower; see journal/planned-handover.md.
+constexpr uint64_t kMaxDeallocatedSegments = 8;
 constexpr uint64_t kMaxDemandSegments = 64;
 constexpr uint64_t kZeroedSegmentCount = 2;
 
@@ -208,7 +210,7 @@ Task<> SegmentPool::zero_segment() {
 
 Task<> SegmentPool::deallocate_run() {
   SegmentSet& source = !unknown_.empty() ? unknown_ : !allocated_.empty() ? allocated_ : written_;
-  const Run run = source.take_highest(std::min(get_excess_count(), kMaxRunSegments));
+  const Run run = source.take_highest(std::min(get_excess_count(), kMaxDeallocatedSegments));
   co_await device_.deallocate(geometry_.get_first_location(run.first),
                               run.count * geometry_.get_segment_blocks());
   // A crash must not reorder the deallocation after a later write to these segments.

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "storage/geometry.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy::storage {
@@ -172,6 +173,23 @@ TEST_F(StoreTest, ReturnsSpaceAfterRelease) {
   restart_after_power_loss();
   EXPECT_EQ(store->find_copy(kVolume)->promise, Epoch{5});
   EXPECT_TRUE(store->list_copies().empty());
+}
+
+// A deallocation locks the file, and so delays the writes of the other copies.
+TEST_F(StoreTest, ReturnsSpaceInShortRuns) {
+  write_until_full();
+  store->release_copy(kVolume, Epoch{5});
+  uint64_t allocated_bytes = get_file().get_allocated_bytes();
+  uint64_t longest_run_bytes = 0;
+  for (Duration elapsed{}; elapsed < 5s; elapsed += 40us) {
+    world.run_for(40us);
+    const uint64_t previous_bytes =
+        std::exchange(allocated_bytes, get_file().get_allocated_bytes());
+    longest_run_bytes =
+        std::max(longest_run_bytes, subtract_saturating(previous_bytes, allocated_bytes));
+  }
+  EXPECT_EQ(longest_run_bytes,
+            8 * Geometry::choose_segment_blocks(options.capacity_bytes) * kBlockBytes);
 }
 
 TEST_F(StoreTest, ZeroesWholeVolumeWithOneTombstone) {
