@@ -84,3 +84,7 @@ still gets the replay, because the cheaper path wins.
 - **The first storm was too fast.** A new flow ran at full speed until the model's next one-second update, so
   a link carried 27 times its budget, which is more than its disk can do. The figures above are from after
   the fix.
+- **A partitioned controller counted its own isolation as a loss of every other server.** In the `second-zone`
+  drill it led later, and held the second zone down for 10 s instead of 5: the heal took 24 s against a goal of
+  19 s. A standby now discounts the losses during which it hears under half of the disks. Clearing the history at
+  each takeover was rejected, because a flapping zone that holds the leader would then never be damped.

@@ -53,6 +53,7 @@ class ControllerProcess final : public Controller {
     } else if (log_.is_leader()) {
       leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, queries_);
     }
+    monitor_.set_leadership(log_.is_leader());
     connections_.set_leadership(log_.is_leader(), get_state().term);
   }
 

@@ -88,5 +88,24 @@ TEST(ControllerTest, DISABLED_ZoneOutageAtFiveTimesFullScale) {
   fmt::print("{} records\n", run_zone_outage(10'000, 750'000));
 }
 
+TEST(ControllerTest, PartitionOfAStandbyDoesNotDoubleALaterHoldDown) {
+  SingleVolumeCluster cluster;
+  for (uint32_t index = 0; index < cluster.controllers.size(); ++index) {
+    if (index == cluster.get_leader()) continue;
+    cluster.world.get_network().isolate_host(*cluster.controller_hosts[index]);
+    cluster.world.run_for(5s);
+    cluster.world.get_network().heal_partitions();
+    cluster.world.run_for(5s);
+  }
+  cluster.replace_leader();
+  cluster.world.run_for(1s);
+  cluster.replace_buddy(10);
+  cluster.buddy.start();
+  cluster.world.run_for(4500ms);
+  EXPECT_TRUE(cluster.primary.received.directives().empty());
+  cluster.world.run_for(1500ms);
+  EXPECT_FALSE(cluster.primary.received.directives().empty());
+}
+
 }  // namespace
 }  // namespace buddy::control_testing

@@ -121,7 +121,17 @@ void HeartbeatMonitor::check_timeouts() {
     entry.receive_time = std::min(entry.receive_time + delay, now);
     if (now - entry.receive_time > kFailureTimeout) set_reachable(entry, false);
   }
+  if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();
   timer_->start(kCheckInterval);
+}
+
+// A standby that hears under half of the disks is probably partitioned itself. Those losses must
+// not double the disks' hold-down if it leads later.
+void HeartbeatMonitor::expire_current_losses() {
+  for (Entry& entry : entries_) {
+    if (entry.status.is_reachable || entry.status.loss_times.empty()) continue;
+    entry.status.loss_times.back() = MonotonicTime::min();
+  }
 }
 
 }  // namespace buddy

@@ -38,6 +38,7 @@ class HeartbeatMonitor {
   void handle_state_change(const StateChanges* changes);
   void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
   void handle_closed_connection(ConnectionId connection);
+  void set_leadership(bool is_leader) { is_leader_ = is_leader; }
 
   Entry& get_entry(const Disk& disk) { return entries_[disk.index]; }
   const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
@@ -56,6 +57,7 @@ class HeartbeatMonitor {
   void set_reachable(Entry& entry, bool is_reachable);
   void set_lacks_leader(Entry& entry, bool lacks_leader);
   void check_timeouts();
+  void expire_current_losses();
 
   Runtime& runtime_;
   const ClusterState& state_;
@@ -65,6 +67,7 @@ class HeartbeatMonitor {
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   uint32_t reachable_count_ = 0;
   uint32_t leaderless_count_ = 0;
+  bool is_leader_ = false;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;
 };

@@ -28,7 +28,8 @@ struct DiskStatus {
   bool is_reachable = false;
   // When is_reachable last changed, or this process first learned of the disk.
   MonotonicTime change_time{};
-  // When it last became unreachable, at most 8 times, oldest first.
+  // When it last became unreachable, at most 8 times, in that order. MonotonicTime::min() stands
+  // for a loss that does not count as flapping.
   std::vector<MonotonicTime> loss_times;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   uint64_t used_bytes = 0;
