@@ -237,17 +237,18 @@ TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   start_cluster(make_options(900, /*server_count=*/3));
   set_disk_conditions(*old_buddy, {.is_hung = true});
   submit_write(3);
-  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
-  // Both members become slow, so neither prefers the other.
-  set_disk_conditions(*old_primary, {.is_hung = true});
-  isolate_from_controllers(*old_buddy);
-  cluster->run_for(2s);
-  get_network().heal_partitions();
-  for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
   for (SimulatedServer& server : cluster->get_servers()) {
     if (!is_member(server)) cluster->crash_server(server);
   }
-  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+  // Both members become slow, so neither prefers the other.
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  for (const SimulatedServer* server : {old_primary, old_buddy}) isolate_from_controllers(*server);
+  cluster->run_for(2s);
+  for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
+  cluster->run_for(2s);
+  get_network().heal_partitions();
+  EXPECT_LT(measure_write(4), 3s);
 }
 
 TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
