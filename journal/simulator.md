@@ -128,6 +128,7 @@ bugs faster:
 | 30136155 | 4.2 s; endless in a directed test | Since 1da285c a grant waits for the connection to its candidate. When that failed, every link of the proposer was silent, so it counted as isolated and dropped the grant without recording the failure. The controller named the same candidate again. | The failure is always recorded. That alone left stalls over 5 s with two or three event loops per server, each tried in turn, so the other loops of an unreachable server now come last. The directed test's worst case fell from unbounded to 3.8 s. |
 | 30285519 | 4.0 s | The request to replace a hung member overtook that member's own report. The only other disks were recently slow, so the controller granted the hung member, and the prepare took its 2.5 s timeout. | A pair that still has its epoch declines that grant. A member that hangs during its prepare is abandoned. |
 | 30333348 | 4.4 s; up to 10 s | Bug 10 again, for a full disk: a recently slow primary did not replace a full buddy. | It does. |
+| (burst build) | 4.3 s; until the process ends | The stopping condition hid a hung disk. So the recently slow candidate was not taken, and the two members kept taking grants from each other. | The hung condition takes precedence. |
 | 30188588 | An attach reached a deleted volume | A paused, deposed leader resolved a reused name from its old state. Bug 4 had confirmed only unknown names. | Every lookup by name waits for an append. Answering while leadership is confirmed would have been free, but that holds for 1 s and a takeover needs only 450 ms. |
 | 30421096 | Two volumes moved between three disks for 10 minutes | A move's target counted the volume twice, as pending and as reserved. A comment said that this errs towards moving less, but it made the target the source of the next move. | A source is judged by a lower bound, and a target by an upper bound. |
 | 30296440 | 44 bytes at a budget of 0 | A source was paused while it connected, and sent its handshake 8.6 s after the change. | `Stream::set_send_deadline`, set to the lease's end. A deadline for the target was removed again: no test failed without it, because the timer that closes its port runs before any send. |
@@ -136,8 +137,12 @@ The last one appeared only after the budget checker had become stricter. It had 
 lowered budget, where the promise is 3 s. It also checked only the windows that end with a transfer, so
 a lone byte passed for 15 s after a change to 0. It now checks the windows that start 3 s after a change.
 
+The test of bug 8 had stopped reproducing it when the prepare began to overlap the proposer's sync. Only
+a random seed still detected the seeded bug, until the schedules shifted. The test was rewritten.
+
 Left as it is: a member with a slow disk is replaced only after about 4 s, and not by a recently slow
 one. Requests then succeed slowly. In the burst build the oldest one sometimes waited over 3.4 s.
+Once it waited 4.4 s, when the candidate's disk was faulty too and the slow member took the next grant.
 
 ## A shared disk
 

@@ -226,7 +226,9 @@ void DiskService::report_statistics() {
 void DiskService::update_condition() {
   proto::ServerCondition condition = disk_monitor_.observe(
       store_.get_oldest_io_age(), store_.get_space_usage().is_full, runtime_.get_time());
-  if (is_stopping_ && condition != proto::CONDITION_FAILED_DISK) {
+  // A stopping server still serves, so that condition must not hide a disk that does not.
+  if (is_stopping_ && condition != proto::CONDITION_FAILED_DISK &&
+      condition != proto::CONDITION_HUNG_DISK) {
     condition = proto::CONDITION_STOPPING;
   }
   if (condition == condition_) return;

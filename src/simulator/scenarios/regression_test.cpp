@@ -42,6 +42,17 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddyThatIsStopping) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  cluster->run_for(500ms);
+  set_disk_conditions(get_buddy(), {.is_hung = true});
+  get_buddy().shut_down();
+  EXPECT_LT(measure_write(4), 2700ms);
+}
+
 TEST_F(RegressionTest, RecentlySlowDiskReplacesFullBuddy) {
   start_cluster(make_options(900, /*server_count=*/3));
   set_disk_conditions(*old_buddy, {.is_hung = true});
