@@ -117,8 +117,8 @@ Seed 30030819 stalled for over 5 s, the only failure in 30,000 schedules. Three 
 At one failure in several hundred thousand schedules, waiting for the next is slow. Two things found
 bugs faster:
 
-- The summary names the seed with the longest stall. Two such maxima, 4.2 s and 4.4 s, would have
-  passed 5 s if a repair had not ended them, and a third was an avoidable wait.
+- The summary names the seed with the longest stall. Three such maxima, of 3.7 to 4.4 s, would have
+  passed 5 s if a repair had not ended them, and a fourth was an avoidable wait.
 - A temporary build began faults in bursts, made half of them last 8 to 14 s, and left 6 to 8 s between
   bursts, since the stall clock restarts with each fault. Its longest stall per 5,000 schedules was 3.8
   to 5.1 s, against 2.7 to 4.2 s per 20,000 normally. It showed the same kinds, and was not kept.
@@ -128,6 +128,7 @@ bugs faster:
 | 30136155 | 4.2 s; endless in a directed test | Since 1da285c a grant waits for the connection to its candidate. When that failed, every link of the proposer was silent, so it counted as isolated and dropped the grant without recording the failure. The controller named the same candidate again. | The failure is always recorded. That alone left stalls over 5 s with two or three event loops per server, each tried in turn, so the other loops of an unreachable server now come last. The directed test's worst case fell from unbounded to 3.8 s. |
 | 30285519 | 4.0 s | The request to replace a hung member overtook that member's own report. The only other disks were recently slow, so the controller granted the hung member, and the prepare took its 2.5 s timeout. | A pair that still has its epoch declines that grant. A member that hangs during its prepare is abandoned. |
 | 30333348 | 4.4 s; up to 10 s | Bug 10 again, for a full disk: a recently slow primary did not replace a full buddy. | It does. |
+| 30659074 | 3.7 s; up to 10 s | A client asked for a handover, which a recently slow buddy ignored. A healthy buddy beside a recently slow primary asked only for a replacement, even if there was none. | The handover comes first when both members are at worst slow. |
 | (burst build) | 4.3 s; until the process ends | The stopping condition hid a hung disk. So the recently slow candidate was not taken, and the two members kept taking grants from each other. | The hung condition takes precedence. |
 | 30188588 | An attach reached a deleted volume | A paused, deposed leader resolved a reused name from its old state. Bug 4 had confirmed only unknown names. | Every lookup by name waits for an append. Answering while leadership is confirmed would have been free, but that holds for 1 s and a takeover needs only 450 ms. |
 | 30421096 | Two volumes moved between three disks for 10 minutes | A move's target counted the volume twice, as pending and as reserved. A comment said that this errs towards moving less, but it made the target the source of the next move. | A source is judged by a lower bound, and a target by an upper bound. |

@@ -12,6 +12,11 @@ constexpr Duration kOptionalProposalTimeout = 1s;
 // How long a member that accepted a prepare waits for its commit before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
 
+// The controller chooses a slow disk only if there is no other candidate.
+bool accepts_new_roles(proto::ServerCondition condition) {
+  return condition == proto::CONDITION_HEALTHY || condition == proto::CONDITION_SLOW_DISK;
+}
+
 VolumeView decode_view(const proto::VolumeView& message) {
   VolumeView view{.epoch = Epoch{message.epoch()},
                   .primary = DiskId{message.primary()},
@@ -310,15 +315,18 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
   if (buddy_ && view_.is_buddy_complete && !view_.is_primary_complete) {
     return proto::REASON_BECOME_COMPLETE_PRIMARY;
   }
+  // The client has no service, so this does not wait for a slow member's recovery or replacement.
+  if (buddy_ && view_.is_buddy_complete && now < handover_end_ &&
+      accepts_new_roles(host_.get_condition()) &&
+      accepts_new_roles(partner_link_->get_condition())) {
+    return proto::REASON_CLIENT_HANDOVER;
+  }
   const bool is_partner_blocking = partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
                                    partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
   const bool is_slow_beside_blocking =
       host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;
   if (!is_self_healthy && !is_slow_beside_blocking) return std::nullopt;
   if (!is_partner_healthy) return proto::REASON_REPLACE_PARTNER;
-  if (buddy_ && view_.is_buddy_complete && now < handover_end_) {
-    return proto::REASON_CLIENT_HANDOVER;
-  }
   if (now < directive_end_) return proto::REASON_DIRECTIVE;
   return std::nullopt;
 }
@@ -365,11 +373,8 @@ void Replica::try_accept_prepare() {
     received->link->send_urgent(PrepareReply{volume_, prepare.epoch, outcome});
   };
   const proto::ServerCondition condition = host_.get_condition();
-  // The controller chooses a slow disk only if there is no other candidate.
-  const bool accepts_new_roles =
-      condition == proto::CONDITION_HEALTHY || condition == proto::CONDITION_SLOW_DISK;
   if (prepare.epoch <= get_promise() || condition == proto::CONDITION_FAILED_DISK ||
-      (!accepts_new_roles && prepare.is_other_member == 0)) {
+      (!accepts_new_roles(condition) && prepare.is_other_member == 0)) {
     return refuse(PrepareOutcome::kRefused);
   }
 

@@ -286,6 +286,22 @@ TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 
+// Seed 30659074. No third server can replace the slow member.
+TEST_F(RegressionTest, RecentlySlowMemberDoesNotPreventClientHandover) {
+  for (const bool is_primary_slow : {true, false}) {
+    start_cluster(make_options(900, /*server_count=*/2));
+    const SimulatedServer& slow = is_primary_slow ? *old_primary : *old_buddy;
+    set_disk_conditions(slow, {.is_hung = true});
+    submit_write(3);
+    cluster->run_for(2s);
+    set_disk_conditions(slow, {});
+    ASSERT_TRUE(cluster->write_blocks(volume, 4));
+    ASSERT_EQ(&get_primary(), old_primary);
+    partition_processes(get_client(), *old_primary);
+    EXPECT_LT(measure_write(5), 2s) << "is_primary_slow=" << is_primary_slow;
+  }
+}
+
 TEST_F(RegressionTest, NewVolumeStartsAfterItsPlannedPrimaryIsLost) {
   start_cluster();
   cluster->get_administrator().submit_request(make_create_request("added", kGiB));
