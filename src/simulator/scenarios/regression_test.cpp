@@ -103,6 +103,9 @@ TEST_F(RegressionTest, RefusedDirectiveDoesNotDelayFailover) {
   ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 2));
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kDirective));
   const Epoch epoch = get_epoch();
+  // The leader learns of the kill before the request arrives.
+  get_network().get_link(old_primary->get_host(), cluster->find_leader()->get_host()).conditions = {
+      .minimum_delay = 2ms, .maximum_delay = 2ms};
   for (SimulatedServer& server : cluster->get_servers()) {
     if (!is_member(server) && find_copy(server) != nullptr) server.kill();
   }
