@@ -18,7 +18,7 @@
 ## Bugs found
 
 No schedule has lost or reverted a write or served a stale read. The only traffic above a budget was
-112 and 44 bytes at a budget of 0. All bugs but 14 have a test in `src/simulator/scenarios/regression_test.cpp`; for 9 it covers only the release rule.
+112 and 44 bytes at a budget of 0. All bugs but 14 have a test in the suite `RegressionTest`; for 9 it covers only the release rule.
 
 | | symptom | cause | fix | seeds that failed |
 | --- | --- | --- | --- | --- |

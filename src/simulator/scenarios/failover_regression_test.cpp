@@ -1,0 +1,286 @@
+// Regressions that delayed or prevented a failover.
+
+#include "control/partner_graph.h"
+#include "simulator/scenarios/regression_fixture.h"
+
+namespace buddy {
+namespace {
+
+TEST_F(RegressionTest, RetainedCopyOnDrainingServerIsCandidateOfLastResort) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  SimulatedServer& new_buddy = replace_buddy();
+  get_network().heal_partitions();
+  cluster->crash_server(new_buddy);
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskIsCandidateOfLastResort) {
+  start_cluster_with_recently_slow_spare();
+  cluster->crash_server(get_buddy());
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
+  start_cluster_with_recently_slow_spare();
+  set_disk_conditions(get_buddy(), {.is_hung = true});
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddyThatIsStopping) {
+  start_cluster_with_recently_slow_spare();
+  cluster->run_for(500ms);
+  set_disk_conditions(get_buddy(), {.is_hung = true});
+  get_buddy().shut_down();
+  EXPECT_LT(measure_write(4), 2700ms);
+}
+
+TEST_F(RegressionTest, RecentlySlowDiskReplacesFullBuddy) {
+  start_cluster_with_recently_slow_spare();
+  const SimulatedServer& full = get_buddy();
+  set_disk_conditions(full, {.is_full = true});
+  const Duration start_time = cluster->get_world().get_time();
+  for (int count = 0; count < 64 && is_member(full); ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+  }
+  EXPECT_EQ(&get_buddy(), old_buddy);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3s);
+}
+
+TEST_F(RegressionTest, HungLoopIsNotReplacedByOtherLoopOfItsServer) {
+  // The only other server shares the survivor's zone, so its separation is worse.
+  ClusterOptions options = make_options(900, /*server_count=*/3);
+  options.zone_count = 2;
+  options.loop_count = 2;
+  start_cluster(options);
+  const SimulatedServer& hung = cluster->get_servers()[1];
+  ASSERT_TRUE(is_member(hung));
+  cluster->run_for(3s);  // The other loop becomes idle, and so does not notice the fault.
+  set_disk_conditions(hung, {.is_hung = true});
+  EXPECT_LT(measure_write(3), 2700ms);
+  EXPECT_FALSE(is_member(hung));
+}
+
+// Seed 30030819.
+TEST_F(RegressionTest, HungCandidateIsAbandonedTogetherWithItsOtherLoop) {
+  ClusterOptions options = make_options();
+  options.loop_count = 2;
+  for (options.seed = 1; options.seed <= 4; ++options.seed) {
+    start_cluster(options);
+    cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+      set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
+    });
+    cluster->crash_server(*old_buddy);
+    EXPECT_LT(measure_write(3), 2700ms);
+  }
+}
+
+// Seed 30030819.
+TEST_F(RegressionTest, RefusedDirectiveDoesNotDelayFailover) {
+  start_cluster();
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 2));
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kDirective));
+  const Epoch epoch = get_epoch();
+  // The leader learns of the kill before the request arrives.
+  get_network().get_link(old_primary->get_host(), cluster->find_leader()->get_host()).conditions = {
+      .minimum_delay = 2ms, .maximum_delay = 2ms};
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server) && find_copy(server) != nullptr) server.kill();
+  }
+  cluster->run_for(10ms);
+  ASSERT_EQ(get_epoch(), epoch);
+  cluster->crash_server(*old_buddy);
+  EXPECT_LT(measure_write(3), 800ms);
+}
+
+TEST_F(RegressionTest, PeerWhoseUnneededLinkDiedIsStillCandidate) {
+  ClusterOptions options = make_options(900, /*server_count=*/5);
+  options.zone_count = 1;
+  options.settings.set_partner_count(2);
+  start_cluster(options);
+  // Of the other servers only one remains, to which the primary keeps no partner link.
+  const ClusterState& state = cluster->get_state();
+  const std::vector<DiskId> partners =
+      build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+  SimulatedServer* spare = nullptr;
+  for (const auto& [id, disk] : state.disks) {
+    SimulatedServer& server = cluster->get_server(id);
+    if (is_member(server)) continue;
+    if (spare == nullptr && std::ranges::count(partners, id) == 0) {
+      spare = &server;
+    } else {
+      cluster->crash_server(server);
+    }
+  }
+  ASSERT_EQ(&replace_buddy(), spare);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*spare) == nullptr; }));
+  ASSERT_EQ(&get_primary(), old_primary);
+  cluster->run_for(500ms);
+  cluster->crash_server(*spare);
+  spare->start();
+  cluster->run_for(1s);
+  cluster->crash_server(get_buddy());
+  EXPECT_LT(measure_write(3), 2s);
+}
+
+// Seed 30136155. The primary reaches only the spare server. Unless that is one of its partners, it
+// hears no peer.
+TEST_F(RegressionTest, ProposerThatHearsNoPeerTriesEachUnreachableServerOnce) {
+  ClusterOptions options = make_options(900, /*server_count=*/6);
+  options.zone_count = 1;
+  options.settings.set_partner_count(2);
+  for (options.loop_count = 1; options.loop_count <= 3; ++options.loop_count) {
+    for (size_t spare_index = 0; spare_index < options.server_count; ++spare_index) {
+      SCOPED_TRACE(fmt::format("{} loops, spare {}", options.loop_count, spare_index));
+      start_cluster(options);
+      const SimulatedServer& spare = cluster->get_servers()[spare_index];
+      if (is_member(spare)) continue;
+      cluster->run_for(1s);
+      cluster->crash_server(*old_buddy);
+      for (const SimulatedServer& server : cluster->get_servers()) {
+        if (&server != &spare && &server != old_primary) partition_processes(*old_primary, server);
+      }
+      EXPECT_LT(measure_write(3), StallChecker::kStallBound);
+    }
+  }
+}
+
+// Seed 30285519. The controller hears of the hung disk later than the primary does.
+TEST_F(RegressionTest, HungMemberIsNotPreparedWhileItsReportIsDelayed) {
+  start_cluster_with_recently_slow_spare();
+  const SimulatedServer& hung = get_buddy();
+  get_network().get_link(hung.get_host(), cluster->find_leader()->get_host()).conditions = {
+      .minimum_delay = 15ms, .maximum_delay = 15ms};
+  set_disk_conditions(hung, {.is_hung = true});
+  EXPECT_LT(measure_write(4), 2700ms);
+}
+
+TEST_F(RegressionTest, MemberThatHangsDuringItsPrepareIsAbandoned) {
+  start_cluster();
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(1ms);
+  // The handover begins before the disk counts as hung.
+  partition_processes(get_client(), *old_primary);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare, 1400ms));
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, 1s));
+}
+
+TEST_F(RegressionTest, HungDiskTakesNoGrant) {
+  start_cluster();
+  isolate_from_controllers(*old_buddy);
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(2s);
+  cluster->crash_server(*old_buddy);
+  EXPECT_FALSE(cluster->run_until_step(ProtocolStep::kGrant));
+  set_disk_conditions(*old_primary, {});
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+}
+
+TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  cluster->crash_server(*old_buddy);
+  submit_write(3);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  cluster->isolate_process(*old_primary);
+  get_network().unblock_link(cluster->find_leader()->get_host(), old_primary->get_host());
+  cluster->run_for(1s);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
+}
+
+TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
+  start_cluster();
+  for (const SimulatedServer* server : {old_primary, old_buddy})
+    set_disk_conditions(*server, {.is_hung = true});
+  isolate_from_controllers(*old_primary);
+  isolate_from_controllers(*old_buddy);
+  submit_write(3);
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {});
+  cluster->run_for(300ms);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
+}
+
+// Seed 30333348.
+TEST_F(RegressionTest, RecentlySlowPrimaryReplacesFullBuddy) {
+  start_cluster();
+  isolate_from_controllers(*old_buddy);
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {});
+  set_disk_conditions(*old_buddy, {.is_full = true});
+  const Duration start_time = cluster->get_world().get_time();
+  for (int count = 0; count < 64 && is_member(*old_buddy); ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+  }
+  EXPECT_FALSE(is_member(*old_buddy));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 3s);
+}
+
+TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  submit_write(3);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server)) cluster->crash_server(server);
+  }
+  // Both members become slow, so neither prefers the other.
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  for (const SimulatedServer* server : {old_primary, old_buddy}) isolate_from_controllers(*server);
+  cluster->run_for(2s);
+  for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
+  cluster->run_for(2s);
+  get_network().heal_partitions();
+  EXPECT_LT(measure_write(4), 3s);
+}
+
+TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
+  start_cluster();
+  LinkConditions& conditions =
+      get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions;
+  // The delay grows gradually, so the buddy is never silent for a failure timeout.
+  for (Duration delay = 100ms; delay <= 900ms; delay += 100ms) {
+    conditions = {.minimum_delay = delay, .maximum_delay = delay};
+    cluster->run_for(1s);
+  }
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_FALSE(is_member(*old_buddy));
+}
+
+TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
+  start_cluster();
+  partition_processes(get_client(), *old_primary);
+  submit_write(3);
+  const Epoch epoch = get_epoch();
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
+  get_network().heal_partitions();
+  isolate_from_controllers(get_primary());
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+}
+
+// Seed 30659074. No third server can replace the slow member.
+TEST_F(RegressionTest, RecentlySlowMemberDoesNotPreventClientHandover) {
+  for (const bool is_primary_slow : {true, false}) {
+    start_cluster(make_options(900, /*server_count=*/2));
+    const SimulatedServer& slow = is_primary_slow ? *old_primary : *old_buddy;
+    set_disk_conditions(slow, {.is_hung = true});
+    submit_write(3);
+    cluster->run_for(2s);
+    set_disk_conditions(slow, {});
+    ASSERT_TRUE(cluster->write_blocks(volume, 4));
+    ASSERT_EQ(&get_primary(), old_primary);
+    partition_processes(get_client(), *old_primary);
+    EXPECT_LT(measure_write(5), 2s) << "is_primary_slow=" << is_primary_slow;
+  }
+}
+
+}  // namespace
+}  // namespace buddy

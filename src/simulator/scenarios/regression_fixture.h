@@ -1,0 +1,29 @@
+#pragma once
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+
+// Bugs that random schedules found. journal/simulator.md explains each.
+class RegressionTest : public ScenarioTest {
+ protected:
+  // The only spare server is old_buddy, which was replaced because its disk hung.
+  void start_cluster_with_recently_slow_spare() {
+    start_cluster(make_options(900, /*server_count=*/3));
+    set_disk_conditions(*old_buddy, {.is_hung = true});
+    ASSERT_TRUE(cluster->write_blocks(volume, 3));
+    set_disk_conditions(*old_buddy, {});
+  }
+
+  // Cuts the leader off from the log, and the client from the other controllers.
+  void isolate_client_with_deposed_leader() {
+    const SimulatedController& deposed = *cluster->find_leader();
+    for (const SimulatedController& controller : cluster->get_controllers()) {
+      if (&controller != &deposed) partition_processes(get_client(), controller);
+    }
+    cluster->get_log().set_reachable(deposed.get_host(), false);
+    cluster->run_for(2s);
+  }
+};
+
+}  // namespace buddy
