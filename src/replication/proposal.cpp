@@ -54,7 +54,7 @@ void Proposal::advance(MonotonicTime lease_end) {
       host_.get_store().get_durable_position() >= promise_position_) {
     step_ = Step::kAwaitingLeaseEnd;
   }
-  // A member that has accepted the prepare has given up its lease.
+  // A member that has accepted the prepare has released its lease.
   if (step_ == Step::kAwaitingLeaseEnd && (grant_.is_other_member() || now >= lease_end)) {
     step_ = Step::kCommitting;
     sent_session_ = 0;

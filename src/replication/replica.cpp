@@ -7,7 +7,7 @@
 namespace buddy {
 namespace {
 
-// How long a directive or a client's handover request is pursued.
+// How long a directive or a client's handover request is retried.
 constexpr Duration kOptionalProposalTimeout = 1s;
 // How long a member that accepted a prepare waits for its commit before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
@@ -94,7 +94,7 @@ void Replica::poll() {
   if (proposal_) return;
 
   const MonotonicTime now = host_.get_runtime().get_time();
-  // A prepare that was never committed leaves a candidate that nobody talks to.
+  // A prepare that was never committed leaves a candidate that receives no further message.
   if (buddy_ && !is_member() && !buddy_->get_link().is_reachable() &&
       now > buddy_->get_start_time() + 1min) {
     end_role();
@@ -323,9 +323,9 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
   }
   const bool is_partner_blocking = partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
                                    partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
-  const bool is_slow_beside_blocking =
+  const bool is_slow_with_blocking_partner =
       host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;
-  if (!is_self_healthy && !is_slow_beside_blocking) return std::nullopt;
+  if (!is_self_healthy && !is_slow_with_blocking_partner) return std::nullopt;
   if (!is_partner_healthy) return proto::REASON_REPLACE_PARTNER;
   if (now < directive_end_) return proto::REASON_DIRECTIVE;
   return std::nullopt;

@@ -41,7 +41,7 @@ class Rebalancer {
   bool is_movable(const Volume& volume) const;
   bool can_receive(DiskId disk) const;
   // Bounds of the reserved share after the active moves, each of which may or may not be reflected
-  // in the reservations yet. A source is judged by the lower bound and a target by the upper one.
+  // in the reservations yet. A source uses the lower bound and a target the upper one.
   double get_min_utilization(const Disk& disk, int64_t removed_bytes = 0) const;
   double get_max_utilization(const Disk& disk, int64_t added_bytes = 0) const;
   void start_move(const Volume& volume, Move move);
