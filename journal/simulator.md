@@ -114,7 +114,7 @@ Seed 30030819 stalled for over 5 s, the only failure in 30,000 schedules. Three 
 
 ## Near misses
 
-At one failure in several hundred thousand schedules, waiting for the next is slow. Two things found
+At one failure in several hundred thousand schedules, waiting for the next is slow. Three things found
 bugs faster:
 
 - The summary names the seed with the longest stall. Three such maxima, of 3.7 to 4.4 s, would have
@@ -122,6 +122,9 @@ bugs faster:
 - A temporary build began faults in bursts, made half of them last 8 to 14 s, and left 6 to 8 s between
   bursts, since the stall clock restarts with each fault. Its longest stall per 5,000 schedules was 3.8
   to 5.1 s, against 2.7 to 4.2 s per 20,000 normally. It showed the same kinds, and was not kept.
+- Another one suspended all new faults and repairs for 5.5 s, three times per schedule, so that every
+  combination of faults lasts beyond the stall bound. It found a violation within 10,000 schedules,
+  after 700,000 normal ones had missed it.
 
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
@@ -129,6 +132,7 @@ bugs faster:
 | 30285519 | 4.0 s | The request to replace a hung member overtook that member's own report. The only other disks were recently slow, so the controller granted the hung member, and the prepare took its 2.5 s timeout. | A pair that still has its epoch declines that grant. A member that hangs during its prepare is abandoned. |
 | 30333348 | 4.4 s; up to 10 s | Bug 10 again, for a full disk: a recently slow primary did not replace a full buddy. | It does. |
 | 30659074 | 3.7 s; up to 10 s | A client asked for a handover, which a recently slow buddy ignored. A healthy buddy beside a recently slow primary asked only for a replacement, even if there was none. | The handover comes first when both members are at worst slow. |
+| (freezing build) | 5.4 s; up to 7.2 s | Since 4e6b286 slow reads lengthen the takeover timeout for 10 s. The log recovered, the leader alone was cut from it, and no server gave evidence. | After 1 s of fast reads that timeout stops at 3 s. `SlowLogTest` still passes. |
 | (burst build) | 4.3 s; until the process ends | The stopping condition hid a hung disk. So the recently slow candidate was not taken, and the two members kept taking grants from each other. | The hung condition takes precedence. |
 | 30188588 | An attach reached a deleted volume | A paused, deposed leader resolved a reused name from its old state. Bug 4 had confirmed only unknown names. | Every lookup by name waits for an append. Answering while leadership is confirmed would have been free, but that holds for 1 s and a takeover needs only 450 ms. |
 | 30421096 | Two volumes moved between three disks for 10 minutes | A move's target counted the volume twice, as pending and as reserved. A comment said that this errs towards moving less, but it made the target the source of the next move. | A source is judged by a lower bound, and a target by an upper bound. |

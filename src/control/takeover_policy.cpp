@@ -21,6 +21,8 @@ constexpr size_t kMaxContentionCount = 4;
 constexpr Duration kSlowReadInterval = 250ms;
 constexpr Duration kSlowReadWindow = 10s;
 constexpr size_t kMaxSlowReadCount = 4;
+// After this long without a slow read, the stall bound applies again.
+constexpr Duration kLogRecoveryPeriod = 1s;
 constexpr Duration kSilenceWindow = 30s;
 constexpr int kSilenceFactor = 3;
 // Leaves room for a reconfiguration within the stall bound.
@@ -86,8 +88,11 @@ bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTi
     slow_read_times_.push_back(now);
   // A log that reads slowly also delays the leader's appends.
   const Duration timeout = get_timeout(now, evidence) + 2 * (now - read_start_time);
-  const Duration slow_log_timeout =
+  Duration slow_log_timeout =
       get_doubled_timeout(slow_read_times_, now - kSlowReadWindow, 0, kMaxSlowReadCount);
+  if (!slow_read_times_.empty() && now - slow_read_times_.back() >= kLogRecoveryPeriod) {
+    slow_log_timeout = std::min(slow_log_timeout, kMaxTimeout);
+  }
   if (evidence == FleetEvidence::kNone) return silence_ >= std::max(timeout, slow_log_timeout);
   return silence_ + backdating_ >= timeout;
 }

@@ -25,5 +25,16 @@ TEST_F(LeaderChangeTest, KillOfRecentlySlowLeaderStallsAReconfigurationBriefly) 
   EXPECT_LT((cluster->get_world().get_time() - kill_time) / 1ms, 1000);
 }
 
+// No server falls silent or loses the leader, so the standbys have only the log to judge by.
+TEST_F(LeaderChangeTest, LeaderCutFromRecentlySlowLogIsReplacedWithinStallBound) {
+  start_cluster();
+  cluster->get_log().set_conditions({.minimum_latency = 220ms, .maximum_latency = 280ms});
+  cluster->run_for(3s);
+  cluster->get_log().set_conditions({});
+  cluster->get_log().set_reachable(cluster->find_leader()->get_host(), false);
+  partition_processes(get_client(), *old_primary);
+  EXPECT_LT(measure_write(3), 4s);
+}
+
 }  // namespace
 }  // namespace buddy
