@@ -72,8 +72,8 @@ tests and scripts, and looked up the doubtful ones. It did not read the older so
 | question | finding |
 | --- | --- |
 | Layers | Production includes follow the order of the architecture page. |
-| Size | No source file has more than 421 lines, and no production function more than about 50. |
-| Copied text | One pair of files or places shares 6 identical lines, in the regression scenarios. |
+| Size | After the splits below, no source file has more than 421 lines, and no production function more than about 50. |
+| Copied text | Only the regression scenarios repeated 6 identical lines. |
 | Dead code | No unreferenced function, constant or protobuf field, and no code only for old programs. |
 | Links | None is broken. |
 
@@ -104,6 +104,7 @@ The trace hash of 300 schedules was the same before and after each of these chan
 | --- | --- |
 | `AdminService` ordered requests, validated changes and served backups. | `ChangeWriter` and `BackupSender` took the last two jobs. |
 | `https.cpp` held a client and a server. | One file each. |
+| `regression_test.cpp` had 446 lines, with one setup five times and another twice. | The failover cases have their own file, and a fixture has the setups. |
 | Allocator tuning was most of the controller's start-up file. | `PrefaultedHeap` has its own file. |
 | Two erase-remove idioms, one behind a template. | `boost::remove_erase_if`. |
 | `HandlesTerminationSignal` could fail only by hanging or dying. | It asserts that the handler ran. |
@@ -116,8 +117,9 @@ The trace hash of 300 schedules was the same before and after each of these chan
 | `ServerSessions` and `RouteService` each keep a list of sessions with a pending message. | They share `OutboxArena`. The rest is about ten lines each, with different flush rules. |
 | The tests, the benchmarks, the drill and the independent check each wrap `buddy cluster` in Python. | The drill is installed without the others, and the check must share no code. The benchmarks could use the tests' harness once that has types. |
 | `scenarios/fleet/` has simulator inputs and `scenarios/fleets/` has drill topologies. | Both are installed, and documented commands and `extends` keys name them. |
-| `etcd_files.cpp` reads two formats. | They share their helper functions, and have one caller. |
+| `etcd_files.cpp` reads two formats. | They share their file access, and have one caller. |
 | The counter `fault.aimed`. | It is in the output of `buddy simulate`. |
 | Two disabled tests in `controller_test.cpp` are profiling runs. | They need the test fakes, and assert the outcome of the failover. |
-| The controller tunes glibc's allocator with `mallopt` and `madvise`. | The gain is measured, and with another allocator it only has no effect. |
+| The controller tunes glibc's allocator with `mallopt` and `madvise`. | [The gain is measured](controller-takeover.md), and correctness does not depend on it. |
+| The control log gained and dropped fields, and kept its version. | Protobuf skips unknown fields. What an old controller then decides was not tested; downgrades are unsupported. |
 | No fixture holds a version 2 store. | A fixture belongs to a release. The next one needs its archive. |
