@@ -44,6 +44,50 @@ The difference is within the noise of the shared disk. The longest wait follows 
 so the goal holds only while the disks and etcd answer within about 15 ms. That probably explains the
 600 ms too: that run's p99 was 442 ms.
 
+## Every operation
+
+`benchmarks/maintenance.py` runs each operation under one continuous load, and takes the waits from the
+bench's history. The runbook has the current figures. A first version started a bench per operation. Each
+detach made the rebalancer swap the primaries back, which spent the volumes' directive tokens.
+
+With 90 volumes probed every 10 ms, on the shared disk and with the default budget, four runs:
+
+| operation | longest wait, ms |
+| --- | --- |
+| none | 17, 17, 20, 19 |
+| SIGTERM | 37, 15, 15, 12 |
+| rolling restart | 31, 45, 21, 28 |
+| announced maintenance | 29, 17, 23, 13 |
+| rebalance of primaries | 21, 16, 11, 16 |
+| add a server | 22, 34, 19, 21 |
+| drain | 61, 38, 37, 57 |
+
+So the handovers were within the goal, and the copying was not. With volumes of 64 MiB instead of 16, adding
+a server reached 68 ms and a drain 213 ms, and on tmpfs adding a server reached 122 ms. With 675 volumes, the
+first second of a drain reached 119-183 ms in five runs.
+
+| suspect | experiment | result |
+| --- | --- | --- |
+| The pacer's burst of 100 ms | 20 ms, two alternating runs of two drains | 111, 36, 34, 18 ms before; 43, 24, 33, 40 ms after. Within the noise, so not kept |
+| Fills use up the store's log or allocated space | Logged every refusal of a small write | None occurred |
+| Page faults in the buffer pool block the loop | Logged long iterations and slow file requests | The slowest events were all file requests: reads and writes of several servers took 30-77 ms at the same moments |
+| Nine budgets of 100 MiB/s saturate the one disk | A ninth of the budget | Drains of 67, 39 and 34 ms. The latency feedback samples once a second, too late for a drain of 2 s |
+
+The same log showed single deallocations of 49 and 64 MiB that took 49 and 27 ms, with the file locked. The
+file system is mounted with `discard`. Deleting a volume of 640 MiB showed nothing, because the stores keep that
+much free space. Deleting one of 3 GiB did, in two alternating runs:
+
+| segments per deallocation | longest wait, ms | p99, ms | space returned in 5 s, MiB |
+| --- | --- | --- | --- |
+| 64 | 121, 100 | 67, 57 | 4,601, 4,568 |
+| 8 | 41, 29 | 14, 14 | 4,541, 4,568 |
+
+Three waits of 53-68 ms remain on the shared disk. Each hit 100-350 requests at once, in a period whose slowest
+plain write took 21-35 ms. Whether the cluster or other work paused the disk is not known.
+
+A SIGTERM to a server, its controller and its etcd member at the same moment gave 13-36 ms five times and
+83 ms once, on busy cores. The runbook therefore stops the servers first.
+
 ## Rejected
 
 | option | reason |
