@@ -40,6 +40,17 @@ void FaultInjector::stop() {
   is_stopped_ = true;
   fault_event_.stop();
   cluster_.clear_step_triggers();
+  repair_all_faults();
+}
+
+void FaultInjector::hold_faults(Duration duration) {
+  is_holding_ = true;
+  cluster_.run_for(duration);
+  is_holding_ = false;
+  repair_all_faults();
+}
+
+void FaultInjector::repair_all_faults() {
   while (!repairs_.empty()) repair_fault(repairs_.begin()->first);
 }
 
@@ -75,7 +86,7 @@ void FaultInjector::schedule_fault_at_step() {
 }
 
 void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& peer) {
-  if (is_stopped_) return;
+  if (is_stopped_ || is_holding_) return;
   const FaultKind& kind = *random_.select_element(kinds_);
   SimulatedServer& server = select_server(process);
   const Duration duration = generate_duration();
@@ -90,6 +101,7 @@ void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& pe
 }
 
 void FaultInjector::repair_fault(uint64_t number) {
+  if (is_holding_) return;
   const auto node = repairs_.extract(number);
   if (!node) return;
   log_event(LogLevel::kInfo, "REPAIR", "number={}", number);

@@ -15,6 +15,8 @@ class FaultInjector {
   FaultInjector(SimulatedCluster& cluster, Workload& workload);
 
   void start() { schedule_next_fault(); }
+  // Runs the cluster for `duration` without a new fault or a repair, then repairs every fault.
+  void hold_faults(Duration duration);
   // Injects no more faults, and repairs the current ones.
   void stop();
 
@@ -24,6 +26,7 @@ class FaultInjector {
   void schedule_fault_at_step();
   void inject_fault(SimulatedProcess& process, SimulatedProcess& peer);
   void repair_fault(uint64_t number);
+  void repair_all_faults();
   SimulatedProcess& select_process();
   SimulatedProcess& find_process(const SimulatedHost& host);
   SimulatedServer& select_server(const SimulatedProcess& preferred);
@@ -37,6 +40,7 @@ class FaultInjector {
   Duration mean_interval_;
   double step_fault_probability_;
   bool is_stopped_ = false;
+  bool is_holding_ = false;
   EventQueue::Event fault_event_;
   std::map<uint64_t, FaultRepair> repairs_;
   uint64_t fault_count_ = 0;

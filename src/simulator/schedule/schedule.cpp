@@ -107,7 +107,7 @@ Result<> restore_service(SimulatedCluster& cluster) {
   return {};
 }
 
-Result<> run_phases(SimulatedCluster& cluster) {
+Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
   Random& random = cluster.get_world().get_random();
   cluster.set_sample_probabilities(/*for_acknowledgements=*/0.01, /*for_records=*/0.2);
   randomize_environment(cluster);
@@ -117,7 +117,14 @@ Result<> run_phases(SimulatedCluster& cluster) {
   FaultInjector injector(cluster, workload);
   workload.start();
   injector.start();
-  cluster.run_for(random.generate_between(5s, 30s));
+  if (holds_faults) {
+    for (int round = 0; round < 3; ++round) {
+      cluster.run_for(random.generate_between(1s, 10s));
+      injector.hold_faults(StallChecker::kStallBound + 500ms);
+    }
+  } else {
+    cluster.run_for(random.generate_between(5s, 30s));
+  }
   cluster.check_all_copies();
 
   injector.stop();
@@ -130,12 +137,12 @@ Result<> run_phases(SimulatedCluster& cluster) {
 
 }  // namespace
 
-ScheduleResult run_schedule(uint64_t seed, bool is_verbose) {
+ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_options) {
   ClusterOptions options = generate_options(seed);
-  options.is_verbose = is_verbose;
+  options.is_verbose = schedule_options.is_verbose;
   SimulatedCluster cluster(std::move(options));
   Observations& observations = cluster.get_observations();
-  observations.record_result(run_phases(cluster));
+  observations.record_result(run_phases(cluster, schedule_options.holds_faults));
 
   const SimulatedWorld& world = cluster.get_world();
   observations.counters["world.event"] = world.get_event_count();

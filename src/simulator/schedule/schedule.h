@@ -17,8 +17,17 @@ struct ScheduleResult {
   std::map<std::string, uint64_t, std::less<>> counters;
 };
 
+struct ScheduleOptions {
+  // Prints every fault, log record and message on standard output.
+  bool is_verbose = false;
+  // Three times, keeps the current faults for longer than the stall bound and injects no others. It
+  // finds long stalls far sooner, but has fewer faults per CPU second, so use it after a change to
+  // the failover. See journal/simulator.md.
+  bool holds_faults = false;
+};
+
 // Builds the cluster that `seed` selects, runs a workload under faults, repairs them, and requires
-// convergence. With `is_verbose`, prints every fault, log record and message on standard output.
-ScheduleResult run_schedule(uint64_t seed, bool is_verbose = false);
+// convergence.
+ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_options = {});
 
 }  // namespace buddy

@@ -17,7 +17,6 @@
 #include <span>
 
 #include "common/check.h"
-#include "simulator/schedule/schedule.h"
 
 namespace buddy {
 namespace {
@@ -53,10 +52,11 @@ struct SharedState {
   std::array<JobState, kMaxJobCount> jobs;
 };
 
-void report_failure(SharedState& shared, uint64_t seed, std::string_view reason) {
+void report_failure(const ScheduleRange& range, SharedState& shared, uint64_t seed,
+                    std::string_view reason) {
   ++shared.failed_count;
-  fmt::print("seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose\n", seed,
-             reason, seed);
+  fmt::print("seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose{}\n", seed,
+             reason, seed, range.options.holds_faults ? " --hold-faults" : "");
   std::fflush(stdout);
 }
 
@@ -76,11 +76,11 @@ void add_to_counter(JobState& job, const std::string& name, uint64_t value) {
     if (index >= range.count) break;
     job.current_seed = range.first_seed + index;
     alarm(kHangTimeoutSeconds);
-    const ScheduleResult result = run_schedule(job.current_seed, range.is_verbose);
+    const ScheduleResult result = run_schedule(job.current_seed, range.options);
     if (result.verdict) {
       ++job.passed_count;
     } else {
-      report_failure(shared, job.current_seed, result.verdict.error().message);
+      report_failure(range, shared, job.current_seed, result.verdict.error().message);
     }
     job.trace_hash_sum += result.trace_hash;
     job.longest_stall = std::max(job.longest_stall, Stall{result.longest_stall, job.current_seed});
@@ -107,7 +107,7 @@ Result<> run_workers(const ScheduleRange& range, SharedState& shared) {
     int status = 0;
     const auto worker = workers.extract(wait(&status));
     if (!worker || status == 0) continue;
-    report_failure(shared, worker.mapped()->current_seed,
+    report_failure(range, shared, worker.mapped()->current_seed,
                    WIFSIGNALED(status) ? strsignal(WTERMSIG(status))
                                        : fmt::format("exit status {}", WEXITSTATUS(status)));
     RETURN_IF_ERROR(start_worker(*worker.mapped()));

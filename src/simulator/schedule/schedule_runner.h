@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "common/result.h"
+#include "simulator/schedule/schedule.h"
 
 namespace buddy {
 
@@ -10,7 +11,7 @@ struct ScheduleRange {
   uint64_t first_seed = 1;
   uint64_t count = 1;
   uint32_t job_count = 1;
-  bool is_verbose = false;
+  ScheduleOptions options;
   // Starts no further schedule after a failure.
   bool stops_at_failure = false;
 };

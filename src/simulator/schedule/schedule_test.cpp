@@ -15,6 +15,13 @@ TEST(ScheduleTest, QuickSetPasses) {
   }
 }
 
+TEST(ScheduleTest, HeldFaultsPass) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const Result<> verdict = run_schedule(seed, {.holds_faults = true}).verdict;
+    EXPECT_TRUE(verdict) << "seed " << seed << ": " << verdict.error().message;
+  }
+}
+
 TEST(ScheduleTest, SeedDeterminesTrace) {
   const uint64_t first_hash = run_schedule(1).trace_hash;
   EXPECT_NE(run_schedule(2).trace_hash, first_hash);
