@@ -2,7 +2,8 @@
 
 Figures come from an idle machine with 32 AMD EPYC cores and one virtual disk.
 [performance.md](../docs/performance.md) has the disk's limits, and [baseline.md](baseline.md) the
-alternating comparison. Each experiment here is a single run of 2-6 s; repeats differ by about 10%.
+alternating comparison. Each experiment of the first three sections is a single run of 2-6 s; repeats
+differ by about 10%.
 
 ## Roofline
 
@@ -51,14 +52,77 @@ tells the client when its disk is shared, and only then is the window 1 MiB.
 B, the retained heap (`mallopt`) and the conditional window shipped together. C did not, because
 congestion control is the host's setting. D did not, because it enlarges every process.
 
-## What failed or is open
+Together the three cost small writes at depth 128 about 7%, and raised their p99 from 5.0 to 6.5 ms.
 
-- The three shipped changes together cost small writes at depth 128 about 7%, and raised their p99
-  from 5.0 to 6.5 ms. The cause is not isolated. The retained heap is the first suspect, and its gain
-  in H and I did not reappear in the alternating runs (762 against 756 MiB/s).
-- Beside large writes the p99 is still 4.9-5.3 ms.
-- Not tried: receiving large payloads in place, and replying to a large read part by part. Each would
-  remove one of the gateway's four copies. Also not tried: several gateway loops, read-ahead in fills.
-- The 20 GiB run hit its time limit in the final read-back, so its random writes are unverified. Its
-  1 MiB writes reached only 369 and 214 MiB/s, and its write p99 at depth 1 was 4.2 ms; both are
-  unexplained.
+## Large buffers: what each change gains
+
+One build of `91914b1` plus the read in pieces, with a temporary switch for each change. Each row
+changes one switch. A 1 GiB volume, fio at depth 16 for 2 s, three alternating runs. CPU is the median
+time per MiB in the gateway and the primary, in us.
+
+| variant | overwrite, MiB/s | CPU | read, MiB/s | CPU |
+| --- | --- | --- | --- | --- |
+| everything on | 1,112, 952, 1,049 | 696, 853 | 1,921, 1,459, 1,320 | 508, 654 |
+| without the huge-page pool (`f34d1c5`) | 769, 682, 748 | 722, 1,055 | 1,244, 1,069, 1,501 | 576, 801 |
+| without the direct receive (`88a2d28`) | 957, 917, 870 | 768, 984 | 1,388, 1,340, 1,410 | 615, 635 |
+| with the host's BBR instead of Reno (`3c44e04`) | 908, 807, 816 | 880, 1,202 | 1,226, 1,184, 1,457 | 557, 771 |
+| without the read in pieces (`read_pieces`) | 1,029, 944, 1,020 | 698, 911 | 1,326, 1,446, 1,380 | 596, 693 |
+| large sends in kernel workers (`IOSQE_ASYNC`) | 1,056, 983, 1,017 | 839, 1,089 | 1,358, 1,293, 1,465 | 742, 713 |
+| 2 MiB of socket and channel backlog | 1,006, 899, 1,008 | 661, 873 | 1,463, 1,673, 1,469 | 488, 576 |
+| 8 log writes and 4 MiB pending instead of 4 and 2 | 1,037, 920, 1,053 | 679, 909 | 1,676, 1,353, 1,549 | 586, 625 |
+
+- By itself the pool gains 40% on writes, Reno 29% and the direct receive 14%. The pool's row uses plain
+  glibc allocation, without the `mallopt` settings that the pool replaced.
+- The read rates overlap. The last row does not touch reads, so it shows their noise. The read in pieces
+  removes one of the gateway's copies. Its 15% of gateway CPU is at the edge of that noise.
+- The last three variants gain no write rate and were dropped. The larger backlog would also delay
+  heartbeats.
+- The pool removed the `mallopt` settings, and the regression at depth 128 is gone: 62,100/s
+  (59,700-63,200) against the baseline's 54,300 (39,500-60,400) in runs of 6 s. The two changes were not
+  separated, so `mallopt` remains a suspect, not a proven cause.
+
+What remains, by `perf` on a loaded machine, as shares of each process's samples:
+
+| process | socket copies | XXH3's inner loop | zeroing of socket pages |
+| --- | --- | --- | --- |
+| primary, writes | 22% | 5% | 4% |
+| gateway, writes | 25% | 6% | 5% |
+| primary, reads | 22% | 12% | 6% |
+| gateway, reads | 23% | under 2% | 7% |
+
+Most of the rest is the kernel's TCP and wake-up code. A wrong guess: that XXH3 lacked vector
+instructions. It already dispatches to them. Not tried: zero-copy sends, which loopback would copy
+anyway; reusing a received frame's checksum when forwarding it; several gateway loops. For reads over NBD none
+could reach the goal, because fio itself stops at 1,862 MiB/s.
+
+## Depth 1
+
+The same build and method. Write p50 over NBD, in ms.
+
+| variant | runs | decision |
+| --- | --- | --- |
+| as shipped | 0.399, 0.428, 0.412 | |
+| polling up to a mean wait of 500 us and 16 KiB | 0.420, 0.403, 0.416 | No gain |
+| `pause` instead of `sched_yield` while polling | 0.403, 0.428, 0.424 | No gain |
+| the forward to the buddy before the own disk write (`d41e817`) | 0.528, 0.440, 0.449 | Reverted in `80b8d22` |
+| no flush, only to see its share | 0.281, 0.305, 0.243 | Not durable |
+
+`d41e817` guessed that an earlier start of the buddy would shorten the write. It costs 9%, probably because
+the copies share one disk and their flushes then wait for each other. It was not measured with a disk per
+server, where it may still gain. The flushes are 0.13 ms of the 0.41.
+
+## The window on a shared disk
+
+The light volume's NBD p99 beside 1 MiB writes, in ms, and the heavy volume's median rate. Each pair of
+rows alternated.
+
+| window | length of a run | p99 | MiB/s |
+| --- | --- | --- | --- |
+| 1 MiB | 3 s | 10.0, 5.1, 4.9 | 525 |
+| 512 KiB | 3 s | 8.8, 4.0, 3.8 | 339 |
+| 1 MiB | 8 s | 4.4, 4.6, 5.7 | 598 |
+| 768 KiB | 8 s | 4.0, 4.5, 4.9 | 464 |
+
+The host was overloaded during the first round of 3 s. With the native client the 8 s runs gave 4.6, 3.8
+and 4.9 against 3.3, 3.8 and 4.0. 768 KiB shipped: it gains about half a millisecond for 22% of the heavy
+volume's rate, and is the smallest window that still admits 128 requests of 4 KiB.
