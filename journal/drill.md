@@ -119,3 +119,11 @@ With the pairs spread and a load average near 20, `zone-partition` stalled for 0
 of 50 it used only 58% of the budget and healed in 26.1 s, probably because the feedback cannot tell
 other work on the machine from its own fills. `rolling-restart` stalled for 42 ms and `drain` for 47 ms;
 on the busier machine the longest waits had been 221 ms, before any restart, and 378 ms.
+
+## The p99 after the heal, on tmpfs
+
+Drills showed write pauses of 20 to 30 ms on a few volumes at a time, also while nothing was copied. Tracing
+`io_uring_submit_req` and `io_uring_complete` on six servers in `second-zone` found the cause: nearly every file
+request above 7 ms overlapped a `fallocate` of 9 to 30 ms, which locks a tmpfs file. Two earlier traces saw only
+calls of 2 to 6 ms. The slow ones probably touch memory that the virtual machine has not used before; 8 GiB of
+`fallocate` in a separate process did not reproduce them. Smaller allocations in the store were not tried.
