@@ -122,9 +122,9 @@ bugs faster:
 - A temporary build began faults in bursts, made half of them last 8 to 14 s, and left 6 to 8 s between
   bursts, since the stall clock restarts with each fault. Its longest stall per 5,000 schedules was 3.8
   to 5.1 s, against 2.7 to 4.2 s per 20,000 normally. It showed the same kinds, and was not kept.
-- Another one suspended all new faults and repairs for 5.5 s, three times per schedule, so that every
-  combination of faults lasts beyond the stall bound. It found a violation within 10,000 schedules,
-  after 700,000 normal ones had missed it.
+- `--hold-faults` suspends all new faults and repairs for 5.5 s, three times per schedule, so that every
+  combination of faults lasts beyond the stall bound. It found two violations in its first 20,000
+  schedules, which 700,000 normal ones had missed. It should have been built first.
 
 | seed | symptom | cause | fix |
 | --- | --- | --- | --- |
@@ -132,7 +132,7 @@ bugs faster:
 | 30285519 | 4.0 s | The request to replace a hung member overtook that member's own report. The only other disks were recently slow, so the controller granted the hung member, and the prepare took its 2.5 s timeout. | A pair that still has its epoch declines that grant. A member that hangs during its prepare is abandoned. |
 | 30333348 | 4.4 s; up to 10 s | Bug 10 again, for a full disk: a recently slow primary did not replace a full buddy. | It does. |
 | 30659074 | 3.7 s; up to 10 s | A client asked for a handover, which a recently slow buddy ignored. A healthy buddy beside a recently slow primary asked only for a replacement, even if there was none. | The handover comes first when both members are at worst slow. |
-| (freezing build) | 5.4 s; up to 7.2 s | Since 4e6b286 slow reads lengthen the takeover timeout for 10 s. The log recovered, the leader alone was cut from it, and no server gave evidence. | After 1 s of fast reads that timeout stops at 3 s. `SlowLogTest` still passes. |
+| 90008019, held | 5.4 s; up to 7.2 s | Since 4e6b286 slow reads lengthen the takeover timeout for 10 s. The log recovered, the leader alone was cut from it, and no server gave evidence. | After 1 s of fast reads that timeout stops at 3 s. `SlowLogTest` still passes. |
 | (burst build) | 4.3 s; until the process ends | The stopping condition hid a hung disk. So the recently slow candidate was not taken, and the two members kept taking grants from each other. | The hung condition takes precedence. |
 | 30188588 | An attach reached a deleted volume | A paused, deposed leader resolved a reused name from its old state. Bug 4 had confirmed only unknown names. | Every lookup by name waits for an append. Answering while leadership is confirmed would have been free, but that holds for 1 s and a takeover needs only 450 ms. |
 | 30421096 | Two volumes moved between three disks for 10 minutes | A move's target counted the volume twice, as pending and as reserved. A comment said that this errs towards moving less, but it made the target the source of the next move. | A source is judged by a lower bound, and a target by an upper bound. |
@@ -148,6 +148,14 @@ a random seed still detected the seeded bug, until the schedules shifted. The te
 Left as it is: a member with a slow disk is replaced only after about 4 s, and not by a recently slow
 one. Requests then succeed slowly. In the burst build the oldest one sometimes waited over 3.4 s.
 Once it waited 4.4 s, when the candidate's disk was faulty too and the slow member took the next grant.
+
+Of 60,000 held schedules, one passes 5 s and is open: seed 90017236, 6.0 s. A restarted member with a slow
+disk and a delayed link had the shorter log, so its prepare was refused. Its partner's prepare took 1.7 s,
+and a leader change voided that grant. The slow member then won the next grant, needed 1.6 s to commit,
+and served slowly as the primary. No step is wrong by itself; the disk was flagged only after 3.9 s.
+Untried: to count a slow sync of the promise as slowness at once, and to prefer the member whose last
+prepare was answered faster. Seed 91013445 (4.2 s, held) shows another margin: a server whose few links
+all fall silent yields for 1.4 s, and does so again after each failed candidate.
 
 ## A shared disk
 
