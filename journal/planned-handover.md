@@ -64,7 +64,7 @@ With 90 volumes probed every 10 ms, on the shared disk and with the default budg
 
 So the handovers were within the goal, and the copying was not. With volumes of 64 MiB instead of 16, adding
 a server reached 68 ms and a drain 213 ms, and on tmpfs adding a server reached 122 ms. With 675 volumes, the
-first second of a drain reached 119-183 ms in five runs.
+first drain of a cluster reached 119-183 ms in five runs.
 
 | suspect | experiment | result |
 | --- | --- | --- |
@@ -82,7 +82,7 @@ much free space. Deleting one of 3 GiB did, in two alternating runs:
 | 64 | 121, 100 | 67, 57 | 4,601, 4,568 |
 | 8 | 41, 29 | 14, 14 | 4,541, 4,568 |
 
-Three waits of 53-68 ms remain on the shared disk. Each hit 100-350 requests at once, in a period whose slowest
+Three waits of 53-68 ms remain on the shared disk. Each hit 95-353 requests at once, in a period whose slowest
 plain write took 21-35 ms. Whether the cluster or other work paused the disk is not known.
 
 A SIGTERM to a server, its controller and its etcd member at the same moment gave 13-36 ms five times and
