@@ -1,7 +1,6 @@
 #include "simulator/checkers/budget_checker.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "simulator/checkers/violation.h"
 
@@ -78,11 +77,11 @@ Result<> BudgetChecker::check_window(Scope scope, const std::string& name,
                                      const Window& window) const {
   const Duration now = deployment_.get_world().get_time();
   uint64_t highest_budget = 0;
-  for (const Budgets& budgets : budget_history_ | std::views::reverse) {
+  for (size_t index = budget_history_.size(); index-- > 0;) {
+    const Budgets& budgets = budget_history_[index];
     highest_budget = std::max(highest_budget, budgets.bytes_per_second[scope]);
-    const bool is_change = &budgets != &budget_history_.front();
     const Duration start_time =
-        std::max(is_change ? budgets.start_time + kBudgetChangeDelay : 0s, now - kWindow);
+        std::max(index > 0 ? budgets.start_time + kBudgetChangeDelay : 0s, now - kWindow);
     uint64_t size_bytes = window.total_bytes;
     for (const auto& [time, transfer_bytes] : window.transfers) {
       if (time >= start_time) break;
