@@ -155,12 +155,14 @@ class Cluster:
         return self.get_uri(name)
 
     def create_colocated_volume(self, prefix: str, neighbor: str) -> str:
-        """Returns the name of a new 64 MiB volume with the same members as `neighbor`."""
+        """Returns the name of a new volume with the members of `neighbor`, and 1/32 of its size."""
         members = self.get_members(neighbor)
-        zone = self.query("volume", "show", neighbor)["copies"][0]["zone"]
+        description = self.query("volume", "show", neighbor)
+        zone = description["copies"][0]["zone"]
         for index in range(50):
             name = f"{prefix}{index}"
-            self.run("volume", "create", name, "--size", "64M", "--zone", zone)
+            self.run("volume", "create", name, "--size", description["size_bytes"] // 32,
+                     "--zone", zone)
             if self.get_members(name) == members:
                 return name
         raise BenchmarkError(f"none of 50 new volumes was placed on {members}")

@@ -77,9 +77,9 @@ time per MiB in the gateway and the primary, in us.
   removes one of the gateway's copies. Its 15% of gateway CPU is at the edge of that noise.
 - The last three variants gain no write rate and were dropped. The larger backlog would also delay
   heartbeats.
-- The pool removed the `mallopt` settings, and the regression at depth 128 is gone: 62,100/s
-  (59,700-63,200) against the baseline's 54,300 (39,500-60,400) in runs of 6 s. The two changes were not
-  separated, so `mallopt` remains a suspect, not a proven cause.
+- The pool removed the `mallopt` settings, which were the suspect for the regression at depth 128. It no
+  longer reproduces. Three alternating series gave medians of 62,100, 53,500 and 59,300 writes/s against
+  the baseline's 54,300, 47,800 and 60,700. The cause was never isolated.
 
 What remains, by `perf` on a loaded machine, as shares of each process's samples:
 

@@ -98,3 +98,28 @@ The only 20 GiB run was at a load average of 100 to 600, before pacing: 15,837 a
 writes/s, 1.9 bytes written per byte, and a file of 32.8 GiB. It says nothing about the rate on a
 quiet machine. The probe misses 5 ms beside every saturating load, and the 82 ms beside sequential
 reads is unexplained.
+
+## Lone writes
+
+On the machines of the full-scale runs, most batches held one write, and kernel workers used 54% of a
+core beside 88% for all servers. The guess was that those writes landed in unwritten extents. It was
+wrong: they already landed in zeroed space, and block statistics count a flush as a write. The workers'
+time is the flush after each `O_DSYNC` write on a disk without FUA, which only batching removes.
+
+`b94b3b5` moved allocation and zeroing behind the write, left zeroed segments to the log, and dropped the
+extra batch per second. `store_benchmark --volume-size 512KiB --seconds 5 --lone-writes 400`, with and
+without that commit, in three alternating runs at a load average of about 20. Each run has two periods.
+
+| | period | p50, ms | p99, ms | KiB written per write |
+| --- | --- | --- | --- | --- |
+| without | first | 0.50, 0.61, 0.58 | 1.6, 3.1, 1.6 | 25.5 |
+| with | first | 0.64, 0.61, 0.46 | 4.6, 1.3, 1.7 | 25.4 |
+| without | second | 0.54, 0.54, 0.61 | 2.4, 4.9, 6.1 | 24.4-25.0 |
+| with | second | 0.64, 0.58, 0.40 | 1.7, 1.1, 0.8 | 23.9 |
+
+The gain is the p99 of the second period, and 4% of its bytes. The median and the first period do not
+change. Half of the bytes are zeroing, because the file is still growing.
+
+**Not taken: 8 KiB instead of 12 KiB per lone write.** A batch of one block would keep its header's second
+copy in the last sector of the following block. It needs format version 2 and three batch layouts in
+recovery, and it does not remove the flush. It was not finished, measured or committed.
