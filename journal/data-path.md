@@ -126,3 +126,17 @@ rows alternated.
 The host was overloaded during the first round of 3 s. With the native client the 8 s runs gave 4.6, 3.8
 and 4.9 against 3.3, 3.8 and 4.0. 768 KiB shipped: it gains about half a millisecond for 22% of the heavy
 volume's rate, and is the smallest window that still admits 128 requests of 4 KiB.
+
+## Open: large writes on a large volume
+
+The 1 MiB overwrite falls from 850-1,100 MiB/s on 2 GiB to 251 MiB/s on 20 GiB (213 with the native
+client, so it is not the gateway). Two guesses were wrong:
+
+- **The disk slows down as it fills.** fio writes 40 GiB of new space at 1,454 MiB/s.
+- **Some function's cost grows with the size.** On 12 GiB, on a loaded machine, the rate was 515 MiB/s
+  against 898 on 1 GiB. The primary used the same 1.0 ms of CPU per MiB with the same profile, and was idle
+  half of the time.
+
+So the writes wait. Not tested: `fallocate`, which locks the file and waits for its direct I/O; the
+checkpoint's pacing in `Scheduler::has_log_space`; and the host's handling of several durable writers.
+Counting the refusals of `Scheduler::admit_write` by reason would separate them.

@@ -123,3 +123,10 @@ change. Half of the bytes are zeroing, because the file is still growing.
 **Not taken: 8 KiB instead of 12 KiB per lone write.** A batch of one block would keep its header's second
 copy in the last sector of the following block. It needs format version 2 and three batch layouts in
 recovery, and it does not remove the flush. It was not finished, measured or committed.
+
+## Restart with a full log
+
+Writes stop at 1 GiB of log, but checkpoints keep up: under saturating random writes the log peaks at
+500 MiB on a 2 GiB volume and at 656 MiB on 20 GiB. A build with the checkpoint length doubled reached
+986-991 MiB, and served again after 0.87, 0.88 and 1.06 s. Replay reads one segment at a time, and needs
+no read-ahead for the goal of 2 s.
