@@ -14,17 +14,17 @@ BuddyLog::BuddyLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_
 }
 
 void BuddyLog::handle_repeated_prepare() {
-  if (is_prepare_durable_) send_prepare_reply();
+  if (prepare_durable_time_) send_prepare_reply();
 }
 
 void BuddyLog::handle_join() {
-  if (!is_prepare_durable_) return;
+  if (!prepare_durable_time_) return;
   link_->send_urgent(
       JoinReply{volume_, epoch_, get_received_sequence(), log_.get_durable_sequence()});
 }
 
 void BuddyLog::handle_append(Sequence watermark, LogEntry entry) {
-  if (!is_prepare_durable_) return;
+  if (!prepare_durable_time_) return;
   log_.commit_through(watermark);
   const Sequence sequence = entry.sequence;
   if (sequence != get_received_sequence() + 1 ||
@@ -39,12 +39,14 @@ void BuddyLog::handle_append(Sequence watermark, LogEntry entry) {
 }
 
 void BuddyLog::handle_watermark(Sequence watermark) {
-  if (is_prepare_durable_) log_.commit_through(watermark);
+  if (prepare_durable_time_) log_.commit_through(watermark);
 }
 
 void BuddyLog::handle_store_progress() {
-  if (!is_prepare_durable_) {
-    is_prepare_durable_ = host_.get_store().get_durable_position() >= prepare_position_;
+  if (!prepare_durable_time_) {
+    if (host_.get_store().get_durable_position() >= prepare_position_) {
+      prepare_durable_time_ = host_.get_runtime().get_time();
+    }
     handle_repeated_prepare();
     return;
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "replication/local_log.h"
 #include "rpc/peer_messages.h"
@@ -17,6 +18,7 @@ class BuddyLog {
   Epoch get_epoch() const { return epoch_; }
   PeerLink& get_link() const { return *link_; }
   MonotonicTime get_start_time() const { return start_time_; }
+  std::optional<MonotonicTime> get_prepare_durable_time() const { return prepare_durable_time_; }
 
   void handle_repeated_prepare();
   void handle_join();
@@ -35,7 +37,7 @@ class BuddyLog {
   const std::shared_ptr<PeerLink> link_;
   const MonotonicTime start_time_;
   const StorePosition prepare_position_;
-  bool is_prepare_durable_ = false;
+  std::optional<MonotonicTime> prepare_durable_time_;
   LocalLog log_;
   // Received entries that the store cannot take yet. The primary's tail limit bounds it.
   std::deque<LogEntry> backlog_;

@@ -1,6 +1,7 @@
 #include "replication/proposal.h"
 
 #include "replication/wire_codec.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 namespace {
@@ -20,7 +21,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       is_restarted_(is_restarted),
       is_last_resort_(grant.is_other_member() &&
                       link_->get_condition() == proto::CONDITION_HUNG_DISK),
-      deadline_(host.get_runtime().get_time() + kPrepareTimeout) {
+      start_time_(host.get_runtime().get_time()),
+      deadline_(start_time_ + kPrepareTimeout) {
   Store& store = host_.get_store();
   store.record_promise(volume_, get_epoch(), link_->get_peer());
   promise_position_ = store.get_position();
@@ -36,6 +38,8 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
     return;
   }
   step_ = Step::kAwaitingSync;
+  has_slow_member_ =
+      grant_.is_other_member() && host_.get_runtime().get_time() > start_time_ + kFailureTimeout;
   candidate_position_ = reply.durable_position;
   joined_session_ = link_->get_session();
 }

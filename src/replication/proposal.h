@@ -31,6 +31,8 @@ class Proposal {
   Step get_step() const { return step_; }
   const std::shared_ptr<PeerLink>& get_link() const { return link_; }
   uint64_t get_joined_session() const { return joined_session_; }
+  // The candidate is the other member, and accepted the prepare later than kFailureTimeout.
+  bool has_slow_member() const { return has_slow_member_; }
 
   void handle_prepare_reply(const PrepareReply& reply);
   // Takes every step that is possible now. The other member may hold a lease until `lease_end`.
@@ -47,7 +49,9 @@ class Proposal {
   const bool is_restarted_;
   // The other member was granted although its disk was already hung, so it is awaited.
   const bool is_last_resort_;
+  const MonotonicTime start_time_;
   Step step_ = Step::kPreparing;
+  bool has_slow_member_ = false;
   StorePosition promise_position_ = 0;
   StorePosition candidate_position_ = 0;
   Sequence start_sequence_ = 0;

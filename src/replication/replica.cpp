@@ -9,7 +9,7 @@ namespace {
 
 // How long a directive or a client's handover request is retried.
 constexpr Duration kOptionalProposalTimeout = 1s;
-// How long a member that accepted a prepare waits for its commit before it proposes itself.
+// How long a member waits for the commit of its durable prepare before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
 
 // The controller chooses a slow disk only if there is no other candidate.
@@ -204,6 +204,10 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
   if (proposal_ && proposal_->get_attempt() == refusal.attempt()) {
     // Earlier, it is the late answer to a repeated request.
     if (proposal_->get_step() != Proposal::Step::kCommitting) return;
+    // A disk reports itself as slow too late for a second slow prepare to fit in the stall bound.
+    if (proposal_->has_slow_member()) {
+      requester_.record_candidate_failure(proposal_->get_link()->get_peer());
+    }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
     return;
@@ -300,7 +304,7 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
   }
   const bool is_awaiting_commit = buddy_ && last_role_epoch_ > view_.epoch;
   if (is_awaiting_commit && buddy_->get_link().is_reachable() &&
-      now < buddy_->get_start_time() + kCommitWaitTimeout) {
+      now < buddy_->get_prepare_durable_time().value_or(now) + kCommitWaitTimeout) {
     return std::nullopt;
   }
   if (view_.is_partner_lost || !has_reachable_partner()) return proto::REASON_REPLACE_PARTNER;

@@ -242,6 +242,29 @@ TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   EXPECT_LT(measure_write(4), 3s);
 }
 
+// Seed 90017236.
+TEST_F(RegressionTest, MemberWithSlowPrepareIsReplacedAfterLeaderChangeVoidsTheGrant) {
+  for (const Duration latency : {900ms, 1200ms, 1500ms}) {
+    SCOPED_TRACE(fmt::format("latency={} ms", latency / 1ms));
+    start_cluster();
+    restart_buddy_with_slow_disk(latency);
+    cluster->add_step_trigger(ProtocolStep::kPrepare, 0s,
+                              [&](auto&, auto&) { cluster->find_leader()->kill(); });
+    EXPECT_LT(measure_write(4), 2s);
+    EXPECT_FALSE(is_member(*old_buddy));
+  }
+}
+
+// Seed 90017236.
+TEST_F(RegressionTest, MemberWithSlowPrepareAwaitsTheCommitBeforeItProposes) {
+  start_cluster();
+  restart_buddy_with_slow_disk(1350ms);
+  get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions = {
+      .minimum_delay = 250ms, .maximum_delay = 250ms};
+  EXPECT_LT(measure_write(4), 3500ms);
+  EXPECT_EQ(&get_primary(), old_primary);
+}
+
 TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
   start_cluster();
   LinkConditions& conditions =

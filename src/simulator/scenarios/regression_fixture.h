@@ -15,6 +15,18 @@ class RegressionTest : public ScenarioTest {
     set_disk_conditions(*old_buddy, {});
   }
 
+  // Restarts old_buddy with a shorter log and a disk latency that does not count as hung. Returns
+  // when it has sent its own prepare, which old_primary will refuse.
+  void restart_buddy_with_slow_disk(Duration latency) {
+    cluster->run_for(1s);
+    submit_write(3);
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kAppend));
+    old_buddy->kill();
+    old_buddy->start();
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+    set_disk_conditions(*old_buddy, {.minimum_latency = latency, .maximum_latency = latency});
+  }
+
   // Cuts the leader off from the log, and the client from the other controllers.
   void isolate_client_with_deposed_leader() {
     const SimulatedController& deposed = *cluster->find_leader();
