@@ -265,6 +265,21 @@ TEST_F(RegressionTest, MemberWithSlowPrepareAwaitsTheCommitBeforeItProposes) {
   EXPECT_EQ(&get_primary(), old_primary);
 }
 
+// Seed 92012521.
+TEST_F(RegressionTest, MemberThatBecomesSlowDuringItsPrepareIsAbandoned) {
+  start_cluster();
+  set_disk_conditions(*old_primary, {.minimum_latency = 1400ms, .maximum_latency = 1400ms});
+  for (uint64_t block = 0; block < 3; ++block) {
+    submit_write(block);
+    cluster->run_for(600ms);
+  }
+  // The handover begins before the disk counts as slow.
+  partition_processes(get_client(), *old_primary);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare, 1400ms));
+  EXPECT_LT(measure_write(4), 1s);
+  EXPECT_FALSE(is_member(*old_primary));
+}
+
 TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
   start_cluster();
   LinkConditions& conditions =
