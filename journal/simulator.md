@@ -149,13 +149,43 @@ Left as it is: a member with a slow disk is replaced only after about 4 s, and n
 one. Requests then succeed slowly. In the burst build the oldest one sometimes waited over 3.4 s.
 Once it waited 4.4 s, when the candidate's disk was faulty too and the slow member took the next grant.
 
-Of 60,000 held schedules, one passes 5 s and is open: seed 90017236, 6.0 s. A restarted member with a slow
-disk and a delayed link had the shorter log, so its prepare was refused. Its partner's prepare took 1.7 s,
-and a leader change voided that grant. The slow member then won the next grant, needed 1.6 s to commit,
-and served slowly as the primary. No step is wrong by itself; the disk was flagged only after 3.9 s.
-Untried: to count a slow sync of the promise as slowness at once, and to prefer the member whose last
-prepare was answered faster. Seed 91013445 (4.2 s, held) shows another margin: a server whose few links
+Seed 91013445 (4.2 s, held) shows a margin: a server whose few links
 all fall silent yields for 1.4 s, and does so again after each failed candidate.
+
+## A slow member in a reconfiguration
+
+Held seed 90017236 stalled for 6.0 s. A restarted member with a slow disk and a delayed link had the
+shorter log, so its prepare was refused. Its partner's prepare took 2.3 s, and a leader change voided
+that grant. The slow member won the next grant, needed 1.6 s to commit, and served slowly as the primary.
+Its disk was flagged only after 3.9 s.
+
+| rule | cause that it removes | directed test without this rule | with it |
+| --- | --- | --- | --- |
+| The wait for a commit starts when the prepare is durable. | It started on receipt, so a slow disk used up the 1.4 s, and the member proposed while its own reply was in flight. | 6.0 s with a leader change, 4.4 s without | 1.6 s, 3.3 s |
+| A member that needed over 0.7 s to accept is excluded if the commit is refused. | The proposer renewed the pair and waited for the same disk again. | 2.8 to 3.7 s | 1.0 to 1.6 s |
+| A member that was granted as healthy is abandoned when it reports a slow disk. | The proposer waited for the prepare and then for slow writes, beside a free server. | 1.4 s | 0.6 s |
+
+The first two rules change that seed's schedule from its fifth second on, so its passing proves nothing.
+A temporary build enabled them only from the epoch in question: the trace was identical up to the slow
+member's request, and the longest stall was 2.9 s.
+
+The third rule came from the first 20,000 held schedules with the other two. Seed 92012521 rose from
+4.7 s to over 5 s, because the slow member no longer interrupted the prepare, and so stayed the buddy of a
+recently slow primary, which does not replace it. It now has 2.8 s.
+
+Rejected without a trial: flagging a slow disk sooner, and a shorter timeout for the other member's
+prepare. Both would also act on a fleet that is merely saturated, and there was no run at that scale left
+to check it. The three rules have not run at full scale either, but they act only on a prepare or a disk that is already
+slow.
+
+With all three, 20,000 normal schedules from seed 32100000 pass, with a longest stall of 2.6 s. Of 60,000
+held schedules one fails, which is the rate from before. So these routes are closed, but no gain in the
+rate has been shown.
+
+| held seed | stall | state |
+| --- | --- | --- |
+| 90016864 | over 5 s | Open. The primary replaced a buddy behind a slow link, and a leader change voided the grant 2.4 s later. The buddy was reachable again, so the pair was renewed: 0.9 s for the prepare, then the wait for a lease that this link cannot give. None of the three rules acts in that sequence; they only shifted the schedule. Untried: to exclude the partner whose replacement was voided, unless a directive caused it. |
+| 92006572, 92115886 | 4.9 s, 4.2 s | Not analysed. Both have the same stall without the three rules. |
 
 ## A shared disk
 
@@ -197,6 +227,16 @@ in 2833480..91914b1:
 | The final reads wait for unfinished attaches (seed 20201418) | Kept. The trace shows two overlapping forced attaches, of which either may win. No more errors are accepted. |
 | 25408a0: the bench refuses probes later than 1 s | Kept. It refuses a configuration, and changes no measurement. |
 | Tests removed from `test_maintenance.py` and with `congestion_detector_test.cpp` | Moved to `test_restore.py` and `latency_feedback_test.cpp`. |
+
+The third review found no defect:
+
+| change | verdict |
+| --- | --- |
+| 160facc (b16ab2c before its rebase): the budget checker allows 3 s for a lowered budget | Kept; as strict as the promise, and stricter than before. Take any interval of 10 s that breaks the promise. Its last transfer triggers a check of an interval that contains all its transfers, against a budget that is no higher. An interval that spans a change is allowed the higher budget throughout, as before. |
+| baf8fa4: unconfirmed volumes are skipped only after a restore | Kept; stricter. Only the restore scenarios wipe the control plane. In every other run an unconfirmed volume is a violation, so `check_copies` cannot skip one unnoticed, and a missing volume needs a request to delete it. |
+| a9b2c22: `PairWithSlowMemberIsRenewedAfterItsReplacementFails` | Kept; stricter. It fails the candidate after the epoch has ended, and adds a limit of 3 s. With `has_epoch_ended` unreported it fails with 5.1 s. |
+| 5e52200: `RefusedDirectiveDoesNotDelayFailover` | Kept. A delay of 2 ms fixes the order of two messages, and the limit of 800 ms is unchanged. Without its fix it fails with 1.19 s. |
+| a6ed4b9: store format version 2 | Kept. The three golden records differ only in the version and the checksum. An opening writes both superblocks durably before the log starts, and one unknown version refuses the store, so an older program never replays a new operation, even after a crash between the two writes. That error stops the server and quarantines nothing. The golden bytes of version 1 are gone, but the 0.1.0 fixture still opens with its data. |
 
 `control_log_fuzzer` found that a volume entry with the identifier 0 was accepted and then left out of
 snapshots. No leader writes one; it is now refused.
