@@ -102,6 +102,15 @@ The guess was that the checker was wrong in both. It was right once.
   client. Fencing one of them is correct. The final reads now wait until every attach has finished, and
   an attach that never finishes is a violation. They accept no more errors than before.
 
+## A cancelled final read
+
+Seed 70335322 reported "not served: no answer within 60 s". The defect was in the simulated client, not
+in the product. A fenced client had three requests of the load in flight when the final read began. The
+library failed all four, but the simulated client destroyed the handle in the first callback, which
+cancels the others, as `client.h` specifies. It now keeps the handle until its last request has failed.
+No checker changed, and the error of every such request is now checked. Schedules no longer destroy a
+handle from a callback while others are queued; `CallbackMayDestroyVolumeAndClient` covers that.
+
 ## A hung candidate
 
 Seed 30030819 stalled for over 5 s, the only failure in 30,000 schedules. Three delays added up:

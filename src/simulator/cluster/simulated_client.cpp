@@ -155,7 +155,10 @@ void SimulatedClient::finish_request(const PendingRequest& pending, const Result
   if (!result) {
     record_check(volume, check_error(volume, result.error()));
     const ErrorCode code = result.error().code;
-    if (code == ErrorCode::kFenced || code == ErrorCode::kNotFound) drop_attachment(volume);
+    const bool is_closed = code == ErrorCode::kFenced || code == ErrorCode::kNotFound;
+    // The library must fail the other requests too. Dropping the handle would cancel their
+    // callbacks.
+    if (is_closed && attachment.submission_times.empty()) drop_attachment(volume);
   }
   if (callback) callback(result);
 }

@@ -36,7 +36,7 @@ class SimulatedClient final : public SimulatedProcess {
         options_(std::move(options)),
         observations_(observations) {}
 
-  // Includes attaches in progress. A fenced attachment is removed.
+  // Includes attaches in progress. A fenced attachment is removed when its last request has failed.
   const std::map<VolumeId, Attachment>& get_attachments() const { return attachments_; }
   // Null unless requests may be submitted.
   const Attachment* find_usable_attachment(VolumeId volume) const;

@@ -138,6 +138,15 @@ TEST_F(RegressionTest, PausedFillSourceSendsNothingAfterItsLease) {
   }
 }
 
+// Seed 70335322. The client learns from the earlier request that it is fenced.
+TEST_F(RegressionTest, FinalReadIsAnsweredBehindFencedRequest) {
+  start_cluster();
+  ASSERT_TRUE(cluster->attach_volume(volume, /*client_index=*/1, /*is_forced=*/true));
+  ASSERT_NE(get_client().find_usable_attachment(volume), nullptr);
+  submit_write(0);
+  expect_convergence();
+}
+
 // Seed 20201418.
 TEST_F(RegressionTest, FinalRequestsWaitForCompetingAttach) {
   for (Duration delay = 0us; delay < 3ms; delay += 250us) {
