@@ -18,7 +18,16 @@ and 3 controllers at 5 heartbeats/s, each followed by a TCP acknowledgement.
 | Idle links at 1 heartbeat/s, with fast probing on demand | Rejected on paper. Reads on idle links would pay a round trip for the lease, and the buddy would depend on the client to notice a dead primary. A real server has its own cores, where 80 messages/s cost nothing. |
 | More cores | Taken: 190 for the hour, instead of 128. |
 
-## What the runs found
+## The first pair of runs
+
+| | the hour, `11dcb86`, 190 cores | 396,000 writes/s, `ce73fe4`, 848 cores |
+| --- | --- | --- |
+| All volumes reconfigured | by 2.3 s | by 6.3 s |
+| Stall: 99%, longest | 2.3 s, 16.3 s (see the last section) | 6.8 s, 15.5 s |
+| Write p99: before, after | 45, 78 ms | 127, 508 ms |
+| Heal; its goal | 635; 697 s | 232; 176 s |
+
+Their 563 million requests had no wrong read, lost write or error. They found:
 
 1. **A cut-off leader kept granting.** For the 5 s until its appends timed out, it gave the servers
    beside it same-zone candidates. One machine with 38 servers logged 1,547 failed candidates and
@@ -36,25 +45,59 @@ and 3 controllers at 5 heartbeats/s, each followed by a TCP acknowledgement.
 4. **Wrong guess:** 38 `primary_started` lines 5 s after a cut looked like late failovers. They were the
    log's rate-limit summaries.
 
-## What is still wrong
+## The second pair
 
-At 200,000 and 400,000 writes/s the test network was saturated: a bare 4 KiB echo had a p99 of 14 to
-51 ms, and hosts stole up to 16% of the controllers' processor time. A volume may have 128 requests
-outstanding, so one that sends 3,000/s falls behind at 43 ms per write and is counted as stalled for as
-long as that lasts. That fits the stalls of up to 15.5 s on a few volumes far from the fault, and those
-of up to 2.5 s without any fault, but it was not confirmed per volume.
+In between, the takeover was overlapped with etcd's election and the leader's packets were cut
+(`controller-takeover.md`), and small replays were batched. The hour then met its stall goals: the
+standby took over 0.7 s after the cut, and 99,592 commits followed within 0.35 s. At full load the
+failover itself also improved, from 6 s to 1.8 s for 98% of the volumes. Everything else in that run got
+worse.
 
-It does not explain the failover itself, which took 1.5 s to elect and about 2.5 s to commit, against
-under 2 s in all on the lightly loaded machines. Not yet tried:
+### What a write costs on these machines
 
-- Bound one iteration of the controller's loop, so that the first grants leave while later requests are
-  still being read. Today each stage waits for the whole previous one.
-- Keep clients' route subscriptions on the standbys, so that 150,000 lookups do not compete with the
-  grants.
-- Heal with fewer lease updates. After the 30 s cut, small replays finished at about 800 volumes/s and
-  used under a tenth of the budget.
+About 1.4 ms of processor on the servers and 0.3 ms on the client, of which Buddy's own processes take
+roughly a third; the rest is the tunnel, the kernel's workers and the host. Above about 80% of its
+allowance a machine is throttled, and its latency rises steeply.
 
-## A mistake in the hour's method
+| rehearsal, 200 writes/s per server | cores per 2,000 servers | longest stall | write p99 |
+| --- | --- | --- | --- |
+| 108 servers, ext4, 25% reads, `1da285c` | 1,090 | 1.05 s | 31 to 35 ms |
+| 124 servers, ext4, 10% reads, `9aef632` | 950 | 2.81 s; one machine lost its peers at the cut | 41 to 63 ms after the heal |
+| The same on tmpfs | 950 | 1.09 s | 29 to 39 ms after the heal |
+
+892 cores were available for the full run. tmpfs and fewer reads would have made it easier, but it was
+the repeat of a failed test, so it kept ext4 and 25% reads. The volumes grew from 512 KiB to 1 MiB,
+because 128 outstanding requests on 128 blocks stall a hot volume by their overlaps alone.
+
+### Wrong guess: that the rehearsal's density would carry over
+
+It did not. The client machines had 11,600 requests/s each instead of 9,200, and ran at 100%. Each client
+thread also had about 800 connections instead of 124, so probably fewer requests shared a packet. The bare
+echo's median rose from 4 ms to 35 ms before any fault. The first pair had given its clients more cores.
+
+The run was one unattended sequence, so it went on although the fault-free period had already failed:
+
+| period | observation |
+| --- | --- |
+| The 45 s before the cut | 99,000 reconfigurations; up to 11,834 volumes unavailable; 1,317 volumes stalled for over 5 s, one for 31 s |
+| The whole run | 7,499 volumes stalled for over 5 s; for 228 of them the longest stall began at the cut. 4% of the offered requests were skipped at a full backlog |
+| 150 s after the heal | The replay had ended, but 2,000 to 8,000 volumes stayed degraded by new reconfigurations |
+
+A stall here includes the time for which a volume's backlog stays full, so an overloaded volume counts
+as stalled while it is being served. The records cannot separate that from a wait for a failover.
+
+### Overload looks like failure
+
+A server that is silent for 0.7 s loses its roles, whatever the reason, and the reconfiguration adds work
+to machines that were already overloaded. The hour's unthrottled prefill showed the same on links: it
+filled the 1 Gbit/s zone links for 100 s, and caused 148,000 reconfigurations. All had healed within
+seconds of its end, with no full copy.
+
+No data was at risk, and the rate did not run away, but a longer timeout would probably have served these runs
+better. Not tried: scaling the failure timeout with a link's measured round trip. It trades against the
+1.5 s stall goal, and needs machines of this size to evaluate.
+
+## A mistake in the first hour's method
 
 To avoid a burst of 375,000 probes/s on the small cluster, the probes were spread over 20 s. The bench
 dates a probe that takes over 100 ms from the fault, which is right only when probes follow the fault
