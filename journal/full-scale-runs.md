@@ -55,8 +55,8 @@ worse.
 
 ### What a write costs on these machines
 
-About 1.4 ms of processor on the servers and 0.3 ms on the client, of which Buddy's own processes take
-roughly a third; the rest is the tunnel, the kernel's workers and the host. Above about 80% of its
+About 1.4 ms of processor on the server machines and 0.3 ms on the client. Buddy's own processes take
+about a quarter of the former; the rest is the tunnel, the kernel's workers and the host. Above about 80% of its
 allowance a machine is throttled, and its latency rises steeply.
 
 | rehearsal, 200 writes/s per server | cores per 2,000 servers | longest stall | write p99 |
@@ -71,9 +71,9 @@ because 128 outstanding requests on 128 blocks stall a hot volume by their overl
 
 ### Wrong guess: that the rehearsal's density would carry over
 
-It did not. The client machines had 11,600 requests/s each instead of 9,200, and ran at 100%. Each client
-thread also had about 800 connections instead of 124, so probably fewer requests shared a packet. The bare
-echo's median rose from 4 ms to 35 ms before any fault. The first pair had given its clients more cores.
+It did not. The client machines had 11,600 requests/s each instead of 9,200, and the busiest ran at 100%. Each client
+thread also used about 800 servers instead of 124, so probably fewer requests shared a packet. The bare
+echo's median rose from 4 ms to 35 ms before any fault.
 
 The run was one unattended sequence, so it went on although the fault-free period had already failed:
 
