@@ -196,6 +196,17 @@ rate has been shown.
 | 90016864 | over 5 s | Open. The primary replaced a buddy behind a slow link, and a leader change voided the grant 2.4 s later. The buddy was reachable again, so the pair was renewed: 0.9 s for the prepare, then the wait for a lease that this link cannot give. None of the three rules acts in that sequence; they only shifted the schedule. Untried: to exclude the partner whose replacement was voided, unless a directive caused it. |
 | 92006572, 92115886 | 4.9 s, 4.2 s | Not analysed. Both have the same stall without the three rules. |
 
+## Placement by a new leader
+
+Seed 70524524 left a volume with one complete copy. During 20 s without a leader, 15 creations
+accumulated. The new leader placed them all on the two servers that had reconnected, 170 ms before the
+third did. Neither then had space for the full copy of a volume whose buddy was lost. For its first 2 s, a
+leader now defers creations while a disk is unreachable. That also ends the refusal "needs 2 servers"
+right after a takeover.
+
+A cluster whose other servers really are full still waits for space, as documented. A schedule can still
+reach that state, because its limit of 6 volumes does not count pending creations. The workload is unchanged.
+
 ## A shared disk
 
 `SharedDiskTest` restarts a server with 500 copies of 64 KiB of changes each, under 250 writes/s. The

@@ -56,7 +56,8 @@ bool AdminService::must_wait(const Request& request) const {
   if (!request.has_ticket()) return false;
   if (pending_request_ids_.contains(request.request_id())) return true;
   if (request.has_create_volumes()) {
-    return context_.queue.get_record_count() >= kMaxQueuedRecordCount;
+    return context_.queue.get_record_count() >= kMaxQueuedRecordCount ||
+           creator_.is_awaiting_disks();
   }
   if (const std::string* name = get_changed_volume_name(request)) {
     const auto entry = context_.state.volume_ids.find(*name);

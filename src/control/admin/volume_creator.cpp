@@ -13,6 +13,8 @@ constexpr size_t kMaxVolumeCount = 2'000'000;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kAbsenceTimeout = 3s;
+// Twice the longest delay between a server's connection attempts.
+constexpr Duration kReconnectTimeout = 2s;
 constexpr size_t kScannedVolumesPerCheck = 100'000;
 constexpr size_t kMovedVolumesPerCheck = 5000;
 
@@ -21,6 +23,7 @@ constexpr size_t kMovedVolumesPerCheck = 5000;
 VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
     : context_(context),
       placement_(placement),
+      reconnect_deadline_(context.runtime.get_time() + kReconnectTimeout),
       finish_timer_(context.runtime.create_timer([this] { finish_creations(); })),
       check_timer_(context.runtime.create_timer([this] {
         find_unstarted_volumes();
@@ -29,6 +32,13 @@ VolumeCreator::VolumeCreator(LeaderContext& context, Placement& placement)
         check_timer_->start(kCheckInterval);
       })) {
   check_timer_->start(2 * kCheckInterval);
+}
+
+bool VolumeCreator::is_awaiting_disks() const {
+  return context_.runtime.get_time() < reconnect_deadline_ &&
+         std::ranges::any_of(context_.state.disks_by_index, [this](const Disk* disk) {
+           return !disk->is_lost && !context_.monitor.get_status(*disk).is_reachable;
+         });
 }
 
 Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,

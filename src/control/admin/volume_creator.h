@@ -17,6 +17,9 @@ class VolumeCreator {
 
   VolumeCreator(LeaderContext& context, Placement& placement);
 
+  // True while a new leader still expects disks to reconnect. Placing the requests that accumulated
+  // without a leader would fill the first disks that do.
+  bool is_awaiting_disks() const;
   // Queues the volumes, and `record` with the last one. Volumes that an interrupted attempt of the
   // same request created are kept.
   Result<> create_volumes(const proto::RecordedRequest& record,
@@ -54,6 +57,7 @@ class VolumeCreator {
 
   LeaderContext& context_;
   Placement& placement_;
+  const MonotonicTime reconnect_deadline_;
   VolumeId last_volume_id_{};
   // The names of the new or renamed volumes in the log queue.
   std::set<std::string> reserved_names_;

@@ -147,6 +147,29 @@ TEST_F(RegressionTest, FinalReadIsAnsweredBehindFencedRequest) {
   expect_convergence();
 }
 
+// Seed 70524524. If the two spare servers receive all new volumes, neither has space for `volume`.
+TEST_F(RegressionTest, NewLeaderPlacesQueuedVolumesAfterServersReconnect) {
+  ClusterOptions options = make_options(kShortWaitSeconds);
+  options.zone_count = 1;
+  options.capacity_bytes = 11 * kGiB;
+  start_cluster(options, 2 * kGiB);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+  old_buddy->kill();
+  isolate_from_controllers(*old_primary);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.start();
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->find_leader() != nullptr; }));
+  cluster->run_for(800ms);
+  for (int index = 0; index < 8; ++index) {
+    cluster->get_administrator().submit_request(
+        make_create_request(fmt::format("queued-{}", index), kGiB));
+  }
+  cluster->run_for(200ms);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_TRUE(wait_until_synchronized());
+  EXPECT_EQ(cluster->get_state().volumes.size(), 9U);
+}
+
 // Seed 20201418.
 TEST_F(RegressionTest, FinalRequestsWaitForCompetingAttach) {
   for (Duration delay = 0us; delay < 3ms; delay += 250us) {
