@@ -193,7 +193,7 @@ rate has been shown.
 
 | held seed | stall | state |
 | --- | --- | --- |
-| 90016864 | over 5 s | Open. The primary replaced a buddy behind a slow link, and a leader change voided the grant 2.4 s later. The buddy was reachable again, so the pair was renewed: 0.9 s for the prepare, then the wait for a lease that this link cannot give. None of the three rules acts in that sequence; they only shifted the schedule. Untried: to exclude the partner whose replacement was voided, unless a directive caused it. |
+| 90016864 | over 5 s | Fixed later. The primary replaced a buddy behind a slow link, and a leader change voided the grant 2.4 s later. The buddy was reachable again, so the pair was renewed: 0.9 s for the prepare, then the wait for a lease that this link cannot give. None of the three rules acts in that sequence; they only shifted the schedule. The proposer now excludes a failed partner whose replacement was voided; the controller still grants that partner if it has no other candidate. The seed has 2.6 s, and the directed test 1.3 s instead of 4.5 s. 16,000 held schedules from seed 81500000 pass, with a longest stall of 4.5 s. |
 | 92006572, 92115886 | 4.9 s, 4.2 s | Not analysed. Both have the same stall without the three rules. |
 
 ## Placement by a new leader

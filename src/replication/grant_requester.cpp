@@ -46,10 +46,13 @@ void GrantRequester::delay_next_attempt(Duration delay) {
 }
 
 void GrantRequester::record_candidate_failure(DiskId candidate) {
-  Runtime& runtime = host_.get_runtime();
-  exclusion_ends_[candidate] = runtime.get_time() + kExclusionDuration;
+  exclude_candidate(candidate);
   delay_next_attempt(++failure_count_ == 1 ? Duration::zero()
-                                           : add_jitter(runtime, kFailureTimeout));
+                                           : add_jitter(host_.get_runtime(), kFailureTimeout));
+}
+
+void GrantRequester::exclude_candidate(DiskId candidate) {
+  exclusion_ends_[candidate] = host_.get_runtime().get_time() + kExclusionDuration;
 }
 
 bool GrantRequester::is_excluded(DiskId candidate) const {

@@ -208,6 +208,12 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
     if (proposal_->has_slow_member()) {
       requester_.record_candidate_failure(proposal_->get_link()->get_peer());
     }
+    // A partner behind a slow link is reachable again by now, but cannot grant a lease.
+    const DiskId partner = view_.get_partner(disk_);
+    if (requester_.get_reason() == proto::REASON_REPLACE_PARTNER &&
+        proposal_->get_link()->get_peer() != partner) {
+      requester_.exclude_candidate(partner);
+    }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
     return;

@@ -293,6 +293,19 @@ TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
   EXPECT_FALSE(is_member(*old_buddy));
 }
 
+// Seed 90016864.
+TEST_F(RegressionTest, BuddyBehindSlowLinkIsReplacedAfterLeaderChangeVoidsTheGrant) {
+  start_cluster();
+  // The sudden delay makes the buddy unreachable until the first delayed heartbeat arrives.
+  get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions = {
+      .minimum_delay = 900ms, .maximum_delay = 900ms};
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, auto&) {
+    cluster->get_log().set_reachable(cluster->find_leader()->get_host(), false);
+  });
+  EXPECT_LT(measure_write(3), 4s);
+  EXPECT_FALSE(is_member(*old_buddy));
+}
+
 TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   start_cluster();
   partition_processes(get_client(), *old_primary);
