@@ -127,16 +127,67 @@ The host was overloaded during the first round of 3 s. With the native client th
 and 4.9 against 3.3, 3.8 and 4.0. 768 KiB shipped: it gains about half a millisecond for 22% of the heavy
 volume's rate, and is the smallest window that still admits 128 requests of 4 KiB.
 
-## Open: large writes on a large volume
+## Large writes on a large volume
 
-The 1 MiB overwrite falls from 850-1,100 MiB/s on 2 GiB to 251 MiB/s on 20 GiB (213 with the native
-client, so it is not the gateway). Two guesses were wrong:
+The 1 MiB overwrite fell from 850-1,100 MiB/s on 2 GiB to 251 MiB/s on 20 GiB (213 with the native
+client). The cause is the virtual disk, which is 2-3 times slower on some ranges of a large file. The
+store was not changed. The runs below used 8 cores of a loaded machine, where end-to-end tests also made
+small writes to the disk. Their volumes had at most 19 GiB, for lack of disk space.
 
-- **The disk slows down as it fills.** fio writes 40 GiB of new space at 1,454 MiB/s.
-- **Some function's cost grows with the size.** On 12 GiB, on a loaded machine, the rate was 515 MiB/s
-  against 898 on 1 GiB. The primary used the same 1.0 ms of CPU per MiB with the same profile, and was idle
-  half of the time.
+The rate does not follow the size. Overwrites of 8-16 s gave 466 MiB/s on 14 GiB, 786 on 18 GiB and 507
+on 19 GiB.
 
-So the writes wait. Not tested: `fallocate`, which locks the file and waits for its direct I/O; the
-checkpoint's pacing in `Scheduler::has_log_space`; and the host's handling of several durable writers.
-Counting the refusals of `Scheduler::admit_write` by reason would separate them.
+A temporary trace recorded each device operation and each refusal of `Scheduler::admit_write`. In the
+prefill of 19 GiB, the rate fell for 18 s, from 15 GiB on:
+
+| | before | during |
+| --- | --- | --- |
+| rate, MiB/s | 723-961 | 153-276 |
+| the store's writes, p50, ms | 1.5-2.1 | 7.7-10.2 |
+| mean write, and flush, in `/sys/block/vda/stat`, ms | 0.27-0.46, 0.13-0.18 | 1.4-2.4, 0.43-0.85 |
+| the disk's busy time | 91-95% | 97-99% |
+
+It excludes the suspects in the store:
+
+| suspect | in the traced runs on 18 and 19 GiB |
+| --- | --- |
+| The checkpoint's pacing | No refusal. Writes waited for the 2 MiB of pending log writes, and under 0.03 s for ready segments |
+| Deallocation in runs of 8 MiB (`adb792d`) | No deallocation |
+| The cleaner | Moved no byte |
+| Index page reads | Under 1.5% of the bytes written, and about 65 reads a second both before and during the slow period |
+| `fallocate` | Under 2% of the slow period |
+
+Alternating writes of 2 GiB, in MiB/s. Each column ran from top to bottom:
+
+| target | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the next 2 GiB of a prefilled 16 GiB volume | 1,117 | 433 | 306 | 1,232 | 1,308 | 1,210 |
+| a 2 GiB volume in a second cluster | 1,184 | 754 | 1,148 | 1,240 | 1,040 | 1,103 |
+| fio for 0.5 s on a 512 MiB file, one copy | 1,564 | 2,599 | 1,586 | 1,602 | 2,215 | 2,251 |
+
+fio reproduces it without Buddy. After `fallocate -l 38G FILE`, three passes ran this for N from 0 to 18:
+
+```sh
+GLIBC_TUNABLES=glibc.malloc.hugetlb=1 fio --name=disk --filename=FILE --ioengine=io_uring --direct=1 \
+  --sync=dsync --rw=write --bs=1M --iodepth=2 --numjobs=2 --offset=${N}G --offset_increment=19G \
+  --size=1G --group_reporting
+```
+
+| step | MiB/s |
+| --- | --- |
+| 43 of the 57 steps | 1,053-2,566 |
+| the other 14 | 439-845 |
+| a small file, right after each slow step | 865-1,556, and once 269 |
+| the slow step again, right after that | 932-1,965 |
+
+A range that was just written is fast again, and the slow ranges differ between passes. That suggests a
+cache in the host, which a 2 GiB volume stays within; the guest cannot confirm it.
+
+Wrong guesses:
+
+- **The disk is not the cause,** because fio wrote 40 GiB of new space at 1,454 MiB/s. The mean of a whole
+  pass hides the slow ranges, and an overwrite of 8 s can lie entirely in one.
+- **Some function's cost grows with the size.** On 12 GiB the primary used the same 1.0 ms of CPU per MiB
+  as on 1 GiB, with the same profile.
+- **The log's writes are slow because they are not aligned to 1 MiB.** fio's writes of 508 KiB and of
+  1 MiB slow down alike.
