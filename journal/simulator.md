@@ -196,6 +196,19 @@ rate has been shown.
 | 90016864 | over 5 s | Fixed later. The primary replaced a buddy behind a slow link, and a leader change voided the grant 2.4 s later. The buddy was reachable again, so the pair was renewed: 0.9 s for the prepare, then the wait for a lease that this link cannot give. None of the three rules acts in that sequence; they only shifted the schedule. The proposer now excludes a failed partner whose replacement was voided; the controller still grants that partner if it has no other candidate. The seed has 2.6 s, and the directed test 1.3 s instead of 4.5 s. 16,000 held schedules from seed 81500000 pass, with a longest stall of 4.5 s. |
 | 92006572, 92115886 | 4.9 s, 4.2 s | Not analysed. Both have the same stall without the three rules. |
 
+## Recently slow disks in held schedules
+
+A disk is reported as slow for 10 s after it hung. In two held seeds that report blocked a failover.
+
+| held seed | cause | fix | stall now |
+| --- | --- | --- | --- |
+| 93036227 | The primary was stopping and cut off from the client. A stopping member accepts no client handover, and the only reachable candidate was recently slow. The controller chose such a disk only for an unreachable, hung or full member. | It also replaces a stopping member. | 0.6 s |
+| 93010415 | The primary was recently slow, and its buddy took up to 3.7 s to acknowledge without counting as hung. A slow member replaced only a hung or full partner, and it ignores directives, so a healthy spare stayed unused. | A slow primary replaces a slow buddy once a locally durable write has waited 1 s. The local durability shows which of the two disks is at fault. | 1.6 s |
+
+With both, 6,000 normal schedules from seed 94700000 pass (longest stall 2.7 s), and 10,000 held schedules
+from seed 94800000 (4.7 s, in seed 94808258, not analysed). That is too few to show a lower failure rate.
+Neither rule has run at full scale.
+
 ## Placement by a new leader
 
 Seed 70524524 left a volume with one complete copy. During 20 s without a leader, 15 creations

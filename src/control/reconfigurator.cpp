@@ -269,7 +269,8 @@ const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
   const Disk& other = proposal.other;
   const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
   if (context_.monitor.is_alive(other) && !proposal.is_unreachable(other) &&
-      condition != proto::CONDITION_HUNG_DISK && condition != proto::CONDITION_FULL_DISK) {
+      condition != proto::CONDITION_HUNG_DISK && condition != proto::CONDITION_FULL_DISK &&
+      condition != proto::CONDITION_STOPPING) {
     return nullptr;
   }
   for (const Disk* disk : context_.state.disks_by_index) {

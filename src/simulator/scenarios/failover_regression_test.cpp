@@ -36,6 +36,47 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddyThatIsStopping) {
   EXPECT_LT(measure_write(4), 2700ms);
 }
 
+// Seed 93036227.
+TEST_F(RegressionTest, RecentlySlowDiskReplacesStoppingPrimary) {
+  ClusterOptions options = make_options(/*wait_seconds=*/1, /*server_count=*/3);
+  options.settings.set_server_bytes_per_second(kPrefilledBytes);
+  start_cluster(options);
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  set_disk_conditions(*old_buddy, {});
+  // The new buddy becomes complete while old_buddy is still reported as slow.
+  ASSERT_TRUE(wait_until_synchronized(6s));
+  partition_processes(get_client(), *old_primary);
+  old_primary->shut_down();
+  EXPECT_LT(measure_write(4), 2s);
+}
+
+// Seed 93010415.
+TEST_F(RegressionTest, RecentlySlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (!is_member(server)) cluster->isolate_process(server);
+  }
+  cluster->run_for(2s);
+  // Without a candidate the pair stays, and both disks are then reported as slow for 10 s.
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  submit_write(3);
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {});
+  set_disk_conditions(*old_buddy, {});
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  cluster->run_for(1s);
+  get_network().heal_partitions();
+  cluster->run_for(3s);
+  ASSERT_TRUE(is_member(*old_primary) && is_member(*old_buddy));
+
+  const SimulatedServer& slow_buddy = get_buddy();
+  set_disk_conditions(slow_buddy, {.minimum_latency = 1400ms, .maximum_latency = 1400ms});
+  EXPECT_LT(measure_write(5), 1350ms);
+  EXPECT_FALSE(is_member(slow_buddy));
+}
+
 TEST_F(RegressionTest, RecentlySlowDiskReplacesFullBuddy) {
   start_cluster_with_recently_slow_spare();
   const SimulatedServer& full = get_buddy();
