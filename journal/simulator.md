@@ -209,6 +209,26 @@ With both, 6,000 normal schedules from seed 94700000 pass (longest stall 2.7 s),
 from seed 94800000 (4.7 s, in seed 94808258, not analysed). That is too few to show a lower failure rate.
 Neither rule has run at full scale.
 
+## Renewal after an expired grant
+
+| held seed | cause | fix |
+| --- | --- | --- |
+| 93003374 | A member's disk hung, and so did its replacement's. All other disks were reported as slow, and the controller chose the first by index: the one that had just hung, not one that had recovered 6 s earlier. | It chooses the slow disk with the oldest condition. |
+| 93003374, another volume | The slow member renewed the pair when its partner's grant expired after 1.46 s, 30 ms before that partner would have changed its candidate. It became a slow primary. | A slow member waits 0.7 s longer for a healthy proposer. |
+| 93036835 | The primary's outgoing packets were delayed by up to 0.9 s, so its commit request arrived 0.14 s after the buddy won a grant. The buddy renewed the pair and waited for the same link. | After such an expired grant, a healthy, complete member gets another candidate. |
+
+Each rule has a directed test that fails without it. Seed 93003374 passes at 9aef632, but by its trace
+none of the rules added up to 66eaa15 acts during the stall; they were not disabled one by one. It now
+has 2.4 s, but its schedule changes from 13 s on, so only the directed tests show its two fixes. Seed
+93036835 is unchanged up to the grant in question, and still stalls for 4.6 s.
+
+With these rules and the two of the previous section, 6,000 normal schedules from seed 35100000 pass
+(longest stall 2.7 s), and 9,999 of 10,000 held schedules from seed 95100000. Three earlier versions of
+the change ran 10,000 held schedules each, with 2, 0 and 0 failures. No lower failure rate has been shown,
+and no rule has run at full scale.
+
+Open and not analysed: held seeds 94701761, 94705385 and 95100092 exceed 5 s, and also do at 66eaa15.
+
 ## Placement by a new leader
 
 Seed 70524524 left a volume with one complete copy. During 20 s without a leader, 15 creations

@@ -66,6 +66,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
+    entry.status.condition_time = runtime_.get_time();
     on_changed_(disk->id);
   }
   set_lacks_leader(entry, heartbeat.lacks_leader());

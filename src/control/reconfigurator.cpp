@@ -130,7 +130,7 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   if (context_.has_pending_change(id)) return tl::unexpected(kPendingChangeRetryDelay);
   IssuedGrant* grant = context_.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &proposal.other &&
-      context_.runtime.get_time() < grant->hold_end_time &&
+      context_.runtime.get_time() < grant->hold_end_time + get_hold_extension(proposal, *grant) &&
       context_.monitor.is_alive(proposal.other)) {
     grant->is_contested = true;
     return tl::unexpected(kHoldRetryDelay);
@@ -153,6 +153,15 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   return decision;
 }
 
+// A slow member that interrupted its own replacement would become a slow primary.
+Duration Reconfigurator::get_hold_extension(const Proposal& proposal, const IssuedGrant& grant) {
+  const bool is_slow_member_replaced =
+      proposal.request.reason() == proto::REASON_RENEW_PAIR &&
+      grant.candidate != &proposal.proposer && placement_.is_usable(proposal.other) &&
+      context_.monitor.get_status(proposal.proposer).condition == proto::CONDITION_SLOW_DISK;
+  return is_slow_member_replaced ? kFailureTimeout : Duration::zero();
+}
+
 Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& proposal) {
   const auto& [volume, proposer, other, request, message] = proposal;
   const bool can_reach_other =
@@ -173,7 +182,9 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
       return tl::unexpected(kNoCandidateRetryDelay);
     case proto::REASON_RENEW_PAIR:
     case proto::REASON_BECOME_COMPLETE_PRIMARY:
-      if (is_other_alive && !proposal.is_excluded(other)) return &other;
+      if (is_other_alive && !proposal.is_excluded(other) && !has_stalled_replacement(proposal)) {
+        return &other;
+      }
       break;
     default:
       break;
@@ -189,6 +200,17 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
     if (const Decision retried = choose_excluded_replacement(proposal)) return retried;
   }
   return is_other_alive && has_epoch_ended ? Decision(&other) : replacement;
+}
+
+// The other member did not commit the proposer's replacement within kHoldDuration, so a renewed
+// pair would probably be as slow.
+bool Reconfigurator::has_stalled_replacement(const Proposal& proposal) {
+  const IssuedGrant* grant = context_.find_valid_grant(proposal.volume.id);
+  return proposal.request.reason() == proto::REASON_RENEW_PAIR && grant != nullptr &&
+         grant->proposer == &proposal.other && grant->candidate != &proposal.proposer &&
+         context_.runtime.get_time() >= grant->issue_time + kHoldDuration &&
+         proposal.volume.is_complete(proposal.proposer.id) &&
+         placement_.is_usable(proposal.proposer);
 }
 
 // A candidate that failed a moment ago is better than none.
@@ -265,6 +287,7 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
 }
 
 // A slow buddy is better than none, and the condition outlasts the slowness by several seconds.
+// The disk with the oldest condition is the most likely to have recovered.
 const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
   const Disk& other = proposal.other;
   const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
@@ -273,15 +296,18 @@ const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
       condition != proto::CONDITION_STOPPING) {
     return nullptr;
   }
+  const Disk* best = nullptr;
   for (const Disk* disk : context_.state.disks_by_index) {
     const DiskStatus& status = context_.monitor.get_status(*disk);
     if (status.is_reachable && status.condition == proto::CONDITION_SLOW_DISK &&
         disk->server != proposal.proposer.server && !context_.has_pending_change(*disk) &&
-        !proposal.is_excluded(*disk)) {
-      return disk;
+        !proposal.is_excluded(*disk) &&
+        (best == nullptr ||
+         status.condition_time < context_.monitor.get_status(*best).condition_time)) {
+      best = disk;
     }
   }
-  return nullptr;
+  return best;
 }
 
 bool Reconfigurator::must_await_other_member(const Proposal& proposal) const {
@@ -309,7 +335,7 @@ Duration Reconfigurator::get_yield_delay(const Proposal& proposal, const Disk& c
   if (!volume.is_complete(proposer.id)) {
     duration = &candidate == &other ? kFailureTimeout : kIncompleteYieldDuration;
   } else if (proposer.id == volume.buddy && &candidate != &other && placement_.is_usable(other) &&
-             sessions_.has_session(other)) {
+             sessions_.has_session(other) && !has_stalled_replacement(proposal)) {
     duration = kBuddyYieldDuration;
   } else {
     return 0s;

@@ -347,6 +347,57 @@ TEST_F(RegressionTest, BuddyBehindSlowLinkIsReplacedAfterLeaderChangeVoidsTheGra
   EXPECT_FALSE(is_member(*old_buddy));
 }
 
+// Seed 93003374.
+TEST_F(RegressionTest, SlowCandidateWithOldestConditionIsPreferred) {
+  for (uint64_t seed = 900; seed < 906; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    start_cluster(make_options(seed, /*server_count=*/4));
+    const auto replace_hung_buddy = [&](Duration later_latency) {
+      const SimulatedServer& buddy = get_buddy();
+      set_disk_conditions(buddy, {.is_hung = true});
+      ASSERT_TRUE(cluster->write_blocks(volume, 3));
+      set_disk_conditions(buddy,
+                          {.minimum_latency = later_latency, .maximum_latency = later_latency});
+      cluster->run_for(1s);
+    };
+    // Both spare disks then report CONDITION_SLOW_DISK, but the first has recovered.
+    replace_hung_buddy(100us);
+    replace_hung_buddy(900ms);
+    set_disk_conditions(get_buddy(), {.is_hung = true});
+    EXPECT_LT(measure_write(4), 3s);
+    EXPECT_TRUE(is_member(*old_buddy));
+  }
+}
+
+// Seed 93003374.
+TEST_F(RegressionTest, SlowMemberDoesNotInterruptItsReplacement) {
+  start_cluster();
+  delay_primary_reconfiguration();
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  submit_write(3);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  set_disk_conditions(*old_buddy, {.minimum_latency = 500ms, .maximum_latency = 500ms});
+  cluster->run_for(2s);
+  EXPECT_FALSE(is_member(*old_buddy));
+  EXPECT_EQ(&get_primary(), old_primary);
+}
+
+// Seed 93036835.
+TEST_F(RegressionTest, PrimaryWhoseGrantExpiresDuringBuddyReplacementIsReplaced) {
+  start_cluster();
+  delay_primary_reconfiguration();
+  partition_processes(*old_primary, *old_buddy);
+  isolate_from_controllers(*old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  // The buddy reaches the primary before a controller, so it asks to renew the pair.
+  get_network().heal_partitions();
+  isolate_from_controllers(*old_buddy);
+  cluster->run_for(500ms);
+  get_network().heal_partitions();
+  EXPECT_LT(measure_write(3), 2s);
+  EXPECT_FALSE(is_member(*old_primary));
+}
+
 TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
   start_cluster();
   partition_processes(get_client(), *old_primary);
