@@ -110,6 +110,7 @@ library failed all four, but the simulated client destroyed the handle in the fi
 cancels the others, as `client.h` specifies. It now keeps the handle until its last request has failed.
 No checker changed, and the error of every such request is now checked. Schedules no longer destroy a
 handle from a callback while others are queued; `CallbackMayDestroyVolumeAndClient` covers that.
+A second reader checked the change: it only delays the handle's removal, and accepts no further error.
 
 ## A hung candidate
 
