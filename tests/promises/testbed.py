@@ -14,7 +14,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 VOLUME_SIZE = "8M"
 VOLUME_COUNT_PER_PROTOCOL = 9
 # Low enough that replays and full copies reach each of them.
-BUDGETS = {"name": 3 * MIB, "rack": 5 * MIB, "zone": 6 * MIB}
+BUDGETS = {"name": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
 
 
 class Testbed:
