@@ -140,9 +140,9 @@ void Placement::refresh_shared_bytes() {
   if (now < next_refresh_time_) return;
   next_refresh_time_ = now + kSharedBytesRefreshInterval;
   shared_bytes_.clear();
-  for (const auto& [id, volume] : context_.state.volumes) {
+  context_.state.volumes.visit_values([this](const Volume& volume) {
     shared_bytes_[std::minmax(volume.primary, volume.buddy)] += volume.size_bytes;
-  }
+  });
 }
 
 std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,

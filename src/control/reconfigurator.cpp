@@ -153,11 +153,16 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   return decision;
 }
 
+bool Reconfigurator::is_renewal_against_replacement(const Proposal& proposal,
+                                                    const IssuedGrant& grant) {
+  return proposal.request.reason() == proto::REASON_RENEW_PAIR &&
+         grant.proposer == &proposal.other && grant.candidate != &proposal.proposer;
+}
+
 // A slow member that interrupted its own replacement would become a slow primary.
 Duration Reconfigurator::get_hold_extension(const Proposal& proposal, const IssuedGrant& grant) {
   const bool is_slow_member_replaced =
-      proposal.request.reason() == proto::REASON_RENEW_PAIR &&
-      grant.candidate != &proposal.proposer && placement_.is_usable(proposal.other) &&
+      is_renewal_against_replacement(proposal, grant) && placement_.is_usable(proposal.other) &&
       context_.monitor.get_status(proposal.proposer).condition == proto::CONDITION_SLOW_DISK;
   return is_slow_member_replaced ? kFailureTimeout : Duration::zero();
 }
@@ -206,8 +211,7 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
 // pair would probably be as slow.
 bool Reconfigurator::has_stalled_replacement(const Proposal& proposal) {
   const IssuedGrant* grant = context_.find_valid_grant(proposal.volume.id);
-  return proposal.request.reason() == proto::REASON_RENEW_PAIR && grant != nullptr &&
-         grant->proposer == &proposal.other && grant->candidate != &proposal.proposer &&
+  return grant != nullptr && is_renewal_against_replacement(proposal, *grant) &&
          context_.runtime.get_time() >= grant->issue_time + kHoldDuration &&
          proposal.volume.is_complete(proposal.proposer.id) &&
          placement_.is_usable(proposal.proposer);
