@@ -211,11 +211,7 @@ TEST_F(RegressionTest, MemberThatHangsDuringItsPrepareIsAbandoned) {
 }
 
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {
-  start_cluster();
-  isolate_from_controllers(*old_buddy);
-  set_disk_conditions(*old_primary, {.is_hung = true});
-  submit_write(3);
-  cluster->run_for(2s);
+  start_cluster_with_hung_primary();
   cluster->crash_server(*old_buddy);
   EXPECT_FALSE(cluster->run_until_step(ProtocolStep::kGrant));
   set_disk_conditions(*old_primary, {});
@@ -250,11 +246,7 @@ TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
 
 // Seed 30333348.
 TEST_F(RegressionTest, RecentlySlowPrimaryReplacesFullBuddy) {
-  start_cluster();
-  isolate_from_controllers(*old_buddy);
-  set_disk_conditions(*old_primary, {.is_hung = true});
-  submit_write(3);
-  cluster->run_for(2s);
+  start_cluster_with_hung_primary();
   set_disk_conditions(*old_primary, {});
   set_disk_conditions(*old_buddy, {.is_full = true});
   const Duration start_time = cluster->get_world().get_time();

@@ -15,6 +15,15 @@ class RegressionTest : public ScenarioTest {
     set_disk_conditions(*old_buddy, {});
   }
 
+  // old_primary keeps its role, because old_buddy reaches no controller.
+  void start_cluster_with_hung_primary() {
+    start_cluster();
+    isolate_from_controllers(*old_buddy);
+    set_disk_conditions(*old_primary, {.is_hung = true});
+    submit_write(3);
+    cluster->run_for(2s);
+  }
+
   // Restarts old_buddy with a shorter log and a disk latency that does not count as hung. Returns
   // when it has sent its own prepare, which old_primary will refuse.
   void restart_buddy_with_slow_disk(Duration latency) {
