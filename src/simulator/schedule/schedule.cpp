@@ -1,5 +1,6 @@
 #include "simulator/schedule/schedule.h"
 
+#include "control/placement.h"
 #include "simulator/checkers/violation.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/workload.h"
@@ -88,23 +89,19 @@ Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& serve
   }
 }
 
-// What an operator does after an incident: finishes the pending commands, removes the destroyed
-// servers, returns the others to service, and makes sure that re-copy is not paused.
-Result<> restore_service(SimulatedCluster& cluster) {
-  for (SimulatedProcess* process : cluster.list_processes()) process->start();
-  if (!cluster.run_until([&] { return cluster.get_administrator().is_idle(); })) {
-    return make_violation("convergence: an administrative request is never answered");
+// Invariant 6 needs capacity, but the controller admits volumes until no further copy fits. If one
+// disk could not hold every volume, this adds servers that together can.
+void add_missing_capacity(SimulatedCluster& cluster) {
+  const ClusterState& state = cluster.get_state();
+  uint64_t total_bytes = 0;
+  for (const auto& [id, volume] : state.volumes) total_bytes += volume.size_bytes;
+  const uint64_t disk_bytes = compute_reservable_bytes(
+      state.settings, {.capacity_bytes = state.disks_by_index.front()->capacity_bytes}, {});
+  if (total_bytes <= disk_bytes) return;
+  for (uint64_t count = divide_rounding_up(total_bytes, disk_bytes); count > 0; --count) {
+    ++cluster.get_observations().counters["convergence.added_server"];
+    cluster.add_server();
   }
-  if (cluster.get_state().settings.server_bytes_per_second() == 0) {
-    RETURN_IF_ERROR(cluster.execute_request(make_budget_request(kConvergenceBudget)));
-  }
-  for (const SimulatedServer& server : cluster.get_servers()) {
-    const auto record = cluster.get_state().servers.find(server.get_name());
-    const auto mode = server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE;
-    if (record == cluster.get_state().servers.end() || record->second.mode == mode) continue;
-    RETURN_IF_ERROR(set_server_mode(cluster, server, mode));
-  }
-  return {};
 }
 
 Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
@@ -136,6 +133,24 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
 }
 
 }  // namespace
+
+Result<> restore_service(SimulatedCluster& cluster) {
+  for (SimulatedProcess* process : cluster.list_processes()) process->start();
+  if (!cluster.run_until([&] { return cluster.get_administrator().is_idle(); })) {
+    return make_violation("convergence: an administrative request is never answered");
+  }
+  if (cluster.get_state().settings.server_bytes_per_second() == 0) {
+    RETURN_IF_ERROR(cluster.execute_request(make_budget_request(kConvergenceBudget)));
+  }
+  add_missing_capacity(cluster);
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    const auto record = cluster.get_state().servers.find(server.get_name());
+    const auto mode = server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE;
+    if (record == cluster.get_state().servers.end() || record->second.mode == mode) continue;
+    RETURN_IF_ERROR(set_server_mode(cluster, server, mode));
+  }
+  return {};
+}
 
 ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_options) {
   ClusterOptions options = generate_options(seed);

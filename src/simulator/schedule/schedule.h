@@ -9,6 +9,8 @@
 
 namespace buddy {
 
+class SimulatedCluster;
+
 struct ScheduleResult {
   Result<> verdict;
   uint64_t trace_hash = 0;
@@ -25,6 +27,10 @@ struct ScheduleOptions {
   // the failover. See journal/simulator.md.
   bool holds_faults = false;
 };
+
+// What an operator does after an incident: finishes the pending commands, makes sure that re-copy
+// is not paused and has space, removes the destroyed servers, and returns the others to service.
+Result<> restore_service(SimulatedCluster& cluster);
 
 // Builds the cluster that `seed` selects, runs a workload under faults, repairs them, and requires
 // convergence.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/simulated_cluster.h"
+
 namespace buddy {
 namespace {
 
@@ -20,6 +22,24 @@ TEST(ScheduleTest, HeldFaultsPass) {
     const Result<> verdict = run_schedule(seed, {.holds_faults = true}).verdict;
     EXPECT_TRUE(verdict) << "seed " << seed << ": " << verdict.error().message;
   }
+}
+
+TEST(ScheduleTest, FullClusterGetsCapacityToConverge) {
+  SimulatedCluster cluster({.server_count = 4, .capacity_bytes = 32 * kMiB});
+  Result<proto::AdminReply> reply;
+  for (int index = 0; reply; ++index) {
+    reply = cluster.execute_request(make_create_request(fmt::format("volume-{}", index), kMiB));
+  }
+  ASSERT_EQ(reply.error().code, ErrorCode::kNoSpace);
+  for (const auto& [name, volume] : std::map(cluster.get_state().volume_ids)) {
+    ASSERT_TRUE(cluster.write_blocks(volume, 0));
+  }
+  cluster.wipe_server(cluster.get_servers().front());
+  cluster.get_servers().front().destroy_host();
+
+  ASSERT_TRUE(restore_service(cluster));
+  const Result<> verdict = cluster.verify_convergence();
+  EXPECT_TRUE(verdict) << verdict.error().message;
 }
 
 TEST(ScheduleTest, SeedDeterminesTrace) {
