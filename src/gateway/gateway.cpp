@@ -16,9 +16,9 @@ Result<> validate_options(const GatewayOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "max_connection_buffer_bytes={} is below {}",
                       options.max_connection_buffer_bytes, kMaxNbdPayloadBytes);
   }
-  if (options.max_total_buffer_bytes < 4 * kMaxNbdPayloadBytes) {
+  if (options.max_total_buffer_bytes < kMinTotalBufferBytes) {
     return make_error(ErrorCode::kInvalidArgument, "max_total_buffer_bytes={} is below {}",
-                      options.max_total_buffer_bytes, 4 * kMaxNbdPayloadBytes);
+                      options.max_total_buffer_bytes, kMinTotalBufferBytes);
   }
   return {};
 }

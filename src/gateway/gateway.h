@@ -16,6 +16,7 @@ namespace buddy {
 
 // The longest read or write that the gateway accepts.
 inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
+inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
 
 // Which connections may share an export with newer ones. The others are closed when a new
 // connection opens the export: NBD cannot tell a reconnect from an additional connection, and a

@@ -17,10 +17,38 @@
 namespace buddy {
 namespace {
 
+constexpr size_t kMaxDotsPerLine = 4096;
+
 std::string format_literal(const toml::node& node) {
   std::ostringstream text;
   text << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
   return text.str();
+}
+
+// toml++ recurses once per part of a dotted key, without a limit.
+Result<> check_key_depth(const std::filesystem::path& path, std::string_view text) {
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: the line has more than {} dots",
+                        path.string(), line_number, kMaxDotsPerLine);
+    }
+  }
+  return {};
+}
+
+// A host with a space would count as a host name, and so select all interfaces for listening.
+Result<> validate_address(const std::string& address) {
+  const Result<HostAndPort> parsed = parse_host_and_port(address);
+  RETURN_IF_ERROR(parsed);
+  if (parsed->port != 0 && address.find_first_of(" \t\r\n") == std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid address {}: expected no whitespace, and a port above 0",
+                    quote_text(address));
 }
 
 template <typename Value>
@@ -65,6 +93,7 @@ struct ConfigTable::Document {
 Result<ConfigTable> ConfigTable::load_file(const std::filesystem::path& path) {
   const auto text = read_file(path);
   if (!text) return tl::unexpected(text.error());
+  RETURN_IF_ERROR(check_key_depth(path, *text));
   auto document = std::make_shared<Document>();
   document->path = path;
   try {
@@ -182,14 +211,15 @@ std::string ConfigTable::resolve_path(const std::string& path) const {
 
 void ConfigTable::read_path(const std::string& key, std::string& path) {
   read(key, path);
+  if (path.find('\0') != std::string::npos) reject(key, "the path contains a NUL character");
   if (contains(key)) path = resolve_path(path);
 }
 
 void ConfigTable::read_address(const std::string& key, std::string& address) {
   read(key, address);
   if (!contains(key)) return;
-  if (const auto parsed = parse_host_and_port(address); !parsed) {
-    reject(key, parsed.error().message);
+  if (const Result<> result = validate_address(address); !result) {
+    reject(key, result.error().message);
   }
 }
 
@@ -207,8 +237,8 @@ void ConfigTable::read_addresses(const std::string& key, std::vector<std::string
     std::string address = element.as_string()->get();
     if (const auto path = get_unix_path(address); path && is_unix_allowed) {
       address = "unix:" + resolve_path(*path);
-    } else if (const auto parsed = parse_host_and_port(address); !parsed) {
-      reject(key, parsed.error().message);
+    } else if (const Result<> result = validate_address(address); !result) {
+      reject(key, result.error().message);
     }
     addresses.push_back(std::move(address));
   }

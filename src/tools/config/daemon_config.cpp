@@ -34,6 +34,14 @@ void read_choice(ConfigTable& table, const std::string& key, Value& value,
   });
 }
 
+void read_size_at_least(ConfigTable& table, const std::string& key, uint64_t& size_bytes,
+                        uint64_t minimum_bytes) {
+  table.read_size(key, size_bytes);
+  if (size_bytes >= minimum_bytes) return;
+  table.reject(key, fmt::format("{} is below the minimum of {}", format_size(size_bytes),
+                                format_size(minimum_bytes)));
+}
+
 void read_log_level(ConfigTable& table, LogLevel& level) {
   read_choice(table, "log_level", level,
               {{"debug", LogLevel::kDebug},
@@ -89,17 +97,12 @@ void read_tuning(ConfigTable& table, ServerConfig& config) {
   read_log_level(table, config.log_level);
   table.read_count("loops", config.loop_count, 1, kMaxLoopCount);
   table.read_size("capacity", config.capacity_bytes);
-  table.read_size("cache", config.cache_bytes);
+  read_size_at_least(table, "cache", config.cache_bytes, kMinCacheBytes);
   if (table.contains("capacity") &&
       config.capacity_bytes < kMinLoopCapacityBytes * config.loop_count) {
     table.reject("capacity", fmt::format("{} is below the minimum of {} per loop",
                                          format_size(config.capacity_bytes),
                                          format_size(kMinLoopCapacityBytes)));
-  }
-  if (config.cache_bytes < kMinCacheBytes) {
-    table.reject("cache",
-                 fmt::format("{} is below the minimum of {}", format_size(config.cache_bytes),
-                             format_size(kMinCacheBytes)));
   }
 }
 
@@ -125,8 +128,9 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);
   table.read_count("max_connections", connection_count, 1, 1'000'000);
   options.max_connection_count = connection_count;
-  table.read_size("connection_buffer", options.max_connection_buffer_bytes);
-  table.read_size("total_buffer", options.max_total_buffer_bytes);
+  read_size_at_least(table, "connection_buffer", options.max_connection_buffer_bytes,
+                     kMaxNbdPayloadBytes);
+  read_size_at_least(table, "total_buffer", options.max_total_buffer_bytes, kMinTotalBufferBytes);
   table.read_duration("shutdown_timeout", options.shutdown_timeout);
 }
 
@@ -149,6 +153,12 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
       table.reject("address",
                    fmt::format("loops = {} needs {} consecutive ports, which end above {}",
                                config.loop_count, config.loop_count * kPortsPerLoop, kMaxPort));
+    }
+    const std::string host = split_address(config.address).host;
+    if (host == "0.0.0.0" || host == "::") {
+      table.reject("address", fmt::format("other machines cannot connect to {}: give this server's "
+                                          "own host, and set listen_host for all interfaces",
+                                          host));
     }
     config.listen_host = read_listen_host(table, config.address);
     table.read_address("metrics_address", config.metrics_address);

@@ -1,5 +1,6 @@
 #include "tools/config/daemon_config.h"
 
+#include <fmt/ranges.h>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "tools/config/config_fixture.h"
@@ -65,6 +66,13 @@ TEST_F(DaemonConfigTest, AcceptsWindowsLineEndingsAndAByteOrderMark) {
   EXPECT_TRUE(load_edited("[cluster]", "\xEF\xBB\xBF[cluster]"));
 }
 
+TEST_F(DaemonConfigTest, SmallGatewayBufferIsReportedByItsKey) {
+  const auto path = write_file("gateway.toml", "[gateway]\ntotal_buffer = \"64M\"\n");
+  EXPECT_THAT(
+      get_error_message(load_gateway_config(path)),
+      HasSubstr("gateway.toml:2: gateway.total_buffer: 64 MiB is below the minimum of 128 MiB"));
+}
+
 TEST_F(DaemonConfigTest, ErrorsNameFileLineAndKey) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"rack =", "rak =", "s1.toml:7: server.rak: unknown key"},
@@ -75,6 +83,13 @@ TEST_F(DaemonConfigTest, ErrorsNameFileLineAndKey) {
       {"\"10G\"", "10G", "s1.toml:11: invalid TOML"},
       {":7100", "", "s1.toml:8: server.address: "},
       {":7100", ":65534", "s1.toml:8: server.address: loops = 2 needs 4 consecutive ports"},
+      {":7100", ":0", "s1.toml:8: server.address: invalid address 'store1:0'"},
+      {"store1", "127.0.0.1 ", "s1.toml:8: server.address: invalid address '127.0.0.1 :7100'"},
+      {"store1", "0.0.0.0", "s1.toml:8: server.address: other machines cannot connect to 0.0.0.0"},
+      {"control:", " control:", "s1.toml:2: cluster.controllers: invalid address ' control:7000'"},
+      {"\"data\"", R"("a\u0000b")", "s1.toml:9: server.data_directory: the path contains a NUL"},
+      {"rack", fmt::to_string(fmt::join(std::vector(200'000, 'a'), ".")),
+       "s1.toml:7: the line has"},
       {"\"s1\"", "\"../s1\"", "s1.toml:5: server.name: invalid name '../s1'"},
       {"[\"control:7000\"]", "[]", "s1.toml:2: cluster.controllers: expected a non-empty list"},
       {"cluster.key", "absent.key", "s1.toml:3: cluster.key_file: "},
