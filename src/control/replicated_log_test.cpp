@@ -132,6 +132,29 @@ TEST_F(ReplicatedLogTest, RestartedControllersRefuseRolledBackLog) {
   EXPECT_FALSE(world.run_until([&] { return find_leader().has_value(); }, 10s));
 }
 
+TEST_F(ReplicatedLogTest, RestartedControllersRefuseLongerForkOfSameTerm) {
+  for (FakeServer& server : servers) server.stop();
+  const SimulatedLog::State common_state = log.get_state();
+  const auto extend_log = [&](const std::string& position_path, Duration duration) {
+    for (auto& controller : controllers) controller.reset();
+    world.run_for(2s);
+    log.restore_state(common_state);
+    options.position_path = position_path;
+    restart_controllers();
+    world.run_for(duration);
+    return log.get_state().head;
+  };
+  const LogHead seen_head = extend_log("position", 3s);
+  const LogHead forked_head = extend_log("empty", 10s);
+  ASSERT_GT(seen_head.term, common_state.head.term);
+  ASSERT_EQ(forked_head.term, seen_head.term);
+  ASSERT_GT(forked_head.last_index, seen_head.last_index);
+
+  options.position_path = "position";
+  restart_controllers();
+  EXPECT_FALSE(world.run_until([&] { return find_leader().has_value(); }, 10s));
+}
+
 TEST_F(ReplicatedLogTest, ServersExposeRolledBackLogToControllersWithEmptyDisks) {
   const SimulatedLog::State old_state = log.get_state();
   create_volumes("v", 1);

@@ -245,6 +245,15 @@ TEST_F(PlannerTest, PartialCopiesAreMergedWhenTooManyAreRetained) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, DiskId{6}));
 }
 
+TEST_F(PlannerTest, ReplayIsUrgentWhenTooManyCopiesAreRetained) {
+  replace_buddy();
+  for (uint64_t disk = 4; disk <= 6; ++disk) reconfigure(volume_, kA, DiskId{disk}, 300 * disk);
+  set_reachable(kB, true);
+  reconfigure(volume_, kA, kB, 2000);
+  run_for(6s);
+  expect_fill(kA, kB, {900, 2000}, FillPriority::kExposed);
+}
+
 TEST_F(PlannerTest, FailedStalledAndForgottenFillsAreOrderedAgain) {
   replace_buddy();
   lose_disk(kB);

@@ -125,6 +125,31 @@ TEST_F(GrayFailureTest, DamagedBlocksAreRepairedByReadsAndByScrub) {
   }
 }
 
+TEST_F(GrayFailureTest, FillRepairsDamagedSourceBlocksInsteadOfCopyingThem) {
+  ClusterOptions options = make_options();
+  options.settings.set_scrub_bytes_per_second(0);
+  start_cluster(options);
+  cluster->run_for(30s);
+  cluster->corrupt_disk(*old_primary, 20, /*is_client_data_only=*/true);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
+  cluster->crash_server(*old_primary);
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(GrayFailureTest, ScrubStaysWithinItsRate) {
+  constexpr uint64_t kScrubRate = 8 * kKiB;
+  constexpr uint64_t kScrubChunkBytes = 128 * kKiB;
+  ClusterOptions options = make_options();
+  options.settings.set_scrub_bytes_per_second(kScrubRate);
+  start_cluster(options);
+  cluster->run_for(30s);
+  const SimulatedDisk::Counters& counters = old_buddy->get_host().get_disk().get_counters();
+  const uint64_t initial_bytes = counters.read_bytes;
+  cluster->run_for(200s);
+  EXPECT_NEAR(counters.read_bytes - initial_bytes, 200 * kScrubRate, kScrubChunkBytes);
+}
+
 TEST_F(GrayFailureTest, BuddyThatHearsNothingStopsItsHeartbeats) {
   start_cluster();
   const Duration cut_time = cluster->get_world().get_time();

@@ -1,6 +1,8 @@
 // Counterexamples to simpler versions of the protocol. src/simulator/seeded_bugs.toml removes the
 // rule that each one needs.
 
+#include <gmock/gmock.h>
+
 #include "rpc/control.pb.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -123,6 +125,20 @@ TEST_F(ProtocolRuleTest, FillIncludesAcknowledgedTailOfRetainedSource) {
   leave_write_in_buddy_tail();
   cluster->wipe_server(*old_primary);
 
+  expect_convergence();
+}
+
+TEST_F(ProtocolRuleTest, SecondPrepareLowersWatermarkOfCandidate) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  isolate_from_controllers(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  // The primary's watermark includes that write, and the buddy's does not.
+  partition_processes(*old_primary, *old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepareReply));
+  cluster->crash_server(*old_primary);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->write_blocks(volume, 6));
+  cluster->check_all_copies();
   expect_convergence();
 }
 
@@ -320,6 +336,8 @@ TEST_F(ProtocolRuleTest, RetainedCopyWhoseLogEndsBelowKeepThroughIsRetired) {
   ASSERT_TRUE(cluster->write_blocks(volume, 6));
   expect_convergence();
   EXPECT_TRUE(cluster->get_state().disks.find(disk)->is_lost);
+  EXPECT_THAT(old_buddy->get_host().get_disk().take_snapshot(),
+              testing::Contains(testing::Key(testing::HasSubstr(".quarantined-"))));
 }
 
 TEST_F(ProtocolRuleTest, RolledBackPrimaryPairsOnlyWithItsBuddy) {
