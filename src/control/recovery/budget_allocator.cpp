@@ -14,6 +14,8 @@ constexpr double kBudgetWindowSeconds = 10;
 constexpr double kHeaderFactor = 1514.0 / 1448;
 // A source may send a burst of 100 ms, and one block per flow, on top of its rate.
 constexpr double kBurstFactor = 1 + 0.1 / kBudgetWindowSeconds;
+// A source paces by its own clock, which may be 4% fast.
+constexpr double kClockFactor = 1.04;
 // Traffic in the reverse direction causes one 66-byte acknowledgement per two segments.
 constexpr double kAcknowledgementShare = 0.025;
 // Bounds the flows on a link, and with them the one-block bursts.
@@ -131,7 +133,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
     auto budget = static_cast<double>(get_budget(link));
     if (flow_counts[BudgetLinks::get_reverse_link(link)] > 0) budget *= 1 - kAcknowledgementShare;
     const double burst_rate = flow_counts[link] * (kBlockBytes / kBudgetWindowSeconds);
-    const double capacity = (budget / kHeaderFactor - burst_rate) / kBurstFactor;
+    const double capacity = (budget / kHeaderFactor - burst_rate) / kBurstFactor / kClockFactor;
     link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));
   }
 }

@@ -18,8 +18,9 @@ using ::testing::Le;
 constexpr uint64_t kBudget = 100 * kMiB;
 constexpr uint64_t kDiskCount = 24;
 
+// As sent by a source whose clock is 4% fast.
 auto is_nearly(double budget) {
-  return AllOf(Ge(0.92 * budget), Le(0.95 * budget));
+  return AllOf(Ge(0.92 * budget / 1.04), Le(0.95 * budget / 1.04));
 }
 
 // Disk i is in zone i % 3 and rack i % 6. Disks i and i + 12 are two loops of one server.
@@ -93,7 +94,7 @@ class BudgetAllocatorTest : public ::testing::Test {
       }
     }
     for (uint32_t link = 0; link < rates.size(); ++link) {
-      ASSERT_LE(rates[link], 0.95 * budgets_[to_integer(links_.get_scope(link))])
+      ASSERT_LE(1.04 * rates[link], 0.95 * budgets_[to_integer(links_.get_scope(link))])
           << links_.get_name(link);
     }
   }

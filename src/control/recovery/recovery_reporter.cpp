@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxListedLinks = 20;
 // The share of a budget that carries block data.
-constexpr double kPayloadShare = 0.92;
+constexpr double kPayloadShare = 0.89;
 
 // Indexed by WaitReason and by FillPriority.
 constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {

@@ -71,7 +71,8 @@ TEST_F(FleetSimulationTest, FullCopiesUseTheBudgetAcrossLeaderChanges) {
              .repeat_interval = 15s});
   run_for(180s);
   expect_healthy();
-  EXPECT_GT(report_.timeline[1].budget_share, 0.95);
+  // The rest of the budget is the margin for a clock that is 4% fast.
+  EXPECT_GT(report_.timeline[1].budget_share, 0.95 / 1.04);
   // Nothing is sent twice.
   EXPECT_LT(report_.full_copy_bytes, report_.affected_volume_count * 115 * kMiB);
 }
