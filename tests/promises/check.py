@@ -3,7 +3,9 @@
 
 --faults is a JSON list of {"start": UNIX_SECONDS, "end": UNIX_SECONDS, "description": TEXT}. A
 fault that puts volumes outside the conditions of the stall bound names them in "exempt", or has
-"exempt": "all". No fault exempts a wrong read or a second writer.
+"exempt": "all". Its "errors" are those that it may cause there: ["timeout"] by default, and also
+"closed" if it stops a gateway. With "record": FILE_NAME it exempts only that recorder. No fault
+exempts a wrong read or a second writer.
 """
 
 import argparse
@@ -15,15 +17,15 @@ import multiprocessing
 import sys
 from pathlib import Path
 
+import budget_windows
 import linearizability
+from record import SAMPLE_SECONDS
 from sector_values import SECTOR_BYTES
 
 STALL_BOUND_SECONDS = 5
-# The library's io_timeout, and one second for the recorder's thread to be scheduled.
-NATIVE_REPLY_SECONDS = 6
-BUDGET_WINDOW_SECONDS = 10
-# The errors that a client may see outside the conditions of the stall bound.
-EXEMPT_ERRORS = {"closed", "timeout", "fenced"}
+IO_TIMEOUT_SECONDS = 5
+# The library checks its deadlines at this interval.
+TIMEOUT_TOLERANCE_SECONDS = 0.1
 MAX_PRINTED_VIOLATIONS = 8
 
 Verdict = collections.namedtuple("Verdict", "summary violations")
@@ -48,6 +50,7 @@ class History:
             entries.pop()
         else:
             self.truncated_paths.append(path)
+        header["record"] = path.name.removesuffix(".gz")
         offset = self.clock_offsets.setdefault(header["clock"], header["unix_offset"])
         for volume in header["volumes"]:
             self.requests.setdefault(volume, [])
@@ -69,10 +72,10 @@ def overlaps(interval, start, end):
     return interval["start"] <= end and start <= interval["end"]
 
 
-def get_exempt_faults(faults, volume):
-    return sorted((fault for fault in faults
-                   if fault.get("exempt") == "all" or volume in fault.get("exempt", [])),
-                  key=lambda fault: fault["start"])
+def get_exempt_faults(faults, entry):
+    record = entry["header"]["record"]
+    return [fault for fault in faults if fault.get("record", record) == record
+            and (fault.get("exempt") == "all" or entry["volume"] in fault.get("exempt", []))]
 
 
 def check_linearizability(history):
@@ -135,21 +138,21 @@ def check_single_writer(history):
 
 
 def list_waits(history, volume):
-    """Yields (start, end) from each worker's attempt to its next successful request."""
+    """Yields (start, last entry) from each worker's attempt to its next successful request."""
     waits = {}
     for entry in history.list_entries(volume):
         if entry["header"]["is_competing"] or entry["header"]["mode"] != "load":
             continue
         start, _ = waits.pop(entry["worker"], (entry["start"], None))
         if entry["kind"] == "attach" or "error" in entry:
-            waits[entry["worker"]] = (start, entry["end"])
+            waits[entry["worker"]] = (start, entry)
         else:
-            yield start, entry["end"]
+            yield start, entry
     yield from waits.values()
 
 
 def subtract_intervals(start, end, intervals):
-    for interval in intervals:
+    for interval in sorted(intervals, key=lambda interval: interval["start"]):
         if overlaps(interval, start, end):
             if interval["start"] > start:
                 yield start, interval["start"]
@@ -162,81 +165,112 @@ def describe_stall(history, faults, seconds, start, volume):
     samples = [sample for sample in history.samples if overlaps(sample, start, start + seconds)]
     load = max((sample["load"] for sample in samples), default=0)
     sample_gap = max((sample["end"] - sample["start"] for sample in samples), default=0)
-    causes = [fault["description"] for fault in faults if overlaps(fault, start, start + seconds)]
+    causes = sorted({fault["description"] for fault in faults
+                     if overlaps(fault, start, start + seconds)})
     return (f"{seconds:.2f} s on {volume} from {start:.2f} during {causes} (load average "
             f"{load:.0f}, longest gap between the recorder's 0.25 s samples {sample_gap:.2f} s)")
 
 
 def check_stalls(history, faults):
     """The bound applies to each part of a wait outside the exempt intervals."""
-    stalls = []
-    for volume in history.requests:
-        exempt_faults = get_exempt_faults(faults, volume)
-        stalls += [(end - start, start, volume) for wait in list_waits(history, volume)
-                   for start, end in subtract_intervals(*wait, exempt_faults)]
+    stalls = [(end - start, start, volume) for volume in history.requests
+              for wait_start, entry in list_waits(history, volume)
+              for start, end in subtract_intervals(wait_start, entry["end"],
+                                                   get_exempt_faults(faults, entry))]
     stalls.sort(reverse=True)
     summary = "longest " + describe_stall(history, faults, *stalls[0]) if stalls else "no load"
     return Verdict(summary, [describe_stall(history, faults, *stall) for stall in stalls
                              if stall[0] > STALL_BOUND_SECONDS])
 
 
-def is_error_expected(request, previous_start, exempt_faults):
-    """An idle worker learns only at its next request that its session has ended."""
-    if request["error"] not in EXEMPT_ERRORS:
+def has_other_client_attached(history, request, start):
+    """An attach without a definite reply may have taken effect."""
+    return any(attach["header"]["client"] != request["header"]["client"]
+               and attach.get("error") in (None, "timeout", "unfinished")
+               and overlaps(attach, start, request["end"])
+               for attach in history.attaches[request["volume"]])
+
+
+def is_error_expected(history, faults, request, previous_start, success_start):
+    """An idle worker learns only at its next request that its session has ended.
+
+    The starts are those of the worker's previous entry and of its last successful request.
+    """
+    error = request["error"]
+    is_native = request["header"]["is_native"]
+    fencing_error = "fenced" if is_native else "closed"
+    if error == fencing_error and has_other_client_attached(history, request, success_start):
+        return True
+    if error != ("timeout" if is_native else "closed"):
         return False
-    start = request["start"] if request["error"] == "timeout" else previous_start
-    return request["header"]["is_competing"] or any(
-        overlaps(fault, start, request["end"]) for fault in exempt_faults)
+    if is_native and (request["end"] - request["start"]
+                      < IO_TIMEOUT_SECONDS - TIMEOUT_TOLERANCE_SECONDS):
+        return False
+    start = request["start"] if is_native else previous_start
+    return any(error in fault.get("errors", ["timeout"]) and overlaps(fault, start, request["end"])
+               for fault in get_exempt_faults(faults, request))
+
+
+def is_reply_late(history, entry):
+    """Allows for the scheduling delay that the recorder's own samples show at the deadline."""
+    deadline = entry["start"] + IO_TIMEOUT_SECONDS + TIMEOUT_TOLERANCE_SECONDS
+    return entry["end"] > deadline and entry["end"] > deadline + max(
+        (sample["end"] - sample["start"] - SAMPLE_SECONDS for sample in history.samples
+         if sample["header"] is entry["header"] and overlaps(sample, deadline, entry["end"])),
+        default=0)
 
 
 def check_errors(history, faults):
     violations = []
     counts = collections.Counter()
+    reply_seconds = 0
     for volume in history.requests:
-        exempt_faults = get_exempt_faults(faults, volume)
         previous_starts = {}
+        success_starts = {}
         for entry in history.list_entries(volume):
-            previous_start = previous_starts.get(entry["worker"], entry["start"])
-            previous_starts[entry["worker"]] = entry["start"]
+            worker, seconds = entry["worker"], entry["end"] - entry["start"]
+            previous_start = previous_starts.get(worker, entry["start"])
+            previous_starts[worker] = entry["start"]
+            success_start = success_starts.setdefault(worker, entry["start"])
+            if entry["header"]["is_native"]:
+                reply_seconds = max(reply_seconds, seconds)
+                if is_reply_late(history, entry):
+                    violations.append(f"{entry['source']}: the library replied after "
+                                      f"{seconds:.2f} s")
             if entry["kind"] == "attach":
                 continue
-            seconds = entry["end"] - entry["start"]
-            if entry["header"]["is_native"] and seconds > NATIVE_REPLY_SECONDS:
-                violations.append(f"{entry['source']}: the library replied after {seconds:.2f} s")
-            if "error" in entry:
-                counts[entry["error"]] += 1
-                if not is_error_expected(entry, previous_start, exempt_faults):
-                    violations.append(f"{entry['source']}: {entry['error']} on {volume} at "
-                                      f"{entry['end']:.2f}")
-    return Verdict(str(dict(counts)), violations)
+            if "error" not in entry:
+                success_starts[worker] = entry["start"]
+                continue
+            counts[entry["error"]] += 1
+            if not is_error_expected(history, faults, entry, previous_start, success_start):
+                violations.append(f"{entry['source']}: {entry['error']} on {volume} at "
+                                  f"{entry['end']:.2f}, after {seconds:.2f} s")
+    return Verdict(f"{dict(counts)}; the library replied within {reply_seconds:.3f} s", violations)
 
 
-def check_budget(samples):
-    """A sample has cumulative `bytes` by link, read between `start` and `end`, and `budgets`."""
-    peaks = {}
-    for index, first in enumerate(samples):
-        last = next((sample for sample in samples[index:]
-                     if sample["end"] - first["start"] >= BUDGET_WINDOW_SECONDS), None)
-        for link, budget in first["budgets"].items() if last else []:
-            rate = (last["bytes"][link] - first["bytes"][link]) / (last["end"] - first["start"])
-            peaks[link] = max(peaks.get(link, (0, 0)), (rate / budget, first["start"]))
-    descriptions = {link: f"{link} used {share:.1%} of its budget in the 10 s from {start:.2f}"
-                    for link, (share, start) in peaks.items()}
-    if not any(share for share, _ in peaks.values()):
-        return Verdict("no traffic", ["the link counters show no re-copy traffic"])
-    return Verdict(descriptions[max(peaks, key=peaks.get)],
-                   [descriptions[link] for link, (share, _) in peaks.items() if share > 1])
+def check_budget(capture):
+    links = budget_windows.split_into_links(capture)
+    peaks = sorted(budget_windows.list_peaks(links, capture["budgets"]), reverse=True)
+    if not peaks:
+        return Verdict("no traffic", ["the capture shows no re-copy traffic"])
+    violations = [description for share, description in peaks if share > 1]
+    violations += [f"no link exceeded the lowered budget in the second before {start:.2f}"
+                   for start in budget_windows.list_idle_lowerings(links, capture["budgets"])]
+    if capture["dropped_count"]:
+        violations.append(f"the capture dropped {capture['dropped_count']} packets")
+    return Verdict(peaks[0][1], violations)
 
 
-def check_promises(record_paths, faults, link_samples=None):
+def check_promises(record_paths, faults, capture=None):
     history = History(record_paths)
     verdicts = {"linearizability": check_linearizability(history),
                 "final reads": check_final_reads(history),
                 "one writer": check_single_writer(history),
                 "stall bound": check_stalls(history, faults),
                 "errors": check_errors(history, faults)}
-    if link_samples is not None:
-        verdicts["budget"] = check_budget(link_samples)
+    if capture is not None:
+        verdicts["budget"] = check_budget(capture)
     return verdicts
 
 
@@ -252,12 +286,12 @@ def print_verdicts(verdicts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", type=Path)
-    parser.add_argument("--links", type=Path, help="the link counters that run.py has sampled")
+    parser.add_argument("--links", type=Path, help="the fill packets that run.py has captured")
     parser.add_argument("records", nargs="+", help="optionally gzipped")
     arguments = parser.parse_args()
     faults = json.loads(arguments.faults.read_text()) if arguments.faults else []
-    link_samples = json.loads(arguments.links.read_text()) if arguments.links else None
-    return print_verdicts(check_promises(arguments.records, faults, link_samples))
+    capture = json.loads(arguments.links.read_text()) if arguments.links else None
+    return print_verdicts(check_promises(arguments.records, faults, capture))
 
 
 if __name__ == "__main__":

@@ -1,21 +1,31 @@
 """The faults of run.py. Each starts on a healthy cluster under load, and undoes itself."""
 
+import collections
 import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
+from budget_windows import LOWERING_SECONDS, WINDOW_SECONDS
+from check import STALL_BOUND_SECONDS
 from harness import BUDDY, wait_until
 from private_network import ROUTER_ADDRESS, run_tool
 from store_files import flip_bits
+from testbed import BUDGETS, ZONES
 
 OUTAGE_SECONDS = 2.5
 # Longer than the stall bound, so that waiting for the heal breaks the bound.
 LONG_OUTAGE_SECONDS = 6.5
 CONTROL_OUTAGE_SECONDS = 20
+FILL_TIMEOUT_SECONDS = 120
 RANDOM_ROUND_COUNT = 8
+RANDOM_SERIES_COUNT = 3
+CLOCK_DRIFT = 0.04
+# The dynamic linker expands $LIB.
+FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 FAULTS = {}
 
 
@@ -83,6 +93,96 @@ def partition_zone(testbed, is_one_way):
     outside = testbed.get_hosts(testbed.processes) - inside | {ROUTER_ADDRESS}
     with testbed.network.drop_packets(outside, inside, is_one_way):
         time.sleep(LONG_OUTAGE_SECONDS)
+
+
+def partition_primary_with_client(testbed, volume):
+    """Cuts off the primary and a client on its host, while a second client forces an attach."""
+    primary = testbed.cluster.get_volume(volume)["primary"]
+    inside = testbed.get_hosts([primary])
+    outside = testbed.get_hosts(testbed.processes) - inside | {ROUTER_ADDRESS}
+    first_client = testbed.start_recorder(testbed.native_options, [volume], "--probe",
+                                          host=min(inside))
+    first_record = testbed.record_paths[-1]
+    wait_until(lambda: first_record.exists() and '"write"' in first_record.read_text(),
+               "the first client has written")
+    with testbed.log_fault("the first client is cut off", [volume], record=first_record.name):
+        with testbed.network.drop_packets(inside, outside):
+            second_client = testbed.start_recorder([*testbed.native_options, "--force"], [volume],
+                                                   "--rate", 1000)
+            time.sleep(LONG_OUTAGE_SECONDS)
+    with testbed.log_fault("the second client holds the volume", [volume],
+                           record=first_record.name, errors=[]):
+        wait_until(lambda: '"fenced"' in first_record.read_text(), "the first client is fenced",
+                   STALL_BOUND_SECONDS)
+        for client in (first_client, second_client):
+            client.terminate()
+            client.wait()
+
+
+def restart_with_clock_rate(testbed, rate, *names):
+    testbed.cluster.stop(*names)
+    environment = [f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+0 x{rate}"] if rate != 1 else []
+    run_tool("env", *environment, BUDDY, "cluster", "start", "--dir", testbed.cluster.directory,
+             *names)
+    for name in names:
+        maps = Path(f"/proc/{testbed.cluster.get_processes()[name]['pid']}/maps").read_text()
+        assert ("libfaketime" in maps) == (rate != 1), f"{name} does not run at clock rate {rate}"
+    testbed.wait_until_healthy()
+
+
+@contextlib.contextmanager
+def drain_fullest_servers(testbed):
+    """Drains one server per zone, so that links carry fills in both directions."""
+    copy_counts = collections.Counter(volume[role] for volume in testbed.get_volumes().values()
+                                      for role in ("primary", "buddy"))
+    names = [max(testbed.select_processes(role="server", zone=zone), key=copy_counts.__getitem__)
+             for zone in ZONES]
+    for name in names:
+        testbed.cluster.run("server-admin", "drain", "--no-wait", name)
+    packet_count = len(testbed.capture.packets)
+    wait_until(lambda: len(testbed.capture.packets) > packet_count + 1000, "the drains are copying")
+    time.sleep(OUTAGE_SECONDS)
+    yield
+    testbed.set_budgets(BUDGETS)
+    for name in names:
+        assert testbed.cluster.run_json("volume", "list", "--server", name), f"{name} is empty"
+        testbed.cluster.run("server-admin", "activate", name)
+
+
+def inject_overlapping_faults(testbed):
+    candidates = [*testbed.servers, *testbed.select_processes(role="controller")]
+    killed, paused, *isolated = testbed.random.sample(candidates, 4)
+    inside = testbed.get_hosts(isolated)
+    outside = testbed.get_hosts(testbed.processes) - inside
+    faults = [kill_processes(testbed, killed), pause_processes(testbed, paused),
+              testbed.network.drop_packets(inside, outside, testbed.random.random() < 0.5)]
+    with contextlib.ExitStack() as stack:
+        # `cluster start` waits for the control plane, so the kill is undone last.
+        for fault in faults:
+            stack.enter_context(fault)
+            time.sleep(testbed.random.random())
+
+
+def list_incomplete_volumes(testbed):
+    """Returns the volumes without a complete member, which wait for a fill."""
+    return {name for name, volume in testbed.get_volumes().items() if volume["state"] != "healthy"
+            and not any(copy["is_complete"] and copy["role"] != "retained"
+                        for copy in testbed.cluster.get_volume(name)["copies"])}
+
+
+def wait_for_resumption(testbed):
+    """Waits until every volume has had a complete member for longer than the stall bound."""
+    incomplete_time = time.time()
+    deadline = incomplete_time + FILL_TIMEOUT_SECONDS
+    previous_volumes = set()
+    while (start := time.time()) < incomplete_time + LONG_OUTAGE_SECONDS:
+        time.sleep(0.1)
+        volumes = list_incomplete_volumes(testbed)
+        if exempt := volumes | previous_volumes:
+            with testbed.log_fault("no member is complete", exempt, start=start):
+                incomplete_time = time.time()
+        previous_volumes = volumes
+        assert start < deadline, f"{volumes} have no complete member after {FILL_TIMEOUT_SECONDS} s"
 
 
 @register_fault
@@ -172,7 +272,7 @@ def lose_control_plane(testbed):
 @register_fault
 def restart_gateway(testbed):
     for stop_process in (testbed.cluster.stop, testbed.cluster.kill):
-        with testbed.log_fault("the gateway is down", testbed.nbd_volumes):
+        with testbed.log_fault("the gateway is down", testbed.nbd_volumes, errors=["closed"]):
             stop_process("gateway-1")
             testbed.cluster.start("gateway-1")
         time.sleep(OUTAGE_SECONDS)
@@ -190,7 +290,7 @@ def attach_competing_clients(testbed):
 def force_attach(testbed):
     """The first gateway is paused with requests in flight, and resumes after it is fenced."""
     volumes = testbed.nbd_volumes[:3] + testbed.native_volumes[:3]
-    with testbed.log_fault("other clients hold the volumes", volumes):
+    with testbed.log_fault("other clients hold the volumes", volumes, errors=[]):
         assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
         with run_second_gateway(testbed, is_forced=True) as options:
             with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
@@ -201,7 +301,7 @@ def force_attach(testbed):
 
 @register_fault
 def kill_every_process(testbed):
-    with testbed.log_fault("every process is down", testbed.volumes):
+    with testbed.log_fault("every process is down", testbed.volumes, errors=["timeout", "closed"]):
         testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
         testbed.cluster.kill(*testbed.processes)
         testbed.cluster.up()
@@ -210,20 +310,58 @@ def kill_every_process(testbed):
 @register_fault
 def overlap_random_faults(testbed):
     """Servers and controllers fail before the cluster has recovered from the previous faults."""
-    candidates = [*testbed.servers, *testbed.select_processes(role="controller")]
-    with testbed.log_fault("several faults overlap", testbed.volumes):
-        for _ in range(RANDOM_ROUND_COUNT):
-            killed, paused, *isolated = testbed.random.sample(candidates, 4)
-            inside = testbed.get_hosts(isolated)
-            outside = testbed.get_hosts(testbed.processes) - inside
-            faults = [kill_processes(testbed, killed), pause_processes(testbed, paused),
-                      testbed.network.drop_packets(inside, outside, testbed.random.random() < 0.5)]
-            with contextlib.ExitStack() as stack:
-                # `cluster start` waits for the control plane, so the kill is undone last.
-                for fault in faults:
-                    stack.enter_context(fault)
-                    time.sleep(testbed.random.random())
+    for _ in range(RANDOM_SERIES_COUNT):
+        with testbed.log_fault("several faults overlap", testbed.volumes):
+            for _ in range(RANDOM_ROUND_COUNT):
+                inject_overlapping_faults(testbed)
+        wait_for_resumption(testbed)
+
+
+@register_fault
+def partition_clients_of_one_volume(testbed):
+    with disable_rebalancing(testbed):
+        partition_primary_with_client(testbed, testbed.add_volume())
+
+
+@register_fault
+def partition_primary_with_slow_clock(testbed):
+    """The primary's lease lasts longest, and the buddy's wait shortest."""
+    with disable_rebalancing(testbed):
+        name = testbed.add_volume()
+        volume = testbed.cluster.get_volume(name)
+        # Each restart swaps the roles.
+        restart_with_clock_rate(testbed, 1 - CLOCK_DRIFT, volume["primary"])
+        restart_with_clock_rate(testbed, 1 + CLOCK_DRIFT, volume["buddy"])
+        restarted = testbed.cluster.get_volume(name)
+        assert all(restarted[role] == volume[role] for role in ("primary", "buddy")), restarted
+        partition_primary_with_client(testbed, name)
         testbed.wait_until_healthy()
+        for role in ("primary", "buddy"):
+            restart_with_clock_rate(testbed, 1, volume[role])
+
+
+@register_fault
+def drain_with_fast_clocks(testbed):
+    """Every source paces its fills with a clock that is fast by CLOCK_DRIFT."""
+    zones = [testbed.select_processes(role="server", zone=zone) for zone in ZONES]
+    for servers in zones:
+        restart_with_clock_rate(testbed, 1 + CLOCK_DRIFT, *servers)
+    with drain_fullest_servers(testbed):
+        testbed.set_budgets({level: rate // 2 for level, rate in BUDGETS.items()})
+        time.sleep(LOWERING_SECONDS + WINDOW_SECONDS)
+    testbed.wait_until_healthy()
+    for servers in zones:
+        restart_with_clock_rate(testbed, 1, *servers)
+
+
+@register_fault
+def lower_budget_during_drain(testbed):
+    """The budgets fall to an eighth for a whole window, and then to 0."""
+    with drain_fullest_servers(testbed):
+        testbed.set_budgets({level: rate // 8 for level, rate in BUDGETS.items()})
+        time.sleep(LOWERING_SECONDS + WINDOW_SECONDS)
+        testbed.set_budgets(dict.fromkeys(BUDGETS, 0))
+        time.sleep(LOWERING_SECONDS + OUTAGE_SECONDS)
 
 
 @register_fault

@@ -1,18 +1,10 @@
 """One network namespace per host, routed through the caller's own private namespace."""
 
-import collections
 import contextlib
-import itertools
-import json
 import subprocess
-import threading
-import time
 
 ROUTER_ADDRESS = "10.255.255.254"
 NAMESPACE_DIRECTORY = "/run/netns"
-# IPv4 and TCP with timestamps. The budget applies to the payload.
-PACKET_HEADER_BYTES = 52
-SAMPLE_SECONDS = 0.5
 
 
 def run_tool(*command, script=None):
@@ -25,7 +17,10 @@ def run_nft(script):
 
 
 class PrivateNetwork:
-    """The caller must be in network and mount namespaces of its own."""
+    """The caller must be in network and mount namespaces of its own.
+
+    The links have no segmentation offload, so every 1,500-byte packet carries its own headers.
+    """
 
     def __init__(self, hosts):
         self.devices = {host: f"host{index}" for index, host in enumerate(sorted(hosts))}
@@ -40,7 +35,7 @@ class PrivateNetwork:
                 route add {host} dev {device}\n""")
             run_tool("ip", "-netns", host, "-batch", "-", script=f"""link set lo up
                 address add {host} dev uplink
-                link set uplink up
+                link set uplink up gso_max_segs 1
                 route add default via {ROUTER_ADDRESS} dev uplink onlink\n""")
 
     @contextlib.contextmanager
@@ -63,41 +58,3 @@ class PrivateNetwork:
         yield
         for options, device in ends:
             run_tool("tc", *options, "qdisc", "del", "dev", device, "root")
-
-
-class LinkSampler:
-    """Samples the router's counters of the traffic to and from the servers' fill ports."""
-
-    def __init__(self, servers, budgets):
-        """`servers` are entries of `cluster ps`. `budgets` maps their fields to bytes/s."""
-        self.samples = []
-        self.budgets = {}
-        self.links_by_counter = collections.defaultdict(list)
-        rules = ""
-        for source, target in itertools.permutations(servers, 2):
-            counter = f"{source['name']}/{target['name']}"
-            for field, server in (("dport", target), ("sport", source)):
-                rules += (f"ip saddr {source['host']} ip daddr {target['host']} tcp {field} "
-                          f"{server['fill_ports'][0]} counter comment \"{counter}\";")
-            for level, budget in budgets.items():
-                if source[level] != target[level]:
-                    for link in (f"{source[level]} out", f"{target[level]} in"):
-                        self.links_by_counter[counter].append(link)
-                        self.budgets[link] = budget
-        run_nft("table ip fills { chain rules { type filter hook forward priority 0;"
-                f"{rules} }}; }}")
-        threading.Thread(target=self.sample_forever, daemon=True).start()
-
-    def sample_forever(self):
-        while True:
-            start = time.time()
-            entries = json.loads(run_tool("nft", "-j", "list", "table", "ip", "fills"))["nftables"]
-            sample = {"start": start, "end": time.time(), "budgets": self.budgets,
-                      "bytes": collections.Counter()}
-            for rule in (entry["rule"] for entry in entries if "rule" in entry):
-                counter = rule["expr"][-1]["counter"]
-                payload_bytes = counter["bytes"] - counter["packets"] * PACKET_HEADER_BYTES
-                for link in self.links_by_counter[rule["comment"]]:
-                    sample["bytes"][link] += payload_bytes
-            self.samples.append(sample)
-            time.sleep(SAMPLE_SECONDS)

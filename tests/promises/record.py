@@ -21,6 +21,7 @@ from transports import NativeClient, NativeSession, NbdSession, RequestError
 HOT_SECTOR_COUNT = 64
 SCAN_SECTOR_COUNT = 512
 RETRY_SECONDS = 0.05
+PROBE_SECONDS = 0.002
 SAMPLE_SECONDS = 0.25
 KIND_WEIGHTS = {"read": 45, "write": 52, "zero": 3}
 # The client library splits the largest size into two requests.
@@ -142,13 +143,19 @@ class Worker:
             if self.send_request(session, kind, first_sector, sector_count):
                 first_sector += sector_count
 
-    def run_load(self, requests_per_second):
-        """Half of the requests start in a small range, so that workers conflict."""
+    def read_probe_range(self):
+        while session := self.wait_for_session():
+            self.send_request(session, "read", 0, HOT_SECTOR_COUNT)
+            time.sleep(PROBE_SECONDS)
+
+    def run_load(self, requests_per_second, min_sector):
+        """Half of the requests start in a small range at `min_sector`, so that workers conflict."""
         while session := self.wait_for_session():
             volume_sector_count = session.size_bytes // SECTOR_BYTES
             (kind,) = random.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())
             (count,) = random.choices(list(SECTOR_COUNT_WEIGHTS), SECTOR_COUNT_WEIGHTS.values())
-            first_sector = random.randrange(random.choice([HOT_SECTOR_COUNT, volume_sector_count]))
+            first_sector = random.randrange(
+                min_sector, random.choice([min_sector + HOT_SECTOR_COUNT, volume_sector_count]))
             if count % 8 == 0:
                 first_sector -= first_sector % 8
             self.send_request(session, kind, first_sector,
@@ -175,6 +182,9 @@ def parse_arguments():
     parser.add_argument("--rate", type=float, default=100, help="requests/s per volume, at most")
     parser.add_argument("--competing", action="store_true",
                         help="another client holds the volumes, so refusals are expected")
+    parser.add_argument("--probe", action="store_true",
+                        help="one worker per volume only reads a range that the others avoid, so "
+                        "that no stalled write delays its reads")
     parser.add_argument("--output", required=True, help="a new file")
     parser.add_argument("volumes", nargs="+")
     arguments = parser.parse_args()
@@ -184,19 +194,21 @@ def parse_arguments():
 
 
 def create_attachments(arguments, record):
-    """Returns one entry for each worker."""
+    """Returns one entry for each worker, beginning with each volume's first."""
     worker_count = arguments.workers if arguments.mode == "load" else 1
     if arguments.nbd:
         return [Attachment(record, volume, lambda name: NbdSession(arguments.nbd, name))
-                for volume in arguments.volumes for _ in range(worker_count)]
+                for volume in arguments.volumes * worker_count]
     client = NativeClient(Path(arguments.binding, "native_binding.so").resolve(), arguments.config)
     return [Attachment(record, volume, lambda name: NativeSession(client, name, arguments.force))
             for volume in arguments.volumes] * worker_count
 
 
-def run_worker(worker, arguments):
-    if arguments.mode == "load":
-        worker.run_load(arguments.rate / arguments.workers)
+def run_worker(worker, is_first, arguments):
+    if arguments.mode == "load" and arguments.probe and is_first:
+        worker.read_probe_range()
+    elif arguments.mode == "load":
+        worker.run_load(arguments.rate / arguments.workers, HOT_SECTOR_COUNT * arguments.probe)
     else:
         worker.scan_volume(arguments.mode.removesuffix("-all"))
 
@@ -225,8 +237,9 @@ def main():
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     attachments = create_attachments(arguments, record)
-    threads = [start_thread(run_worker, Worker(attachment, stop_event), arguments)
-               for attachment in attachments]
+    threads = [start_thread(run_worker, Worker(attachment, stop_event),
+                            index < len(arguments.volumes), arguments)
+               for index, attachment in enumerate(attachments)]
     deadline = time.monotonic() + arguments.duration
     while ((start := time.monotonic()) < deadline and not stop_event.is_set()
            and any(thread.is_alive() for thread in threads)):

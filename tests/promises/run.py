@@ -101,12 +101,12 @@ def main():
     try:
         recovery_verdict = run_faults(testbed, arguments.faults)
     finally:
-        link_samples = list(testbed.sampler.samples)
+        capture = testbed.stop_capture()
         testbed.cluster.down()
         shutil.copytree(testbed.cluster.directory / "logs", output_directory / "logs")
         (output_directory / "faults.json").write_text(json.dumps(testbed.faults, indent=1))
-        (output_directory / "links.json").write_text(json.dumps(link_samples))
-    verdicts = check_promises(testbed.record_paths, testbed.faults, link_samples)
+        (output_directory / "links.json").write_text(json.dumps(capture))
+    verdicts = check_promises(testbed.record_paths, testbed.faults, capture)
     return print_verdicts(verdicts | {"recovery": recovery_verdict})
 
 

@@ -48,7 +48,11 @@ def list_broken_promises(paths, faults=()):
     return [name for name, verdict in check_promises(paths, faults).items() if verdict.violations]
 
 
-GATEWAY_FAULT = [{"start": 3.5, "end": 4.5, "description": "gateway down", "exempt": ["disk"]}]
+def make_fault(start, end, **fields):
+    return {"start": start, "end": end, "description": "fault", "exempt": ["disk"]} | fields
+
+
+GATEWAY_FAULT = [make_fault(3.5, 4.5, errors=["closed"])]
 FAILED_WRITE = make_write(3, 4, 8, error="closed")
 HISTORIES = {
     "correct": ([make_write(3, 4, 8), make_read(5, 6, 8)], 8, []),
@@ -105,11 +109,89 @@ def test_rejects_incomplete_evidence(write_record):
         assert list_broken_promises(paths) == ["final reads"]
 
 
-@pytest.mark.parametrize("burst_bytes, is_broken", [(0, True), (1000, False), (1001, True)])
-def test_budget_applies_to_every_window(burst_bytes, is_broken):
-    samples = [{"start": second, "end": second, "budgets": {"link": 100},
-                "bytes": {"link": burst_bytes * (second > 33)}} for second in range(60)]
-    assert bool(check_budget(samples).violations) == is_broken
+OUTAGE = make_fault(3, 9)
+TIMEOUT = make_write(3, 8, 8, error="timeout")
+LATE_TIMEOUT = make_write(3, 8.3, 8, error="timeout")
+DELAYED_SAMPLE = {"kind": "sample", "start": 7.8, "end": 8.3, "load": 0}
+# Whether the client is native, its entries, the fault, and the broken promises.
+ERROR_CASES = {
+    "timeout": (True, [TIMEOUT], OUTAGE, []),
+    "early timeout": (True, [make_write(3, 7.8, 8, error="timeout")], OUTAGE, ["errors"]),
+    "late timeout": (True, [LATE_TIMEOUT], OUTAGE, ["errors"]),
+    "late timeout of a delayed recorder": (True, [LATE_TIMEOUT, DELAYED_SAMPLE], OUTAGE, []),
+    "late success": (True, [make_read(3, 8.3, 7)], OUTAGE, ["errors"]),
+    "late attach": (True, [LATE_TIMEOUT | {"kind": "attach", "session": 0}], OUTAGE, ["errors"]),
+    "timeout that the fault cannot cause": (True, [TIMEOUT], OUTAGE | {"errors": []}, ["errors"]),
+    "exempt recorder": (True, [TIMEOUT], OUTAGE | {"record": "1.jsonl"}, []),
+    "other exempt recorder": (True, [TIMEOUT, make_read(8, 9, 7)], OUTAGE | {"record": "2.jsonl"},
+                              ["stall bound", "errors"]),
+    "fenced without another client": (True, [make_write(3, 4, 8, error="fenced")], OUTAGE,
+                                      ["errors"]),
+    "closed by a running gateway": (False, [FAILED_WRITE], OUTAGE, ["errors"]),
+}
+
+
+@pytest.mark.parametrize("is_native, entries, fault, expected", ERROR_CASES.values(),
+                         ids=ERROR_CASES)
+def test_error_gets_expected_verdict(write_record, is_native, entries, fault, expected):
+    paths = [write_record([make_write(1, 2, 7), *entries], is_native=is_native),
+             write_record([make_read(20, 21, 7)], mode="read-all")]
+    assert list_broken_promises(paths, [fault]) == expected
+
+
+@pytest.mark.parametrize("is_native, error", [(True, "fenced"), (False, "closed")])
+@pytest.mark.parametrize("other_start, expected", [(0.5, ["errors"]), (3, []), (7, ["errors"])])
+def test_fencing_needs_an_attach_since_the_last_success(write_record, is_native, error,
+                                                        other_start, expected):
+    paths = [write_record([make_write(1, 2, 7), make_write(5, 6, 8, error=error)],
+                          is_native=is_native),
+             write_record([make_read(other_start, other_start + 1, 7)]),
+             write_record([make_read(20, 21, 7)], mode="read-all")]
+    assert list_broken_promises(paths) == expected
+
+
+def make_packet(time, length, source="a", target="c", direction="out"):
+    return [time, length, direction, source, target]
+
+
+def list_budget_violations(packets, *changes, dropped_count=0):
+    """The budgets begin at 100, 150 and 200 bytes/s. A change is (time, factor)."""
+    servers = {host: {"server": host, "rack": rack, "zone": rack[0]}
+               for host, rack in zip("abcdef", ["x1", "x1", "y1", "y2", "x2", "y1"])}
+    budgets = [{"start": time, "end": time + 1,
+                "rates": {"server": 100 * factor, "rack": 150 * factor, "zone": 200 * factor}}
+               for time, factor in [(0, 1), *changes]]
+    return check_budget({"packets": packets, "servers": servers, "budgets": budgets,
+                         "dropped_count": dropped_count}).violations
+
+
+BEFORE_CHANGE = make_packet(19.5, 100)
+# The packets, the budget changes, and the beginning of the one violation.
+BUDGET_CASES = {
+    "no traffic": ([], [], "the capture shows no"),
+    "full window": ([make_packet(5, 500), make_packet(14.99, 500)], [], None),
+    "one byte more": ([make_packet(5, 500), make_packet(14.99, 501)], [], "a out"),
+    "two windows": ([make_packet(5, 1000), make_packet(15.01, 1000)], [], None),
+    "inbound": ([make_packet(5, 501, source, direction="in") for source in "ab"], [], "c in"),
+    "rack": ([make_packet(5, 751, source) for source in "ab"], [], "x1 out"),
+    "within a rack": ([make_packet(5, 751, *hosts) for hosts in ("ab", "ba")], [], None),
+    "zone": ([make_packet(5, 667, source) for source in "abe"], [], "x out"),
+    "lowered in time": ([BEFORE_CHANGE, make_packet(23.99, 900)], [(20, 0.5)], None),
+    "lowered late": ([BEFORE_CHANGE, make_packet(24.01, 501)], [(20, 0.5)], "a out"),
+    "paused late": ([BEFORE_CHANGE, make_packet(24.01, 1, "a", "b")], [(20, 0)], "a out"),
+    "raised": ([BEFORE_CHANGE, make_packet(30, 900)], [(20, 0), (30, 1)], None),
+    "lowered while idle": ([make_packet(5, 500)], [(20, 0.5)], "no link exceeded"),
+}
+
+
+@pytest.mark.parametrize("packets, changes, expected", BUDGET_CASES.values(), ids=BUDGET_CASES)
+def test_capture_gets_expected_verdict(packets, changes, expected):
+    violations = list_budget_violations(packets, *changes)
+    assert [text.startswith(expected) for text in violations] == [True] * bool(expected)
+
+
+def test_rejects_incomplete_capture():
+    assert list_budget_violations([make_packet(5, 1)], dropped_count=1)
 
 
 def test_misplaced_and_damaged_sectors_decode_as_corrupt():

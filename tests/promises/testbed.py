@@ -7,14 +7,16 @@ import sys
 import time
 from pathlib import Path
 
+from fill_capture import FillCapture
 from harness import MIB, Cluster, wait_until
-from private_network import NAMESPACE_DIRECTORY, LinkSampler, PrivateNetwork, run_tool
+from private_network import NAMESPACE_DIRECTORY, PrivateNetwork, run_tool
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 VOLUME_SIZE = "8M"
 VOLUME_COUNT_PER_PROTOCOL = 9
+ZONES = ("zone-1", "zone-2", "zone-3")
 # Low enough that replays and full copies reach each of them.
-BUDGETS = {"name": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
+BUDGETS = {"server": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
 
 
 class Testbed:
@@ -23,10 +25,12 @@ class Testbed:
         self.output_directory = output_directory
         self.random = random.Random(seed)
         self.faults = []
+        self.budgets = []
         self.record_paths = []
         self.nbd_volumes = [f"nbd{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.volumes = self.nbd_volumes + self.native_volumes
+        self.added_volumes = []  # Those that faults create and load themselves.
         self.cluster = Cluster(work_directory / "cluster")
         binding_directory = work_directory / "binding"
         run_tool(SOURCE_DIRECTORY / "build_native_binding", binding_directory)
@@ -42,12 +46,31 @@ class Testbed:
         self.processes = self.cluster.get_processes()
         self.servers = self.cluster.get_processes("server")
         self.network = PrivateNetwork(self.get_hosts(self.processes))
-        self.sampler = LinkSampler(self.servers.values(), BUDGETS)
+        (fill_port,) = {port for server in self.servers.values() for port in server["fill_ports"]}
+        self.capture = FillCapture(fill_port)
         self.cluster.up()
-        self.cluster.run("budget", "set", "--server", BUDGETS["name"], "--rack", BUDGETS["rack"],
-                         "--zone", BUDGETS["zone"])
+        self.set_budgets(BUDGETS)
         for prefix in ("nbd", "native"):
             self.cluster.create_volume(prefix, VOLUME_SIZE, "--count", VOLUME_COUNT_PER_PROTOCOL)
+
+    def set_budgets(self, rates):
+        start = time.time()
+        self.cluster.run("budget", "set", *(f"--{level}={rate}" for level, rate in rates.items()))
+        self.budgets.append({"start": start, "end": time.time(), "rates": rates})
+
+    def stop_capture(self):
+        """Returns the input of budget_windows.py."""
+        servers = {server["host"]: {"server": name, "rack": server["rack"], "zone": server["zone"]}
+                   for name, server in self.servers.items()}
+        return self.capture.stop_capture() | {"servers": servers, "budgets": self.budgets}
+
+    def add_volume(self):
+        """Fills a new volume without the standing load, and includes it in the final reads."""
+        name = f"added{len(self.added_volumes)}"
+        self.cluster.create_volume(name, "1M")
+        assert self.start_recorder(self.native_options, [name], "--mode", "write-all").wait() == 0
+        self.added_volumes.append(name)
+        return name
 
     def get_hosts(self, names):
         return {self.processes[name]["host"] for name in names}
@@ -75,24 +98,27 @@ class Testbed:
                    == len(self.servers), "every server is up")
 
     @contextlib.contextmanager
-    def log_fault(self, description, exempt=()):
-        """`exempt` lists the volumes that are outside the conditions of the stall bound."""
-        fault = {"start": time.time(), "description": description, "exempt": list(exempt)}
+    def log_fault(self, description, exempt=(), **fields):
+        """`exempt` and `fields` have the meaning that check.py describes."""
+        fault = {"start": time.time(), "description": description, "exempt": list(exempt)} | fields
         try:
             yield
         finally:
             self.faults.append(fault | {"end": time.time()})
 
-    def start_recorder(self, options, volumes, *arguments):
+    def start_recorder(self, options, volumes, *arguments, host=None):
+        """The recorder runs on `host`, or on the router."""
         path = self.output_directory / f"record-{len(self.record_paths):02}.jsonl"
         self.record_paths.append(path)
-        command = [sys.executable, SOURCE_DIRECTORY / "record.py", *options, *arguments,
+        prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
+        command = [*prefix, sys.executable, SOURCE_DIRECTORY / "record.py", *options, *arguments,
                    "--output", path, *volumes]
         return subprocess.Popen(list(map(str, command)))
 
     def start_recorders(self, *arguments):
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
-                self.start_recorder(self.native_options, self.native_volumes, *arguments)]
+                self.start_recorder(self.native_options, self.native_volumes + self.added_volumes,
+                                    *arguments)]
 
     def scan_volumes(self, mode):
         for recorder in self.start_recorders("--mode", mode):
@@ -107,7 +133,7 @@ class Testbed:
         self.wait_until_healthy()
         unread = {(name, volume[role]) for name, volume in self.get_volumes().items()
                   for role in ("primary", "buddy")}
-        for zone in [None, "zone-1", "zone-2", "zone-3"]:
+        for zone in [None, *ZONES]:
             servers = self.select_processes(role="server", zone=zone)
             if servers:
                 self.cluster.kill(*servers)
