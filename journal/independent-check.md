@@ -31,6 +31,37 @@ faults between them, and two of 40 rounds of overlapping faults each. Budget use
 longest stall was 3.18 s, after SIGKILL of every process, because a new gateway waits about 3 s
 before it takes over its predecessor's attachments.
 
+## Closing the gaps to the promises
+
+| question | options | choice |
+| --- | --- | --- |
+| Exact budget windows | Counter samples every 20 ms; tcpdump; or a packet ring | The ring. A sound bound from samples adds two sampling gaps to the window, and the product's margin is under 1%. tcpdump does not start in a user namespace. |
+| Headers | Subtract them; or count them | Count them, as recovery.md promises. With segmentation offload a 64 KiB packet has one header, so the links set `gso_max_segs 1`. |
+| A window that spans a budget change | The integral of the budget; or each rate over the packets that no higher rate covers | The second. The integral forbids the permitted burst just after a raise from 0. |
+| Reads at a cut-off primary | The usual workers; or one that only reads a range that the others avoid | The second. The usual workers block in a write within milliseconds, long before the lease ends. |
+
+The exact windows found two violations of the budget, which payload counters had shown as 94%:
+
+| condition | peak | cause |
+| --- | --- | --- |
+| Server clocks 4% fast | 103.4% and 103.7%, in 2 of 2 runs | The pacer counts in its own seconds, and the allocator had no margin for that. |
+| True clocks, flows below 160 KiB/s, fills in both directions | 100.1-100.4%, in 3 of 6 runs | A one-block frame of 4,208 bytes takes 4,472 on the link (6.3% more; 4.6% allowed), and 188 on the reverse link (4.2%; 2.5% allowed). |
+
+Each new check was shown to fail on real processes, with one temporary change each:
+
+| change | fault | verdict that failed |
+| --- | --- | --- |
+| Reads ignore the lease | `partition_clients_of_one_volume` | `linearizability` |
+| The attach generation is ignored | the same | `one writer` |
+| The library times out 0.4 s late | the same | `errors` |
+| Clock drift of 50%, unchanged product | `partition_primary_with_slow_clock` | `linearizability` |
+| No allowance for headers | `lower_budget_during_drain` | `budget`, at 105% |
+| A lowered budget applies after 3.3 s | the same | `budget` |
+| A server answers nothing in its first 7 s | `overlap_random_faults` | `stall bound`, at 5.19 s |
+
+A wrong guess: the clock fault first used an empty volume. Its temporary buddy was complete at once,
+so the restarted member never rejoined. The volume is now written first.
+
 ## Review of the relaxed error rule
 
 The rule that dates a closed connection from the worker's previous request was reviewed apart from its

@@ -21,6 +21,8 @@ OUTAGE_SECONDS = 2.5
 LONG_OUTAGE_SECONDS = 6.5
 CONTROL_OUTAGE_SECONDS = 20
 FILL_TIMEOUT_SECONDS = 120
+# At these rates each frame has one block, so the share of headers and replies is highest.
+LOW_BUDGETS = {level: rate // 8 for level, rate in BUDGETS.items()}
 RANDOM_ROUND_COUNT = 8
 RANDOM_SERIES_COUNT = 3
 CLOCK_DRIFT = 0.04
@@ -347,7 +349,7 @@ def drain_with_fast_clocks(testbed):
     for servers in zones:
         restart_with_clock_rate(testbed, 1 + CLOCK_DRIFT, *servers)
     with drain_fullest_servers(testbed):
-        testbed.set_budgets({level: rate // 2 for level, rate in BUDGETS.items()})
+        testbed.set_budgets(LOW_BUDGETS)
         time.sleep(LOWERING_SECONDS + WINDOW_SECONDS)
     testbed.wait_until_healthy()
     for servers in zones:
@@ -358,7 +360,7 @@ def drain_with_fast_clocks(testbed):
 def lower_budget_during_drain(testbed):
     """The budgets fall to an eighth for a whole window, and then to 0."""
     with drain_fullest_servers(testbed):
-        testbed.set_budgets({level: rate // 8 for level, rate in BUDGETS.items()})
+        testbed.set_budgets(LOW_BUDGETS)
         time.sleep(LOWERING_SECONDS + WINDOW_SECONDS)
         testbed.set_budgets(dict.fromkeys(BUDGETS, 0))
         time.sleep(LOWERING_SECONDS + OUTAGE_SECONDS)
