@@ -24,6 +24,35 @@ alive. The last two rules have not been measured on the saturated machine.
 The same run moved thousands of unstarted volumes, because a primary that was briefly silent or slow
 counted as dead. It must now be absent for 3 s.
 
+## A maximum that history cannot raise
+
+With held faults, seeds 100016405 and 100014163 exceeded the stall bound and 100059438 stalled 3.8 s (on a build
+with an unrelated change). The log was fast, but earlier leaders had been cut from it or paused, and had led again
+later. The third rule took those returns for overload and remembered them for two minutes. A takeover also ended 19 of
+the 48 stalls of 2.5 s or more in 60,000 schedules, most of them at the 3 s maximum of the other rules, which left 2 s for a failover.
+
+No rule can be complete. A standby cannot tell a new leader that stalls for 4 s, which
+`TakeoversEndWhenEveryNewLeaderStallsAtFirst` requires it to tolerate in the end, from one that has been paused for good.
+
+| option | outcome |
+| --- | --- |
+| No overload rule | Rejected on paper: the takeovers in that test never end. |
+| A leader that cannot append closes its sessions, and the servers' evidence cancels the long timeout | Rejected on paper. It misses a paused leader, and an overloaded leader's appends time out too. |
+| Count a return only if the deposed process saw its own event loop stall | Rejected on paper. Pauses still count, and an overload made of many short iterations may not. |
+| A maximum of 1.8 s instead of 3 s, or the new leader's timeout if longer | Taken. A write after the cut of a recently slow leader took 3.2 s before. |
+| Returns double the new leader's timeout, which is proportional to the volumes, instead of 450 ms | Taken. Overload by a takeover's own work is plausible in proportion to that work. With a base of 450 ms and the other changes, a write after 8 depositions takes 3.7 s. |
+| 5 s of steady appends reset the count, instead of a window of two minutes | Taken. The rule is for takeovers that cause the next one, and a steady leader disproves that. Without the reset, a write after 14 depositions exceeds the bound. |
+
+The five directed tests in `leader_change_test.cpp` now need under 2.5 s. Before, two took 3.2 s and three exceeded the bound.
+
+| cost, simulated | before | after |
+| --- | --- | --- |
+| `SlowLogTest`: sum of the final terms of 20 runs (limit 100) | 78 | 78 |
+| Every new leader of an empty cluster stalls for 4 s: last term, and its start | 8, 15 s | 14, 25 s |
+
+At 150,000 volumes the fourth return gives 4.5 s, where it gave 3.6 s. A leader that is steady for 5 s and then
+silent for longer than the maximum is now replaced every time. None of this was measured on a saturated machine.
+
 ## Shortening the failover of a zone
 
 The full-load run (`full-scale-runs.md`) took 1.5 s to elect a leader and 2.5 s to commit. The rules above

@@ -148,8 +148,9 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   if (record.has_takeover() && state.term > get_highest_seen_term()) {
     takeover_policy_.record_contention(runtime_.get_time());
     takeover_policy_.record_new_leader(runtime_.get_time(), state.volumes.size());
-    if (record.takeover().is_repeated()) takeover_policy_.record_return(runtime_.get_time());
+    if (record.takeover().is_repeated()) takeover_policy_.record_return();
   }
+  takeover_policy_.record_append(runtime_.get_time());
   if (contains_position(state, position_file_.get_position())) {
     position_file_.set_position(get_log_position(state));
   }

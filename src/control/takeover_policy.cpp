@@ -25,11 +25,16 @@ constexpr size_t kMaxSlowReadCount = 4;
 constexpr Duration kLogRecoveryPeriod = 1s;
 constexpr Duration kSilenceWindow = 30s;
 constexpr int kSilenceFactor = 3;
-// Leaves room for a reconfiguration within the stall bound.
-constexpr Duration kMaxTimeout = 3s;
-// The timeout doubles with each return in the window after the first, up to this many.
-constexpr Duration kReturnWindow = 2min;
-constexpr size_t kMaxReturnCount = 6;
+// Leaves about 3 s of the stall bound for a failover after the takeover.
+constexpr Duration kMaxTimeout = 1800ms;
+constexpr Duration kMaxNewLeaderTimeout = 3s;
+// The new leader's timeout, or kMinOverloadTimeout, doubles with each return after this many.
+constexpr size_t kFreeReturnCount = 3;
+constexpr Duration kMinOverloadTimeout = 15ms;
+constexpr Duration kMaxOverloadTimeout = 14'400ms;
+constexpr size_t kMaxDoublingCount = 10;
+// Outlasts the work that a takeover causes.
+constexpr Duration kSteadyPeriod = 5s;
 
 // Drops the events before `start_time`. Returns kSilenceTimeout, doubled for each remaining event
 // after the first `free_count`.
@@ -72,7 +77,14 @@ void TakeoverPolicy::record_progress(MonotonicTime now, bool is_same_leader) {
 
 void TakeoverPolicy::record_new_leader(MonotonicTime now, size_t volume_count) {
   new_leader_end_time_ = now + kNewLeaderPeriod;
-  new_leader_timeout_ = kNewLeaderTimeoutPerVolume * volume_count;
+  new_leader_timeout_ =
+      std::min<Duration>(kNewLeaderTimeoutPerVolume * volume_count, kMaxNewLeaderTimeout);
+  series_start_time_ = now;
+}
+
+void TakeoverPolicy::record_append(MonotonicTime now) {
+  if (now - std::exchange(append_time_, now) >= kSilenceTimeout) series_start_time_ = now;
+  if (now - series_start_time_ >= kSteadyPeriod) return_count_ = 0;
 }
 
 void TakeoverPolicy::record_contention(MonotonicTime now) {
@@ -112,10 +124,16 @@ Duration TakeoverPolicy::get_timeout(MonotonicTime now, FleetEvidence evidence) 
       {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
        get_silence_factor(evidence) * longest_silence_,
        progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
-  const Duration overload_timeout =
-      get_doubled_timeout(return_times_, now - kReturnWindow, 1, kMaxReturnCount);
-  return std::max(std::min(timeout, kMaxTimeout), overload_timeout) +
+  const Duration max_timeout = std::max(kMaxTimeout, new_leader_timeout_);
+  return std::max(std::min(timeout, max_timeout), get_overload_timeout()) +
          kStaggerInterval * controller_index_;
+}
+
+Duration TakeoverPolicy::get_overload_timeout() const {
+  if (return_count_ <= kFreeReturnCount) return 0s;
+  const size_t doubling_count = std::min(return_count_ - kFreeReturnCount, kMaxDoublingCount);
+  return std::min(std::max(new_leader_timeout_, kMinOverloadTimeout) * (1 << doubling_count),
+                  kMaxOverloadTimeout);
 }
 
 }  // namespace buddy

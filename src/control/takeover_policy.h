@@ -26,7 +26,8 @@ FleetEvidence assess_fleet(uint32_t leader_disk_count, uint32_t own_disk_count,
                            uint32_t leaderless_disk_count);
 
 // Decides when a standby replaces the leader. Safety does not depend on it: the log's
-// compare-and-swap fences the old leader.
+// compare-and-swap fences the old leader. While the log is fast, earlier events lengthen the
+// timeout only to a maximum that keeps the stall bound. The one exception is record_return.
 class TakeoverPolicy {
  public:
   TakeoverPolicy(uint32_t controller_index, MonotonicTime now)
@@ -44,9 +45,12 @@ class TakeoverPolicy {
   // The term has changed, or a takeover has failed. Repeated ones lengthen the timeout, so that a
   // slow log or an overloaded leader does not cause endless takeovers.
   void record_contention(MonotonicTime now);
-  // A deposed leader has taken over again. Many such returns mean that every leader is overloaded,
-  // and lengthen the timeout beyond its usual maximum until one has time to catch up.
-  void record_return(MonotonicTime now) { return_times_.push_back(now); }
+  // A deposed leader has taken over again. Many such returns with no steady leader in between mean
+  // that the takeovers themselves overload each leader. They lengthen the timeout beyond its
+  // maximum, and the more volumes there are, the fewer of them it takes.
+  void record_return() { ++return_count_; }
+  // A record has been applied, as a standby or as the leader. A steady series cancels the returns.
+  void record_append(MonotonicTime now);
 
   // A read between the two times has found the head unchanged.
   bool is_leader_silent(MonotonicTime read_start_time, MonotonicTime now, FleetEvidence evidence);
@@ -57,6 +61,7 @@ class TakeoverPolicy {
 
  private:
   Duration get_timeout(MonotonicTime now, FleetEvidence evidence);
+  Duration get_overload_timeout() const;
 
   uint32_t controller_index_;
   MonotonicTime progress_time_;
@@ -72,7 +77,10 @@ class TakeoverPolicy {
   MonotonicTime new_leader_end_time_{};
   Duration new_leader_timeout_{};
   std::deque<MonotonicTime> contention_times_;
-  std::deque<MonotonicTime> return_times_;
+  size_t return_count_ = 0;
+  // The last record, and the first of its series: one term's records without a long interval.
+  MonotonicTime append_time_{};
+  MonotonicTime series_start_time_{};
   std::deque<MonotonicTime> slow_read_times_;
   std::optional<MonotonicTime> isolation_start_time_;
 };

@@ -21,6 +21,22 @@ class TakeoverPolicyTest : public testing::Test {
     for (; record_count > 0; --record_count) policy_.record_progress(now_, /*is_same_leader=*/true);
   }
 
+  void record_returns(int return_count, size_t volume_count) {
+    for (; return_count > 0; --return_count) {
+      policy_.record_contention(now_);
+      policy_.record_new_leader(now_, volume_count);
+      policy_.record_return();
+    }
+    policy_.record_progress(now_, /*is_same_leader=*/false);
+  }
+
+  void append_records(int record_count, Duration interval) {
+    for (; record_count > 0; --record_count) {
+      read_records_after(interval, 1);
+      policy_.record_append(now_);
+    }
+  }
+
   MonotonicTime now_{1h};
   TakeoverPolicy policy_{0, now_};
 };
@@ -53,6 +69,30 @@ TEST_F(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
   read_records_after(0ms, 1);
   EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
   EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 900ms);
+}
+
+TEST_F(TakeoverPolicyTest, ExceedsTheMaximumAfterElevenReturnsInASmallCluster) {
+  record_returns(10, 1);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 1950ms);
+  record_returns(1, 1);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 3850ms);
+  record_returns(100, 1);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 14'400ms);
+}
+
+TEST_F(TakeoverPolicyTest, ExceedsTheMaximumAfterFourReturnsInALargeCluster) {
+  record_returns(3, 150'000);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 2250ms);
+  record_returns(1, 150'000);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 4500ms);
+}
+
+TEST_F(TakeoverPolicyTest, KeepsTheOverloadTimeoutUntilALeaderAppendsSteadily) {
+  record_returns(4, 150'000);
+  append_records(300, 500ms);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 4500ms);
+  append_records(51, kLivenessInterval);
+  EXPECT_EQ(poll_until_silent(FleetEvidence::kLeaderless), 450ms);
 }
 
 }  // namespace

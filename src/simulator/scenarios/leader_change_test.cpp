@@ -3,19 +3,50 @@
 namespace buddy {
 namespace {
 
-using LeaderChangeTest = ScenarioTest;
+class LeaderChangeTest : public ScenarioTest {
+ protected:
+  // Each pause is tolerated, and lengthens the takeover timeout.
+  void pause_leader_repeatedly() {
+    SimulatedController& leader = *cluster->find_leader();
+    for (const Duration pause : {300ms, 600ms, 1200ms}) {
+      leader.get_host().pause();
+      cluster->run_for(pause);
+      leader.get_host().resume();
+      cluster->run_for(500ms);
+    }
+    ASSERT_EQ(cluster->find_leader(), &leader);
+  }
+
+  // Cuts each leader from the log until it is replaced, so that deposed processes lead again.
+  void depose_leaders(int leader_count) {
+    for (; leader_count > 0; --leader_count) {
+      SimulatedController& leader = *cluster->find_leader();
+      const uint64_t term = cluster->get_log().get_state().head.term;
+      cluster->get_log().set_reachable(leader.get_host(), false);
+      ASSERT_TRUE(
+          cluster->run_until([&] { return cluster->get_log().get_state().head.term > term; }));
+      cluster->get_log().set_reachable(leader.get_host(), true);
+      cluster->run_for(1s);
+    }
+  }
+
+  // No server falls silent or loses the leader, so the standbys have only the log to judge by.
+  void cut_leader_from_log() {
+    cluster->get_log().set_reachable(cluster->find_leader()->get_host(), false);
+  }
+
+  // The write needs a reconfiguration, and so a working leader.
+  void expect_timely_handover() {
+    partition_processes(get_client(), *old_primary);
+    EXPECT_LT(measure_write(3) / 1ms, 2500);
+  }
+};
 
 TEST_F(LeaderChangeTest, KillOfRecentlySlowLeaderStallsAReconfigurationBriefly) {
   start_cluster();
   replace_buddy();
   SimulatedController& leader = *cluster->find_leader();
-  // Each pause is tolerated, and lengthens the takeover timeout.
-  for (const Duration pause : {300ms, 600ms, 1200ms}) {
-    leader.get_host().pause();
-    cluster->run_for(pause);
-    leader.get_host().resume();
-    cluster->run_for(500ms);
-  }
+  pause_leader_repeatedly();
   get_network().heal_partitions();
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
   ASSERT_EQ(cluster->find_leader(), &leader);
@@ -25,15 +56,44 @@ TEST_F(LeaderChangeTest, KillOfRecentlySlowLeaderStallsAReconfigurationBriefly) 
   EXPECT_LT((cluster->get_world().get_time() - kill_time) / 1ms, 1000);
 }
 
-// No server falls silent or loses the leader, so the standbys have only the log to judge by.
 TEST_F(LeaderChangeTest, LeaderCutFromRecentlySlowLogIsReplacedWithinStallBound) {
   start_cluster();
   cluster->get_log().set_conditions({.minimum_latency = 220ms, .maximum_latency = 280ms});
   cluster->run_for(3s);
   cluster->get_log().set_conditions({});
-  cluster->get_log().set_reachable(cluster->find_leader()->get_host(), false);
-  partition_processes(get_client(), *old_primary);
-  EXPECT_LT(measure_write(3), 4s);
+  cut_leader_from_log();
+  expect_timely_handover();
+}
+
+TEST_F(LeaderChangeTest, RecentlySlowLeaderCutFromLogIsReplacedWithinStallBound) {
+  start_cluster();
+  pause_leader_repeatedly();
+  cut_leader_from_log();
+  expect_timely_handover();
+}
+
+// Seeds 100016405 and 100014163, with held faults.
+TEST_F(LeaderChangeTest, LeaderCutFromLogAfterManyTakeoversIsReplacedWithinStallBound) {
+  start_cluster();
+  depose_leaders(8);
+  cut_leader_from_log();
+  expect_timely_handover();
+}
+
+// Seed 100059438, with held faults.
+TEST_F(LeaderChangeTest, LeaderKilledAfterManyTakeoversIsReplacedWithinStallBound) {
+  start_cluster();
+  depose_leaders(8);
+  cluster->find_leader()->kill();
+  expect_timely_handover();
+}
+
+TEST_F(LeaderChangeTest, SteadyLeaderEndsTheOverloadTimeout) {
+  start_cluster();
+  depose_leaders(14);
+  cluster->run_for(5s);
+  cut_leader_from_log();
+  expect_timely_handover();
 }
 
 }  // namespace
