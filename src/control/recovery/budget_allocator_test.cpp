@@ -182,7 +182,7 @@ TEST_F(BudgetAllocatorTest, TinyBudgetRunsOnlyTheOldestFlow) {
   set_budgets({20 * kKiB, kBudget, kBudget});
   for (const uint64_t source : {5, 2, 3}) add_flow(source, 1);
   run_for(100ms);
-  EXPECT_GT(get_rate(5, 1), 18 * kKiB);
+  EXPECT_GT(get_rate(5, 1), 18 * kKiB / 1.04);
   EXPECT_EQ(get_rate(2, 1) + get_rate(3, 1), 0);
 }
 

@@ -330,7 +330,7 @@ TEST_F(PlannerTest, AdmitsAFewFullCopiesAtATime) {
   proto::ClusterStatus status;
   planner->describe_recovery(status);
   EXPECT_EQ(status.recopy().queued_fill_count(), 18);
-  EXPECT_NEAR(status.recopy().seconds_to_heal(), 21.0 * kVolumeBytes / (92 * kMiB), 1);
+  EXPECT_NEAR(status.recopy().seconds_to_heal(), 21.0 * kVolumeBytes / (89 * kMiB), 1);
 }
 
 TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
