@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kResponsiveTimeout = kHeartbeatInterval * 9 / 4;
+constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
 
 }  // namespace
@@ -65,8 +66,12 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
+  entry.status.is_lagging = heartbeat.is_disk_lagging();
+  if (heartbeat.condition() == proto::CONDITION_SLOW_DISK ||
+      heartbeat.condition() == proto::CONDITION_HUNG_DISK) {
+    entry.status.probation_end = entry.receive_time + kProbationDuration;
+  }
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
-    entry.status.condition_time = runtime_.get_time();
     on_changed_(disk->id);
   }
   set_lacks_leader(entry, heartbeat.lacks_leader());

@@ -18,8 +18,12 @@ constexpr int kInZoneOfAbsentMember = 2;
 constexpr int kInSameZone = 4;
 constexpr int kInSameRack = 8;
 constexpr int kIsNotActive = 16;
+constexpr int kIsOnProbation = 32;
+constexpr int kIsLagging = 64;
 // The event loops of a server fail together, although not all may have noticed yet.
-constexpr int kOnFailingServer = 32;
+constexpr int kOnFailingServer = 128;
+// When the whole fleet is saturated, no scan would find a disk without these.
+constexpr int kLoadPenalties = kIsOnProbation + kIsLagging;
 
 int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
   return (first.zone_index == second.zone_index ? kInSameZone : 0) +
@@ -56,6 +60,10 @@ bool Placement::is_usable(const Disk& disk) {
          !context_.has_pending_change(disk);
 }
 
+bool Placement::is_on_probation(const Disk& disk) const {
+  return context_.runtime.get_time() < context_.monitor.get_status(disk).probation_end;
+}
+
 uint64_t Placement::get_reservable_bytes(const Disk& disk) {
   return subtract_saturating(
       compute_reservable_bytes(context_.state.settings, disk, context_.monitor.get_status(disk)),
@@ -83,7 +91,7 @@ void Placement::search_fleet(const Scorer& get_score, int good_penalty, Choice& 
     for (size_t count = 0; count < kSampleCount; ++count) {
       consider_disk(*disks[context_.runtime.generate_random() % disks.size()], get_score, best);
     }
-    if (best.disk != nullptr && best.score.first <= good_penalty) return;
+    if (best.disk != nullptr && (best.score.first & ~kLoadPenalties) <= good_penalty) return;
   }
   for (const Disk* disk : disks) consider_disk(*disk, get_score, best);
 }
@@ -104,7 +112,8 @@ const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_scor
 }
 
 std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes) {
-  if (disk.server->mode != proto::MODE_ACTIVE || get_reservable_bytes(disk) < size_bytes) {
+  if (disk.server->mode != proto::MODE_ACTIVE || is_on_probation(disk) ||
+      get_reservable_bytes(disk) < size_bytes) {
     return std::nullopt;
   }
   const uint64_t reserved_bytes =
@@ -195,8 +204,9 @@ const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& rema
 bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
   return server.disks.size() > 1 && std::ranges::any_of(server.disks, [&](DiskId id) {
            const Disk& disk = context_.get_disk(id);
-           return context_.monitor.get_status(disk).condition == proto::CONDITION_HUNG_DISK ||
-                  (!disk.is_lost && !is_allowed(disk));
+           const proto::ServerCondition condition = context_.monitor.get_status(disk).condition;
+           return condition == proto::CONDITION_HUNG_DISK ||
+                  condition == proto::CONDITION_SLOW_DISK || (!disk.is_lost && !is_allowed(disk));
          });
 }
 
@@ -216,7 +226,8 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
         (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
-        (is_failing ? kOnFailingServer : 0) +
+        (is_failing ? kOnFailingServer : 0) + (is_on_probation(disk) ? kIsOnProbation : 0) +
+        (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
     return Score{penalty, hash_copy(volume.id, disk.id)};

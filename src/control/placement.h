@@ -37,6 +37,8 @@ class Placement {
 
   // Registered, reachable and healthy.
   bool is_usable(const Disk& disk);
+  // See DiskStatus::probation_end.
+  bool is_on_probation(const Disk& disk) const;
   // compute_reservable_bytes, less the reservations that are still queued.
   uint64_t get_reservable_bytes(const Disk& disk);
   // Counts `size_bytes` on `disk` until the changes queued so far have been applied.

@@ -143,7 +143,6 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
     return tl::unexpected(std::min(delay, kNoCandidateRetryDelay));
   }
   // A pair with a slow member still serves, so replacing that member is optional.
-
   const bool is_optional =
       &candidate != &proposal.other && proposal.request.reason() == proto::REASON_REPLACE_PARTNER &&
       context_.monitor.is_responsive(proposal.other) && !proposal.is_excluded(proposal.other) &&
@@ -153,16 +152,11 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   return decision;
 }
 
-bool Reconfigurator::is_renewal_against_replacement(const Proposal& proposal,
-                                                    const IssuedGrant& grant) {
-  return proposal.request.reason() == proto::REASON_RENEW_PAIR &&
-         grant.proposer == &proposal.other && grant.candidate != &proposal.proposer;
-}
-
 // A slow member that interrupted its own replacement would become a slow primary.
 Duration Reconfigurator::get_hold_extension(const Proposal& proposal, const IssuedGrant& grant) {
   const bool is_slow_member_replaced =
-      is_renewal_against_replacement(proposal, grant) && placement_.is_usable(proposal.other) &&
+      proposal.request.reason() == proto::REASON_RENEW_PAIR &&
+      grant.candidate != &proposal.proposer && placement_.is_usable(proposal.other) &&
       context_.monitor.get_status(proposal.proposer).condition == proto::CONDITION_SLOW_DISK;
   return is_slow_member_replaced ? kFailureTimeout : Duration::zero();
 }
@@ -187,9 +181,7 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
       return tl::unexpected(kNoCandidateRetryDelay);
     case proto::REASON_RENEW_PAIR:
     case proto::REASON_BECOME_COMPLETE_PRIMARY:
-      if (is_other_alive && !proposal.is_excluded(other) && !has_stalled_replacement(proposal)) {
-        return &other;
-      }
+      if (is_other_alive && !proposal.is_excluded(other)) return &other;
       break;
     default:
       break;
@@ -205,16 +197,6 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
     if (const Decision retried = choose_excluded_replacement(proposal)) return retried;
   }
   return is_other_alive && has_epoch_ended ? Decision(&other) : replacement;
-}
-
-// The other member did not commit the proposer's replacement within kHoldDuration, so a renewed
-// pair would probably be as slow.
-bool Reconfigurator::has_stalled_replacement(const Proposal& proposal) {
-  const IssuedGrant* grant = context_.find_valid_grant(proposal.volume.id);
-  return grant != nullptr && is_renewal_against_replacement(proposal, *grant) &&
-         context_.runtime.get_time() >= grant->issue_time + kHoldDuration &&
-         proposal.volume.is_complete(proposal.proposer.id) &&
-         placement_.is_usable(proposal.proposer);
 }
 
 // A candidate that failed a moment ago is better than none.
@@ -277,7 +259,8 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
         own_coverage.is_complete() ? copy.coverage : copy.coverage.subtract(own_coverage);
     const uint64_t count = ranges.count_sequences();
     const bool is_well_placed =
-        disk.server->mode == proto::MODE_ACTIVE &&
+        disk.server->mode == proto::MODE_ACTIVE && !context_.monitor.get_status(disk).is_lagging &&
+        !placement_.is_on_probation(disk) &&
         (disk.server->zone_index != own_server.zone_index || context_.state.zone_names.size() == 1);
     const bool is_suitable = own_coverage.is_complete()
                                  ? is_well_placed || volume.copies.size() >= 2 + kMaxRetainedCount
@@ -290,8 +273,7 @@ const Disk* Reconfigurator::choose_retained_copy(const Proposal& proposal, bool 
   return best;
 }
 
-// A slow buddy is better than none, and the condition outlasts the slowness by several seconds.
-// The disk with the oldest condition is the most likely to have recovered.
+// A slow buddy is better than none.
 const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
   const Disk& other = proposal.other;
   const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
@@ -300,18 +282,15 @@ const Disk* Reconfigurator::choose_slow_disk(const Proposal& proposal) {
       condition != proto::CONDITION_STOPPING) {
     return nullptr;
   }
-  const Disk* best = nullptr;
   for (const Disk* disk : context_.state.disks_by_index) {
     const DiskStatus& status = context_.monitor.get_status(*disk);
     if (status.is_reachable && status.condition == proto::CONDITION_SLOW_DISK &&
         disk->server != proposal.proposer.server && !context_.has_pending_change(*disk) &&
-        !proposal.is_excluded(*disk) &&
-        (best == nullptr ||
-         status.condition_time < context_.monitor.get_status(*best).condition_time)) {
-      best = disk;
+        !proposal.is_excluded(*disk)) {
+      return disk;
     }
   }
-  return best;
+  return nullptr;
 }
 
 bool Reconfigurator::must_await_other_member(const Proposal& proposal) const {
@@ -339,7 +318,7 @@ Duration Reconfigurator::get_yield_delay(const Proposal& proposal, const Disk& c
   if (!volume.is_complete(proposer.id)) {
     duration = &candidate == &other ? kFailureTimeout : kIncompleteYieldDuration;
   } else if (proposer.id == volume.buddy && &candidate != &other && placement_.is_usable(other) &&
-             sessions_.has_session(other) && !has_stalled_replacement(proposal)) {
+             sessions_.has_session(other)) {
     duration = kBuddyYieldDuration;
   } else {
     return 0s;

@@ -60,10 +60,7 @@ class Reconfigurator {
   const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
   const Disk* choose_slow_disk(const Proposal& proposal);
   bool must_await_other_member(const Proposal& proposal) const;
-  // The proposer asks to renew the pair, while `grant` lets the other member replace it.
-  static bool is_renewal_against_replacement(const Proposal& proposal, const IssuedGrant& grant);
   Duration get_hold_extension(const Proposal& proposal, const IssuedGrant& grant);
-  bool has_stalled_replacement(const Proposal& proposal);
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);
   void issue_grant(const Proposal& proposal, const Disk& candidate);

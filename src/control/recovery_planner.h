@@ -32,8 +32,9 @@ struct DiskStatus {
   // for a loss that does not count as flapping.
   std::vector<MonotonicTime> loss_times;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
-  // When `condition` last changed.
-  MonotonicTime condition_time{};
+  bool is_lagging = false;
+  // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
+  MonotonicTime probation_end = MonotonicTime::min();
   uint64_t used_bytes = 0;
   uint64_t rate_lease_number = 0;
   // Registered with this leader. Fill orders, directives and leases need that.

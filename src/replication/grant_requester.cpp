@@ -46,13 +46,9 @@ void GrantRequester::delay_next_attempt(Duration delay) {
 }
 
 void GrantRequester::record_candidate_failure(DiskId candidate) {
-  exclude_candidate(candidate);
+  exclusion_ends_[candidate] = host_.get_runtime().get_time() + kExclusionDuration;
   delay_next_attempt(++failure_count_ == 1 ? Duration::zero()
                                            : add_jitter(host_.get_runtime(), kFailureTimeout));
-}
-
-void GrantRequester::exclude_candidate(DiskId candidate) {
-  exclusion_ends_[candidate] = host_.get_runtime().get_time() + kExclusionDuration;
 }
 
 bool GrantRequester::is_excluded(DiskId candidate) const {

@@ -17,8 +17,6 @@ class GrantRequester {
   // in the future.
   std::optional<MonotonicTime> request(proto::ProposalReason reason, Epoch known_epoch,
                                        bool is_restarted, bool has_epoch_ended);
-  // The reason of the last request.
-  proto::ProposalReason get_reason() const { return reason_; }
   void cancel_request() { attempt_ = 0; }
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
@@ -27,8 +25,6 @@ class GrantRequester {
   // Avoids the candidate for a while. Repeated failures back off, so that the other member gets its
   // turn.
   void record_candidate_failure(DiskId candidate);
-  // Avoids the candidate for a while, without a back-off.
-  void exclude_candidate(DiskId candidate);
   bool is_excluded(DiskId candidate) const;
   // A new configuration has been committed.
   void reset();

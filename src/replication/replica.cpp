@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kOptionalProposalTimeout = 1s;
 // How long a member waits for the commit of its durable prepare before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
-// How long a locally durable write waits for a slow buddy before a slow primary replaces it.
-constexpr Duration kSlowBuddyTimeout = 1s;
 
 // The controller chooses a slow disk only if there is no other candidate.
 bool accepts_new_roles(proto::ServerCondition condition) {
@@ -210,12 +208,6 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
     if (proposal_->has_slow_member()) {
       requester_.record_candidate_failure(proposal_->get_link()->get_peer());
     }
-    // A partner behind a slow link is reachable again by now, but cannot grant a lease.
-    const DiskId partner = view_.get_partner(disk_);
-    if (requester_.get_reason() == proto::REASON_REPLACE_PARTNER &&
-        proposal_->get_link()->get_peer() != partner) {
-      requester_.exclude_candidate(partner);
-    }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
     return;
@@ -333,11 +325,7 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
       accepts_new_roles(partner_link_->get_condition())) {
     return proto::REASON_CLIENT_HANDOVER;
   }
-  const bool is_slow_buddy_blocking =
-      primary_ && partner_link_->get_condition() == proto::CONDITION_SLOW_DISK &&
-      primary_->is_blocked_by_buddy(now - kSlowBuddyTimeout);
-  const bool is_partner_blocking = is_slow_buddy_blocking ||
-                                   partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
+  const bool is_partner_blocking = partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
                                    partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
   const bool is_slow_with_blocking_partner =
       host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;

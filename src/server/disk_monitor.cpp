@@ -7,10 +7,13 @@ namespace {
 constexpr Duration kHungIoAge = 1500ms;
 // Operations this old in most observations over about four seconds make it slow.
 constexpr Duration kSlowIoAge = 100ms;
+// An observation above this counts twice, because a request can wait for several such operations.
+constexpr Duration kVerySlowIoAge = 500ms;
 constexpr double kSlowShareThreshold = 0.6;
 constexpr double kSmoothingFactor = 0.05;
-// A slow disk must behave for this long before it gets roles again.
-constexpr Duration kRecoveryDuration = 10s;
+// Both states end after this long without such an operation. The disk is probed meanwhile, so this
+// can be short; the controller's hold-down keeps roles from returning at once.
+constexpr Duration kRecoveryDuration = 1s;
 // A disk that hangs for this long releases even the roles that no complete copy can take.
 constexpr Duration kFailedIoAge = 10s;
 
@@ -18,14 +21,17 @@ constexpr Duration kFailedIoAge = 10s;
 
 proto::ServerCondition DiskMonitor::observe(Duration oldest_io_age, bool is_full,
                                             MonotonicTime now) {
-  slow_share_ += kSmoothingFactor * ((oldest_io_age > kSlowIoAge ? 1 : 0) - slow_share_);
-  if (oldest_io_age > kHungIoAge || slow_share_ > kSlowShareThreshold) {
-    slow_end_ = now + kRecoveryDuration;
-  }
+  const bool is_late = oldest_io_age > kSlowIoAge;
+  const int weight = (is_late ? 1 : 0) + (oldest_io_age > kVerySlowIoAge ? 1 : 0);
+  slow_share_ += kSmoothingFactor * (weight - slow_share_);
+  if (is_late) last_late_time_ = now;
+  is_lagging_ = now < last_late_time_ + kRecoveryDuration;
+  is_slow_ =
+      is_lagging_ && (is_slow_ || oldest_io_age > kHungIoAge || slow_share_ > kSlowShareThreshold);
   if (has_failed_ || oldest_io_age > kFailedIoAge) return proto::CONDITION_FAILED_DISK;
   if (oldest_io_age > kHungIoAge) return proto::CONDITION_HUNG_DISK;
   if (is_full) return proto::CONDITION_FULL_DISK;
-  return now < slow_end_ ? proto::CONDITION_SLOW_DISK : proto::CONDITION_HEALTHY;
+  return is_slow_ ? proto::CONDITION_SLOW_DISK : proto::CONDITION_HEALTHY;
 }
 
 }  // namespace buddy

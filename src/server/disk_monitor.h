@@ -10,6 +10,8 @@ class DiskMonitor {
  public:
   // Call every kHeartbeatInterval. Returns the disk's condition.
   proto::ServerCondition observe(Duration oldest_io_age, bool is_full, MonotonicTime now);
+  // A recent operation was slow, which may not affect the condition yet.
+  bool is_lagging() const { return is_lagging_; }
   // Permanent, because a failed write cannot be retried safely.
   void record_failure() { has_failed_ = true; }
 
@@ -17,7 +19,9 @@ class DiskMonitor {
   bool has_failed_ = false;
   // Smoothed share of the observations that found a slow operation.
   double slow_share_ = 0;
-  MonotonicTime slow_end_ = MonotonicTime::min();
+  MonotonicTime last_late_time_ = MonotonicTime::min();
+  bool is_lagging_ = false;
+  bool is_slow_ = false;
 };
 
 }  // namespace buddy

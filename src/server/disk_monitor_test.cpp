@@ -23,12 +23,22 @@ class DiskMonitorTest : public testing::Test {
 
 TEST_F(DiskMonitorTest, ToleratesABriefSlowdown) {
   EXPECT_EQ(observe_for(1s, 900ms), proto::CONDITION_HEALTHY);
+  EXPECT_TRUE(monitor_.is_lagging());
+  EXPECT_EQ(observe_for(1s, 0s), proto::CONDITION_HEALTHY);
+  EXPECT_FALSE(monitor_.is_lagging());
 }
 
 TEST_F(DiskMonitorTest, ReportsSustainedSlownessUntilTheDiskHasRecovered) {
   EXPECT_EQ(observe_for(5s, 200ms), proto::CONDITION_SLOW_DISK);
-  EXPECT_EQ(observe_for(5s, 0s), proto::CONDITION_SLOW_DISK);
-  EXPECT_EQ(observe_for(10s, 0s), proto::CONDITION_HEALTHY);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(observe_for(800ms, 0s), proto::CONDITION_SLOW_DISK);
+    EXPECT_EQ(observe_for(kHeartbeatInterval, 200ms), proto::CONDITION_SLOW_DISK);
+  }
+  EXPECT_EQ(observe_for(1s, 0s), proto::CONDITION_HEALTHY);
+}
+
+TEST_F(DiskMonitorTest, ReportsAVerySlowDiskSooner) {
+  EXPECT_EQ(observe_for(2s, 900ms), proto::CONDITION_SLOW_DISK);
 }
 
 TEST_F(DiskMonitorTest, EscalatesAHungDisk) {

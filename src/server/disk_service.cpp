@@ -142,6 +142,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
+    heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging());
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
   };
   const auto complete_batch = [this](proto::ServerMessage& batch) {
@@ -201,7 +202,10 @@ void DiskService::run_periodic_work() {
   control_.send_heartbeat();
   clients_.maintain();
   copy_reporter_.maintain();
-  if (++tick_count_ % kTicksPerSecond != 0) return;
+  const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
+  // Otherwise a failover would discover each faulty idle disk by a prepare that times out.
+  if (is_second_tick || disk_monitor_.is_lagging()) store_.probe_device();
+  if (!is_second_tick) return;
 
   const bool was_filling = fill_receiver_.maintain() || fill_sender_.has_orders();
   feedback_.observe(statistics_.finish_interval(LatencyFeedback::kQuantile), was_filling);

@@ -11,8 +11,10 @@ namespace {
 // A silent channel is reopened, because TCP's own retransmissions back off for minutes.
 constexpr Duration kSilentChannelTimeout = 2s;
 constexpr Duration kMaxConnectDelay = 2s;
-// With a round trip above kLeaseDuration, the peer is never silent and the lease is never valid.
-constexpr Duration kLeaseWaitTimeout = 2 * kFailureTimeout;
+// With a longer round trip the lease lapses between heartbeats, although the peer is never silent.
+constexpr Duration kMaxRoundTrip = kLeaseDuration - kHeartbeatInterval;
+// A peer is unreachable if no round trip has been within kMaxRoundTrip for this long.
+constexpr Duration kSlowLinkTimeout = 2 * kFailureTimeout;
 constexpr Duration kUnusedTimeout = 10s;
 // A heartbeat joins other frames after this interval, which saves its own packet and keeps the
 // lease of a busy link fresh.
@@ -33,10 +35,7 @@ Link::Link(LinkContext& context, DiskId peer)
 
 bool Link::check_lease() {
   if (context_.runtime.get_time() < lease_end_) return true;
-  if (!lease_deadline_) {
-    lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
-    send_heartbeat(true);
-  }
+  if (!std::exchange(is_lease_awaited_, true)) send_heartbeat(true);
   return false;
 }
 
@@ -47,7 +46,7 @@ MonotonicTime Link::get_suspicion_time() const {
 }
 
 void Link::discount_pause(Duration pause) {
-  if (lease_deadline_) lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
+  echo_deadline_ = context_.runtime.get_time() + kSlowLinkTimeout;
   // Bytes that were read since the pause have already restarted the timeout.
   suspicion_time_ =
       std::min(get_suspicion_time() + pause, context_.runtime.get_time() + kFailureTimeout);
@@ -95,9 +94,10 @@ void Link::maintain(const std::string& address, bool is_needed) {
   if (are_heartbeats_paused(now)) return;
   // On an idle link the lower disk sends and the higher one replies. The reply carries TCP's
   // acknowledgement, which saves one packet in four.
-  const bool is_initiator = context_.disk < peer_;
+  // Only a requested reply measures the round trip without the wait for the next heartbeat.
+  const bool is_initiator = context_.disk < peer_ || is_echo_late_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
-    send_heartbeat(is_initiator || lease_deadline_);
+    send_heartbeat(is_initiator || is_lease_awaited_);
   }
 }
 
@@ -111,8 +111,8 @@ bool Link::are_heartbeats_paused(MonotonicTime now) const {
 
 void Link::update_reachability() {
   const MonotonicTime now = context_.runtime.get_time();
-  const bool is_reachable = now < get_suspicion_time() && !is_lease_overdue(now);
-  // Only a received frame makes a peer reachable again.
+  const bool is_reachable = now < get_suspicion_time() && (session_ == 0 || now < echo_deadline_);
+  // Only a timely echo or a new session makes a peer reachable again.
   if (is_reachable || !is_reachable_) return;
   is_reachable_ = false;
   log_event(LogLevel::kWarning, "peer_unreachable", "peer={:016x}", peer_);
@@ -168,7 +168,7 @@ void Link::handle_close(Connection& /*connection*/, const Error& error) {
 void Link::start_session() {
   session_ = ++session_count_;
   connect_delay_ = kHeartbeatInterval;
-  if (lease_deadline_) lease_deadline_ = context_.runtime.get_time() + kLeaseWaitTimeout;
+  echo_deadline_ = context_.runtime.get_time() + kSlowLinkTimeout;
   is_reachable_ = true;
   send_heartbeat(true);
   context_.on_change();
@@ -186,21 +186,23 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   const MonotonicTime now = context_.runtime.get_time();
   time_to_echo_ = heartbeat.sent_time;
   granted_lease_end_ = now + add_drift_margin(kLeaseDuration);
+  bool has_recovered = false;
   if (heartbeat.has_echo != 0) {
-    lease_end_ = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now) + kLeaseDuration;
+    const MonotonicTime sent_time = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now);
+    lease_end_ = sent_time + kLeaseDuration;
+    is_echo_late_ = now > sent_time + kMaxRoundTrip;
+    if (!is_echo_late_) {
+      echo_deadline_ = now + kSlowLinkTimeout;
+      has_recovered = !std::exchange(is_reachable_, true);
+    }
   }
   if (heartbeat.needs_link != 0) last_needed_time_ = now;
   if (heartbeat.requests_reply != 0) send_heartbeat(false);
 
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
-  const bool has_lease_arrived = lease_deadline_ && now < lease_end_;
-  if (has_lease_arrived) lease_deadline_.reset();
-  if (is_lease_overdue(now)) return;
-  if (has_lease_arrived || condition != peer_condition_ || !is_reachable_) {
-    peer_condition_ = condition;
-    is_reachable_ = true;
-    context_.on_change();
-  }
+  const bool has_condition_changed = std::exchange(peer_condition_, condition) != condition;
+  const bool has_lease_arrived = now < lease_end_ && std::exchange(is_lease_awaited_, false);
+  if (has_recovered || has_condition_changed || has_lease_arrived) context_.on_change();
 }
 
 }  // namespace buddy

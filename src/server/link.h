@@ -58,9 +58,6 @@ class Link final : public PeerLink,
   void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
-  bool is_lease_overdue(MonotonicTime now) const {
-    return lease_deadline_ && now >= *lease_deadline_;
-  }
   bool are_heartbeats_paused(MonotonicTime now) const;
   void start_session();
   void close_connection();
@@ -85,8 +82,10 @@ class Link final : public PeerLink,
   MonotonicTime last_heartbeat_time_{};
   std::optional<int64_t> time_to_echo_;
   MonotonicTime lease_end_ = MonotonicTime::min();
-  // Set while a reply waits for the lease: when the peer counts as unreachable without it.
-  std::optional<MonotonicTime> lease_deadline_;
+  bool is_lease_awaited_ = false;
+  bool is_echo_late_ = false;
+  // When the peer becomes unreachable if every echo until then is late.
+  MonotonicTime echo_deadline_{};
   MonotonicTime granted_lease_end_ = MonotonicTime::min();
 };
 

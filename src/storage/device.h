@@ -44,6 +44,7 @@ class Device {
   std::suspend_always fail(ErrorCode code, std::string message);
   bool has_failed() const { return has_failed_; }
 
+  bool is_idle() const { return !has_failed_ && start_times_.empty(); }
   Duration get_oldest_io_age() const;
   const Counters& get_counters() const { return counters_; }
 

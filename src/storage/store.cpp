@@ -46,6 +46,10 @@ class LogStructuredStore final : public Store {
   }
   SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
+  void probe_device() override {
+    Device& device = engine_->device;
+    if (device.is_idle()) tasks_.adopt(device.read(0, Buffer::allocate_aligned(kBlockBytes)));
+  }
   void collect_metrics(MetricList& metrics) const override;
 
   const CopyState* find_copy(VolumeId volume) const override {

@@ -165,6 +165,9 @@ class Store {
   virtual SpaceUsage get_space_usage() const = 0;
   // How long the oldest unfinished device operation has been running; zero if there is none.
   virtual Duration get_oldest_io_age() const = 0;
+  // Reads one block unless an operation is running, so that get_oldest_io_age() also reveals an
+  // idle device that is slow or hung.
+  virtual void probe_device() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 
   // Null for a volume that was never seen. The pointer is valid for the store's lifetime.

@@ -133,7 +133,9 @@ MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,
   const Duration hold_down = std::min<Duration>(
       seconds(settings.hold_down_seconds()) * (1 << std::max<int64_t>(loss_count - 1, 0)),
       seconds(std::max(settings.hold_down_seconds(), settings.max_hold_down_seconds())));
-  const MonotonicTime end = status.change_time + (status.loss_times.empty() ? 0s : hold_down);
+  const MonotonicTime end =
+      std::max(status.change_time + (status.loss_times.empty() ? 0s : hold_down),
+               status.probation_end + hold_down);
   return entry.bad_condition_time ? std::max(end, *entry.bad_condition_time + hold_down) : end;
 }
 

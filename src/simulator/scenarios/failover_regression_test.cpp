@@ -302,10 +302,8 @@ TEST_F(RegressionTest, MemberWithSlowPrepareAwaitsTheCommitBeforeItProposes) {
 TEST_F(RegressionTest, MemberThatBecomesSlowDuringItsPrepareIsAbandoned) {
   start_cluster();
   set_disk_conditions(*old_primary, {.minimum_latency = 1400ms, .maximum_latency = 1400ms});
-  for (uint64_t block = 0; block < 3; ++block) {
-    submit_write(block);
-    cluster->run_for(600ms);
-  }
+  submit_write(3);
+  cluster->run_for(1ms);
   // The handover begins before the disk counts as slow.
   partition_processes(get_client(), *old_primary);
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare, 1400ms));
@@ -313,7 +311,7 @@ TEST_F(RegressionTest, MemberThatBecomesSlowDuringItsPrepareIsAbandoned) {
   EXPECT_FALSE(is_member(*old_primary));
 }
 
-TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
+TEST_F(RegressionTest, PairWithLinkSlowerThanLeaseReplacesOneMember) {
   start_cluster();
   LinkConditions& conditions =
       get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions;
@@ -322,8 +320,8 @@ TEST_F(RegressionTest, BuddyBehindLinkSlowerThanLeaseIsReplaced) {
     conditions = {.minimum_delay = delay, .maximum_delay = delay};
     cluster->run_for(1s);
   }
-  EXPECT_TRUE(cluster->write_blocks(volume, 3));
-  EXPECT_FALSE(is_member(*old_buddy));
+  EXPECT_LT(measure_write(3), 100ms);
+  EXPECT_NE(is_member(*old_primary), is_member(*old_buddy));
 }
 
 // Seed 90016864.
@@ -340,7 +338,7 @@ TEST_F(RegressionTest, BuddyBehindSlowLinkIsReplacedAfterLeaderChangeVoidsTheGra
 }
 
 // Seed 93003374.
-TEST_F(RegressionTest, SlowCandidateWithOldestConditionIsPreferred) {
+TEST_F(RegressionTest, RecoveredCandidateIsPreferredToSlowOne) {
   for (uint64_t seed = 900; seed < 906; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     start_cluster(make_options(seed, /*server_count=*/4));
@@ -352,7 +350,7 @@ TEST_F(RegressionTest, SlowCandidateWithOldestConditionIsPreferred) {
                           {.minimum_latency = later_latency, .maximum_latency = later_latency});
       cluster->run_for(1s);
     };
-    // Both spare disks then report CONDITION_SLOW_DISK, but the first has recovered.
+    // Both spare disks have then been hung, but the first has recovered.
     replace_hung_buddy(100us);
     replace_hung_buddy(900ms);
     set_disk_conditions(get_buddy(), {.is_hung = true});
@@ -375,7 +373,7 @@ TEST_F(RegressionTest, SlowMemberDoesNotInterruptItsReplacement) {
 }
 
 // Seed 93036835.
-TEST_F(RegressionTest, PrimaryWhoseGrantExpiresDuringBuddyReplacementIsReplaced) {
+TEST_F(RegressionTest, BuddyTakesOverFromPrimaryWhoseGrantExpires) {
   start_cluster();
   delay_primary_reconfiguration();
   partition_processes(*old_primary, *old_buddy);
@@ -387,7 +385,7 @@ TEST_F(RegressionTest, PrimaryWhoseGrantExpiresDuringBuddyReplacementIsReplaced)
   cluster->run_for(500ms);
   get_network().heal_partitions();
   EXPECT_LT(measure_write(3), 2s);
-  EXPECT_FALSE(is_member(*old_primary));
+  EXPECT_EQ(&get_primary(), old_buddy);
 }
 
 TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {

@@ -147,7 +147,9 @@ TEST_F(GrayFailureTest, ScrubStaysWithinItsRate) {
   const SimulatedDisk::Counters& counters = old_buddy->get_host().get_disk().get_counters();
   const uint64_t initial_bytes = counters.read_bytes;
   cluster->run_for(200s);
-  EXPECT_NEAR(counters.read_bytes - initial_bytes, 200 * kScrubRate, kScrubChunkBytes);
+  // The probe of the idle disk reads one block per second.
+  EXPECT_NEAR(counters.read_bytes - initial_bytes, 200 * (kScrubRate + kBlockBytes),
+              kScrubChunkBytes);
 }
 
 TEST_F(GrayFailureTest, BuddyThatHearsNothingStopsItsHeartbeats) {

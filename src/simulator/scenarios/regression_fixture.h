@@ -36,19 +36,19 @@ class RegressionTest : public ScenarioTest {
     set_disk_conditions(*old_buddy, {.minimum_latency = latency, .maximum_latency = latency});
   }
 
-  // Delays old_primary's packets to controllers and spare servers by 900 ms, in two steps so that
-  // it stays reachable. Its commit request then arrives 1.8 s after its grant.
+  // Delays old_primary's packets to controllers by 1.5 s and to spare servers by 300 ms, in steps
+  // so that it stays reachable. Its commit request then arrives 1.8 s after its grant.
   void delay_primary_reconfiguration() {
     const auto delay_primary_packets = [&](const auto& recipient, Duration delay) {
       get_network().get_link(old_primary->get_host(), recipient.get_host()).conditions = {
           .minimum_delay = delay, .maximum_delay = delay};
     };
-    for (const Duration delay : {450ms, 900ms}) {
+    for (const Duration delay : {500ms, 1000ms, 1500ms}) {
       for (const SimulatedController& controller : cluster->get_controllers()) {
         delay_primary_packets(controller, delay);
       }
       for (const SimulatedServer& server : cluster->get_servers()) {
-        if (!is_member(server)) delay_primary_packets(server, delay);
+        if (!is_member(server)) delay_primary_packets(server, 300ms);
       }
       cluster->run_for(2s);
     }
