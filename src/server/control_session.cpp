@@ -122,7 +122,7 @@ void ControlSession::handle_frame(const Frame& frame) {
     handle_register_reply(message.register_reply());
   }
   if (is_deposed || get_session() == 0) return;
-  remember_position(message.position());
+  remember_position(message);
   if (message.grants_size() >= kMinGrantCountForBatchDelay) {
     batch_delay_end_time_ = runtime_.get_time() + kBatchDelayPeriod;
   }
@@ -145,7 +145,8 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
   if (std::exchange(record_.cluster_id, reply.cluster_id()) != reply.cluster_id()) save_record();
 }
 
-void ControlSession::remember_position(const proto::LogPosition& position) {
+void ControlSession::remember_position(const proto::ControllerMessage& message) {
+  const proto::LogPosition& position = message.position();
   if (std::pair(position.term(), position.index()) <= std::pair(record_.term, record_.index)) {
     return;
   }
@@ -153,7 +154,10 @@ void ControlSession::remember_position(const proto::LogPosition& position) {
   record_.term = position.term();
   record_.index = position.index();
   record_.term_nonce = position.term_nonce();
-  if (is_new_term || runtime_.get_time() >= next_save_time_) save_record();
+  // A log from before a view or a release would misjudge the copies. Those write to the store
+  // anyway.
+  const bool changes_copies = !message.views().empty() || !message.releases().empty();
+  if (is_new_term || changes_copies || runtime_.get_time() >= next_save_time_) save_record();
 }
 
 void ControlSession::save_record() {

@@ -54,7 +54,7 @@ class ControlSession {
   void send_batch();
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
-  void remember_position(const proto::LogPosition& position);
+  void remember_position(const proto::ControllerMessage& message);
   void save_record();
 
   Runtime& runtime_;

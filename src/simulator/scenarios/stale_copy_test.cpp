@@ -172,6 +172,23 @@ TEST_F(StaleCopyTest, RolledBackControlLogIsNotLed) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(StaleCopyTest, RestartedServersExposeRolledBackControlLog) {
+  start_cluster();
+  const SimulatedLog::State old_state = cluster->get_log().get_state();
+  replace_buddy();
+  for (SimulatedProcess* process : cluster->list_processes()) process->lose_power();
+  for (SimulatedController& controller : cluster->get_controllers()) {
+    controller.get_host().get_disk().wipe();
+  }
+  cluster->run_for(2s);
+  cluster->get_log().restore_state(old_state);
+  cluster->get_log().set_append_observer({});
+  for (SimulatedProcess* process : cluster->list_processes()) process->start();
+  cluster->run_for(30s);
+  EXPECT_GT(cluster->get_log().get_state().head.term, old_state.head.term);
+  EXPECT_EQ(cluster->find_leader(), nullptr);
+}
+
 TEST_F(StaleCopyTest, UnavailableVolumeDoesNotAffectOthers) {
   start_cluster(make_options(900, /*server_count=*/6));
   std::vector<VolumeId> others(6);
