@@ -25,8 +25,8 @@ struct LinkContext {
 };
 
 // The channel to one peer, its heartbeats, both leases and the failure detector. Any received byte
-// counts as a sign of life, so a slow link is not a dead one, unless it is too slow to
-// renew the lease.
+// counts as a sign of life, so a busy link is not a dead one, unless its round trip stays too long
+// to sustain the lease.
 class Link final : public PeerLink,
                    public std::enable_shared_from_this<Link>,
                    private Connection::Handler {
