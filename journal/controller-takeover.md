@@ -44,6 +44,10 @@ No rule can be complete. A standby cannot tell a new leader that stalls for 4 s,
 | 5 s of steady appends reset the count, instead of a window of two minutes | Taken. The rule is for takeovers that cause the next one, and a steady leader disproves that. Without the reset, a write after 14 depositions exceeds the bound. |
 
 The five directed tests in `leader_change_test.cpp` now need under 2.5 s. Before, two took 3.2 s and three exceeded the bound.
+In the 60,000 held schedules from seed 100,000,000, the stalls of 2.5 s or more that include a takeover after over 2 s
+of silence fell from 14 to none. The longest stall that waits for a takeover fell from 3.1 to 2.7 s, not counting
+two of about 3 s, unchanged, whose takeover came in the first 0.6 s. Four schedules still fail, as they did before, with no
+leader change in the stall.
 
 | cost, simulated | before | after |
 | --- | --- | --- |
