@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint32_t kUnavailableVolumePriority = 0;
 constexpr size_t kMaxOpenFills = 4;
-// The channel's framing, and the TCP/IP headers of the frame's first packet.
-constexpr uint64_t kFrameOverheadBytes = 96;
 // Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
 // own burst.
 constexpr uint64_t kMinWindowBytes = 32 * kKiB;
@@ -73,12 +71,13 @@ void FillFlow::maintain() {
   for (const auto& [key, fill] : fills_) {
     if (fill.is_opened) report_fill(fill, false);
   }
-  if (!unanswered_frames_.empty() &&
-      now > std::max(unanswered_frames_.front().send_time,
-                     connection_->get_channel().get_last_receive_time()) +
-                kReplyTimeout) {
-    close_connection();
+  if (!connection_ || now <= connection_->get_channel().get_last_receive_time() + kReplyTimeout) {
+    return;
   }
+  const bool is_reply_overdue =
+      !unanswered_frames_.empty() && now > unanswered_frames_.front().send_time + kReplyTimeout;
+  // Without a lease, nothing would pay for TCP's keepalive probes.
+  if (is_reply_overdue || pacer_.get_rate(now) == 0) close_connection();
 }
 
 void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
@@ -90,7 +89,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   }
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
-  unanswered_bytes_ -= sent.wire_bytes;
+  unanswered_bytes_ -= sent.window_bytes;
   target_share_ = std::max(1 - reply.backoff_percent / 100.0, LatencyFeedback::kMinShare);
   schedule_advance();
 
@@ -132,6 +131,7 @@ void FillFlow::advance_fills() {
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
   if (!connection_) {
     if (now < next_connect_time_) return schedule_advance(next_connect_time_ - now);
+    if (!try_pay(kConnectionCost)) return;
     Connection::Handler& handler = *this;
     connection_ = std::make_unique<Connection>(
         runtime_, context_.addresses.get(target_).fill_address(), context_.credential, handler);
@@ -158,7 +158,7 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   const auto& chunk = fill.source->get_chunk();
   if (!chunk) return true;
   // The rate has fallen since the chunk was read, and it would now exceed a burst.
-  if (chunk->data_bytes > 2 * pacer_.get_chunk_bytes(runtime_.get_time())) {
+  if (chunk->payload.size() > 2 * pacer_.get_chunk_bytes(runtime_.get_time())) {
     fill.source->discard_chunk();
     return true;
   }
@@ -169,6 +169,12 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   return true;
 }
 
+bool FillFlow::try_pay(FillCost cost) {
+  const Duration delay = pacer_.try_consume(cost, runtime_.get_time());
+  if (delay > Duration::zero()) schedule_advance(delay);
+  return delay == Duration::zero();
+}
+
 template <typename Header>
 bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& payload) {
   const MonotonicTime now = runtime_.get_time();
@@ -176,14 +182,15 @@ bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& 
   const uint64_t window_bytes =
       std::clamp(rate / (1s / FillPacer::kBurstDuration), kMinWindowBytes, kMaxWindowBytes);
   if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
-  const uint64_t wire_bytes = sizeof(Header) + payload.size() + kFrameOverheadBytes;
-  if (const Duration delay = pacer_.try_consume(wire_bytes, now); delay > Duration::zero()) {
-    schedule_advance(delay);
-    return false;
-  }
+  const FillCost cost = compute_frame_cost(sizeof(Header) + payload.size());
+  if (!try_pay(cost)) return false;
   connection_->get_channel().send(header, payload);
-  unanswered_frames_.push_back({key, std::is_same_v<Header, FillOpen>, wire_bytes, now});
-  unanswered_bytes_ += wire_bytes;
+  // A slow disk releases all outstanding replies at once, so the window bounds those too.
+  const uint64_t used_bytes =
+      std::max(cost.forward_bytes,
+               static_cast<uint64_t>(static_cast<double>(cost.reverse_bytes) / kMaxReverseShare));
+  unanswered_frames_.push_back({key, std::is_same_v<Header, FillOpen>, used_bytes, now});
+  unanswered_bytes_ += used_bytes;
   return true;
 }
 

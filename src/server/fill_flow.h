@@ -40,7 +40,7 @@ class FillFlow : private Connection::Handler {
   void cancel_orders_through(VolumeId volume, Epoch number);
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
 
-  // Call about once a second. Reports progress, and reopens a silent channel.
+  // Call about once a second. Reports progress, and closes a silent channel.
   void maintain();
 
  private:
@@ -56,7 +56,7 @@ class FillFlow : private Connection::Handler {
   struct SentFrame {
     FillKey key;
     bool is_open = false;
-    uint64_t wire_bytes = 0;
+    uint64_t window_bytes = 0;
     MonotonicTime send_time{};
   };
 
@@ -68,6 +68,8 @@ class FillFlow : private Connection::Handler {
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
   bool advance_fill(const FillKey& key, Fill& fill);
+  // Returns false, and schedules another attempt, if the pacer cannot pay `cost` yet.
+  bool try_pay(FillCost cost);
   template <typename Header>
   bool try_send(const FillKey& key, const Header& header, const Buffer& payload);
   void report_fill(const Fill& fill, bool has_failed);

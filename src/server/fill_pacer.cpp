@@ -1,6 +1,7 @@
 #include "server/fill_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 
@@ -39,24 +40,33 @@ uint64_t FillPacer::get_chunk_bytes(MonotonicTime now) const {
   return std::max<uint64_t>(std::min(preferred_bytes, limit_bytes) / kBlockBytes, 1) * kBlockBytes;
 }
 
-Duration FillPacer::try_consume(uint64_t size_bytes, MonotonicTime now) {
-  const uint64_t rate = get_rate(now);
+Duration FillPacer::try_consume(FillCost cost, MonotonicTime now) {
+  const auto rate = static_cast<double>(get_rate(now));
   CHECK(rate > 0);
-  awaited_bytes_ = size_bytes;
+  forward_.awaited_bytes = cost.forward_bytes;
+  reverse_.awaited_bytes = cost.reverse_bytes;
   accrue_tokens(now);
-  const double missing_bytes = static_cast<double>(size_bytes) - token_bytes_;
-  if (missing_bytes > 0) return from_seconds(missing_bytes / static_cast<double>(rate)) + 1us;
-  token_bytes_ = -missing_bytes;
-  awaited_bytes_ = 0;
+  const double delay_seconds = std::max(forward_.get_missing_bytes() / (rate * kHeaderFactor),
+                                        reverse_.get_missing_bytes() / compute_reverse_rate(rate));
+  if (delay_seconds > 0) return from_seconds(delay_seconds) + 1us;
+  for (TokenBucket* bucket : {&forward_, &reverse_}) {
+    bucket->token_bytes -= static_cast<double>(std::exchange(bucket->awaited_bytes, 0));
+  }
   return Duration::zero();
 }
 
 void FillPacer::accrue_tokens(MonotonicTime now) {
   const auto rate = static_cast<double>(get_rate(now));
+  const Duration elapsed = now - std::exchange(accrual_time_, now);
+  forward_.accrue_tokens(rate * kHeaderFactor, elapsed);
+  reverse_.accrue_tokens(compute_reverse_rate(rate), elapsed);
+}
+
+void FillPacer::TokenBucket::accrue_tokens(double rate, Duration elapsed) {
   const double limit_bytes =
-      std::max(rate * to_seconds(kBurstDuration), static_cast<double>(awaited_bytes_));
-  token_bytes_ = std::min(token_bytes_ + rate * to_seconds(now - accrual_time_), limit_bytes);
-  accrual_time_ = now;
+      std::max(rate * to_seconds(kBurstDuration),
+               static_cast<double>(std::max(min_burst_bytes, awaited_bytes)));
+  token_bytes = std::min(token_bytes + rate * to_seconds(elapsed), limit_bytes);
 }
 
 }  // namespace buddy

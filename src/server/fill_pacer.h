@@ -3,11 +3,12 @@
 #include <cstdint>
 
 #include "common/units.h"
+#include "rpc/fill_cost.h"
 
 namespace buddy {
 
-// Paces one source-target flow to its leased rate. Bytes are paid for before they are sent, so any
-// interval carries at most the rate times its length, plus one burst.
+// Paces one source-target flow to its leased rate. Link bytes are paid for before they are sent, so
+// in each direction any interval carries at most what the rate allows, plus one burst.
 class FillPacer {
  public:
   static constexpr Duration kBurstDuration = 100ms;
@@ -24,19 +25,28 @@ class FillPacer {
   // The block data to put in one frame: a few milliseconds' worth, and at most half a burst.
   uint64_t get_chunk_bytes(MonotonicTime now) const;
 
-  // Pays for `size_bytes` and returns zero, or returns how long to wait before trying again.
+  // Pays for `cost` and returns zero, or returns how long to wait before trying again.
   // Requires a positive rate.
-  Duration try_consume(uint64_t size_bytes, MonotonicTime now);
+  Duration try_consume(FillCost cost, MonotonicTime now);
 
  private:
+  struct TokenBucket {
+    void accrue_tokens(double rate, Duration elapsed);
+    double get_missing_bytes() const { return static_cast<double>(awaited_bytes) - token_bytes; }
+
+    uint64_t min_burst_bytes = 0;
+    // A frame larger than a burst may be saved up for.
+    uint64_t awaited_bytes = 0;
+    double token_bytes = 0;
+  };
+
   void accrue_tokens(MonotonicTime now);
 
   uint64_t leased_bytes_per_second_ = 0;
   MonotonicTime expiry_{};
   double share_ = 1;
-  double token_bytes_ = 0;
-  // A frame larger than a burst may be saved up for.
-  uint64_t awaited_bytes_ = 0;
+  TokenBucket forward_{kMinFlowBurst.forward_bytes};
+  TokenBucket reverse_{kMinFlowBurst.reverse_bytes};
   MonotonicTime accrual_time_{};
 };
 

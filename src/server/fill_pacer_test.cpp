@@ -12,7 +12,7 @@ uint64_t send_until(FillPacer& pacer, MonotonicTime now, MonotonicTime end) {
   uint64_t sent_bytes = 0;
   while (now < end && pacer.get_rate(now) > 0) {
     const uint64_t chunk_bytes = pacer.get_chunk_bytes(now);
-    const Duration delay = pacer.try_consume(chunk_bytes, now);
+    const Duration delay = pacer.try_consume(compute_frame_cost(chunk_bytes), now);
     if (delay == Duration::zero()) sent_bytes += chunk_bytes;
     now += delay;
   }
@@ -26,6 +26,29 @@ TEST(FillPacerTest, UsesTheLeaseWithoutExceedingIt) {
     const uint64_t sent_bytes = send_until(pacer, kStart, kStart + 10s);
     EXPECT_LE(sent_bytes, 10 * rate);
     EXPECT_GE(sent_bytes, 10 * rate * 94 / 100);
+  }
+}
+
+TEST(FillPacerTest, FrameCostMatchesCapturedPackets) {
+  const FillCost cost = compute_frame_cost(4208 - sizeof(FramePrefix));
+  EXPECT_EQ(cost.forward_bytes, 1514U + 1514 + 1378 + 66);
+  EXPECT_EQ(cost.reverse_bytes, 122U + 2 * 66);
+}
+
+TEST(FillPacerTest, FramesWithoutBlocksAreLimitedByTheirReplies) {
+  for (const auto& [rate, max_reverse_rate] :
+       {std::pair{16 * kKiB, 16 * kKiB / 10}, {100 * kMiB, 100 * kMiB / 38}}) {
+    FillPacer pacer;
+    pacer.set_lease(rate, kStart + 1h, kStart);
+    const FillCost cost = compute_frame_cost(sizeof(FillData));
+    uint64_t reverse_bytes = 0;
+    for (MonotonicTime now = kStart; now < kStart + 10s;) {
+      const Duration delay = pacer.try_consume(cost, now);
+      if (delay == Duration::zero()) reverse_bytes += cost.reverse_bytes;
+      now += delay;
+    }
+    EXPECT_LE(reverse_bytes, 10 * max_reverse_rate);
+    EXPECT_GE(reverse_bytes, 9 * max_reverse_rate);
   }
 }
 

@@ -4,6 +4,7 @@ namespace buddy::storage {
 namespace {
 
 constexpr size_t kMaxScanExtents = 1024;
+constexpr uint64_t kZeroExtentBytes = 32;
 constexpr size_t kMaxAllocationRuns = 4096;
 constexpr size_t kMaxAllocationEntries = 16384;
 constexpr size_t kMaxSearchLeaves = 64;
@@ -34,12 +35,15 @@ Sequence get_lowest_version(const Runs& runs, const Lookup& lookup) {
 
 // Keeps the runs that `request` selects, within its limits. Returns the block after them.
 uint64_t select_runs(Runs& runs, const ScanRequest& request, uint64_t end_block) {
-  const uint64_t max_block_count = std::max<uint64_t>(request.max_data_bytes / kBlockBytes, 1);
+  const uint64_t max_bytes = std::max<uint64_t>(request.max_data_bytes, kBlockBytes);
   uint64_t block_count = 0;
   for (const Run& run : std::exchange(runs, {})) {
     if (!request.versions.contains(run.entry.get_version())) continue;
+    const uint64_t size_bytes = block_count * kBlockBytes +
+                                (runs.size() - block_count) * kZeroExtentBytes +
+                                (run.entry.is_zero() ? kZeroExtentBytes : kBlockBytes);
+    if (runs.size() == kMaxScanExtents || size_bytes > max_bytes) return run.first_block;
     block_count += run.entry.is_zero() ? 0 : 1;
-    if (runs.size() == kMaxScanExtents || block_count > max_block_count) return run.first_block;
     append_run(runs, run);
   }
   return end_block;

@@ -125,7 +125,8 @@ struct ScanRequest {
   SequenceRanges versions;
   uint64_t first_block = 0;
   uint64_t end_block = kMaxVolumeBlocks;
-  // At least one block. A scan also stops after 1,024 extents or a bounded amount of index I/O.
+  // At least one block. An extent of zeros counts as the 32 bytes that describe it in a fill.
+  // A scan also stops after 1,024 extents or a bounded amount of index I/O.
   uint64_t max_data_bytes = 256 * kKiB;
 };
 

@@ -205,6 +205,22 @@ TEST_F(StoreTest, ZeroesWholeVolumeWithOneTombstone) {
   EXPECT_EQ(extents[0].block_count, kMaxVolumeBlocks);
 }
 
+TEST_F(StoreTest, ScanCountsTombstonesAgainstItsByteLimit) {
+  Sequence sequence = write_blocks(kVolume, 0, 1);
+  for (uint64_t block = 0; block < 200; ++block) {
+    store->append_entry(kVolume, {++sequence, EntryKind::kZero, block, 1});
+  }
+  store->advance_watermark(kVolume, sequence);
+  const ScanRequest request{.versions = SequenceRanges::make_complete(),
+                            .max_data_bytes = kBlockBytes};
+  std::optional<ScanResult> result;
+  store->scan_blocks(kVolume, request, [&](ScanResult scanned) { result = std::move(scanned); });
+  world.run_for(1s);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->extents.size(), 128U);
+  EXPECT_EQ(result->next_block, 128U);
+}
+
 TEST_F(StoreTest, ScanReadsOnlyChangedLeaves) {
   Sequence sequence = 0;
   for (uint64_t leaf = 0; leaf < 600; ++leaf)

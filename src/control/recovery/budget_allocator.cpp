@@ -4,20 +4,19 @@
 #include <tuple>
 #include <utility>
 
+#include "rpc/fill_cost.h"
 #include "rpc/timing.h"
 
 namespace buddy {
 namespace {
 
 constexpr double kBudgetWindowSeconds = 10;
-// With an MTU of 1,500, a link counts 1,514 bytes for 1,448 bytes of a TCP stream.
-constexpr double kHeaderFactor = 1514.0 / 1448;
-// A source may send a burst of 100 ms, and one block per flow, on top of its rate.
+// A source may send a burst of 100 ms, and kMinFlowBurst per flow, on top of its rate.
 constexpr double kBurstFactor = 1 + 0.1 / kBudgetWindowSeconds;
 // A source paces by its own clock, which may be 4% fast.
 constexpr double kClockFactor = 1.04;
-// Traffic in the reverse direction causes one 66-byte acknowledgement per two segments.
-constexpr double kAcknowledgementShare = 0.025;
+// A target with a slow disk sends the replies to a window of small frames at once.
+constexpr uint64_t kReplyBurstBytes = 2 * kKiB;
 // Bounds the flows on a link, and with them the one-block bursts.
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 
@@ -129,11 +128,27 @@ std::vector<BudgetAllocator::Flow*> BudgetAllocator::select_flows(
 void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_counts) {
   link_capacities_.resize(flow_counts.size());
   link_rates_.resize(flow_counts.size());
+  // A flow causes replies for as long as its source may be obeying a rate.
+  std::vector<uint32_t> reserved_counts(flow_counts.size());
+  for (const auto& [disk, source] : sources_) {
+    for (const auto& [target, flow] : source.flows) {
+      if (flow.reserved_rate == 0) continue;
+      for (const uint32_t link : flow.demand.path) ++reserved_counts[link];
+    }
+  }
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
-    auto budget = static_cast<double>(get_budget(link));
-    if (flow_counts[BudgetLinks::get_reverse_link(link)] > 0) budget *= 1 - kAcknowledgementShare;
-    const double burst_rate = flow_counts[link] * (kBlockBytes / kBudgetWindowSeconds);
-    const double capacity = (budget / kHeaderFactor - burst_rate) / kBurstFactor / kClockFactor;
+    const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
+    const uint64_t opposing_count =
+        std::max(flow_counts[reverse_link], reserved_counts[reverse_link]);
+    const uint64_t burst_bytes = flow_counts[link] * kMinFlowBurst.forward_bytes +
+                                 opposing_count * (kMinFlowBurst.reverse_bytes + kReplyBurstBytes);
+    const double paced_rate = (static_cast<double>(get_budget(link)) -
+                               static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
+                              kBurstFactor / kClockFactor;
+    // Both directions have one budget, so the opposing leases are at most this link's without them.
+    const double reverse_rate =
+        opposing_count > 0 ? compute_reverse_rate(paced_rate / kHeaderFactor, opposing_count) : 0;
+    const double capacity = (paced_rate - reverse_rate) / kHeaderFactor;
     link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));
   }
 }
@@ -226,7 +241,15 @@ uint64_t BudgetAllocator::get_available_rate(const Flow& flow) const {
   uint64_t available = kUnlimitedRate;
   for (const uint32_t link : flow.demand.path) {
     const uint64_t capacity = link_capacities_[link];
-    available = std::min(available, capacity - std::min(capacity, link_rates_[link]));
+    // The replies need their part of the reverse link, which older leases may still occupy.
+    const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
+    const uint64_t excess_rate =
+        link_rates_[reverse_link] -
+        std::min(link_rates_[reverse_link], link_capacities_[reverse_link]);
+    const double blocked_rate = static_cast<double>(excess_rate) * kHeaderFactor / kMinReverseShare;
+    const uint64_t used_rate =
+        link_rates_[link] + static_cast<uint64_t>(std::min<double>(blocked_rate, kUnlimitedRate));
+    available = std::min(available, capacity - std::min(capacity, used_rate));
   }
   return available;
 }
@@ -235,6 +258,8 @@ void BudgetAllocator::reserve_rate(Flow& flow, uint64_t rate) {
   if (rate == flow.reserved_rate) return;
   for (const uint32_t link : flow.demand.path) link_rates_[link] += rate - flow.reserved_rate;
   flow.reserved_rate = rate;
+  // The room for its replies is free again.
+  if (rate == 0) has_new_demands_ = true;
 }
 
 void BudgetAllocator::release_lowered_rates(Source& source) {

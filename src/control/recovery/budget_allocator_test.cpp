@@ -158,6 +158,31 @@ TEST_F(BudgetAllocatorTest, ReusesRateOfUnreachableSourceOnlyAfterExpiry) {
   EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
 }
 
+TEST_F(BudgetAllocatorTest, OpposingFlowWaitsUntilItsRepliesFit) {
+  add_flow(0, 1);
+  run_for(100ms);
+  sources_[0].is_reachable = false;
+  add_flow(1, 0);
+  run_for(1s);
+  EXPECT_EQ(get_rate(1, 0), 0);
+  sources_[0].is_reachable = true;
+  run_for(1s);
+  EXPECT_THAT(get_rate(1, 0), is_nearly(0.975 * kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, RepliesKeepTheirRoomUntilTheOpposingLeaseExpires) {
+  add_flow(0, 1);
+  add_flow(1, 0);
+  run_for(100ms);
+  const double shared_rate = get_rate(1, 0);
+  sources_[0].is_reachable = false;
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  run_for(1s);
+  EXPECT_EQ(get_rate(1, 0), shared_rate);
+  run_for(2s);
+  EXPECT_GT(get_rate(1, 0), 1.02 * shared_rate);
+}
+
 TEST_F(BudgetAllocatorTest, NewLeaderWaitsOutTheOldLeases) {
   add_flow(0, 1);
   run_for(1s);

@@ -12,6 +12,15 @@ constexpr Duration kWindow = std::chrono::seconds(kWindowSeconds);
 // A lowered budget applies once the rate leases that were granted under the old one have ended.
 constexpr Duration kBudgetChangeDelay = 3s;
 constexpr uint64_t kUnlimited = kTiB * kMiB;
+// Independent of rpc/fill_cost.h, so that an error there is a violation here.
+constexpr uint64_t kPacketPayloadBytes = 1448;
+constexpr uint64_t kEmptyPacketBytes = 66;
+constexpr uint64_t kSynPacketBytes = 74;
+
+// The header bytes of one packet per `interval_bytes` of `size_bytes`.
+uint64_t count_header_bytes(uint64_t size_bytes, uint64_t interval_bytes) {
+  return (size_bytes + interval_bytes - 1) / interval_bytes * kEmptyPacketBytes;
+}
 
 // Indexed by scope.
 std::array<std::string, 3> get_scope_names(const SimulatedServer& server) {
@@ -49,8 +58,29 @@ void BudgetChecker::record_budgets() {
 Result<> BudgetChecker::count_transfer(const StreamIdentity& stream, uint64_t size_bytes) {
   total_bytes_ += size_bytes;
   deployment_.get_observations().counters["fill.bytes"] += size_bytes;
-  const auto sources = get_scope_names(*deployment_.find_server(stream.source));
-  const auto destinations = get_scope_names(*deployment_.find_server(stream.destination));
+  const Duration now = deployment_.get_world().get_time();
+  const auto [entry, is_new_connection] = last_writes_.try_emplace(stream.connection_number);
+  Write& write = entry->second;
+  if (write.source != &stream.source || write.time != now) write = {&stream.source, now};
+  const auto count_added_headers = [&](uint64_t interval_bytes) {
+    return count_header_bytes(write.size_bytes + size_bytes, interval_bytes) -
+           count_header_bytes(write.size_bytes, interval_bytes);
+  };
+  uint64_t forward_bytes = size_bytes + count_added_headers(kPacketPayloadBytes);
+  uint64_t reverse_bytes = count_added_headers(2 * kPacketPayloadBytes);
+  write.size_bytes += size_bytes;
+  if (is_new_connection) {
+    forward_bytes += kSynPacketBytes + kEmptyPacketBytes;
+    reverse_bytes += kSynPacketBytes;
+  }
+  RETURN_IF_ERROR(count_link_bytes(stream.source, stream.destination, forward_bytes));
+  return count_link_bytes(stream.destination, stream.source, reverse_bytes);
+}
+
+Result<> BudgetChecker::count_link_bytes(const SimulatedHost& source,
+                                         const SimulatedHost& destination, uint64_t size_bytes) {
+  const auto sources = get_scope_names(*deployment_.find_server(source));
+  const auto destinations = get_scope_names(*deployment_.find_server(destination));
   for (const Scope scope : {kServer, kRack, kZone}) {
     if (sources[scope] == destinations[scope]) continue;
     RETURN_IF_ERROR(add_to_window(scope, "out of " + sources[scope], size_bytes));

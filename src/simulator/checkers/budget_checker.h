@@ -8,12 +8,14 @@
 
 namespace buddy {
 
-// Counts every byte that enters a link on a fill port, and checks each server's, rack's and zone's
-// total in each direction over every interval of 10 s.
+// Counts every byte that enters a link on a fill port, with the headers and acknowledgements of TCP
+// at an MTU of 1,500. Checks each server's, rack's and zone's total in each direction over every
+// interval of 10 s.
 class BudgetChecker {
  public:
   explicit BudgetChecker(Deployment& deployment);
 
+  // Without headers and acknowledgements.
   uint64_t get_total_bytes() const { return total_bytes_; }
 
  private:
@@ -28,14 +30,24 @@ class BudgetChecker {
     std::array<uint64_t, kScopeCount> bytes_per_second;
   };
 
+  // The bytes that one end of a connection has sent at one instant. They share packets.
+  struct Write {
+    const SimulatedHost* source = nullptr;
+    Duration time{};
+    uint64_t size_bytes = 0;
+  };
+
   void record_budgets();
   Result<> count_transfer(const StreamIdentity& stream, uint64_t size_bytes);
+  Result<> count_link_bytes(const SimulatedHost& source, const SimulatedHost& destination,
+                            uint64_t size_bytes);
   Result<> add_to_window(Scope scope, const std::string& name, uint64_t size_bytes);
   Result<> check_window(Scope scope, const std::string& name, const Window& window) const;
 
   Deployment& deployment_;
   std::vector<Budgets> budget_history_;
   std::map<std::string, Window> windows_;
+  std::map<uint64_t, Write> last_writes_;  // By connection number.
   uint64_t total_bytes_ = 0;
 };
 

@@ -7,9 +7,8 @@ namespace {
 
 // A leased rate includes each block's version and checksum, and the frame headers.
 constexpr double kFramingFactor = 1.008;
-// A link with an MTU of 1,500 counts these per byte of the stream, forwards and backwards.
-constexpr double kHeaderFactor = 1514.0 / 1448;
-constexpr double kAcknowledgementFactor = 66.0 / (2 * 1448);
+// The reverse link's bytes per byte of the stream.
+constexpr double kAcknowledgementFactor = double{kPacketHeaderBytes} / (2 * kSegmentBytes);
 // Opening and finishing a fill.
 constexpr double kFillOverheadBytes = 256;
 
