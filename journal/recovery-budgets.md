@@ -152,3 +152,41 @@ The comparisons at the top of this page, with the same commands:
 
 The conclusions hold. The heals are longer because this random sequence changes 9% more bytes. Even bytes per
 partner cut the replacement with 16 partners from 15 h to 8.9 h, where 7.4 h is the limit.
+
+## Two overruns on real links
+
+The independent check found both in captured packets. The simulator had missed them, because its checker
+counted only stream bytes, which left 4.6% of slack.
+
+| cause | highest use | fix |
+| --- | --- | --- |
+| A source paces by its own clock, and that was 4% fast | 103.3 to 103.7%, in 2 of 2 runs | Capacities are divided by 1.04 (`1ea9ce0`). Re-copy is 3.8% slower. |
+| A flow below 160 KiB/s sends one block per frame: 4,472 bytes forwards for 4,208 of the stream (1.063, where 1.046 was allowed), and 188 back (4.2%, where 2.5% was allowed) | 100.07 to 100.44%, in 3 of 6 runs | Each frame pays for its packets (`31bca31`) |
+
+| option for small frames | result |
+| --- | --- |
+| Size both constants for one block | Costs large frames about 3%, and frames without a block still exceed them |
+| One token bucket, charged with the larger of the forward bytes and the reverse bytes / 2.5% | A one-block frame would cost 10 KB |
+| A reverse rate in each lease | Exact, but a protocol change and a second reservation per flow. Not built. |
+| A token bucket per direction, with a reverse rate that source and allocator both derive from the lease | Chosen; `rpc/fill_cost.h` has it. Large frames keep their rate. |
+
+Reading the code for the same kind of error found five more. None was seen in a capture:
+
+- Handshakes were free, and a flow reconnects twice a second while its target refuses.
+- A flow without a lease kept its connection, whose keepalive probes nothing paid for.
+- A scan limited only data, so a slow flow's frame could hold hundreds of tombstones, far above its burst.
+- A new flow's replies used the reverse link before the opposing leases had been lowered, and their room was
+  reused before a withdrawn lease had expired.
+- The window counted forward bytes, so a slow disk could release about 200 replies at once.
+
+The checker now counts headers and acknowledgements. With the old pacing, the two small-frame cases of
+`FillBudgetTest` fail at 100.2 and 100.5%. 500 random schedules still pass with it, and also without the clock
+margin, since few of them saturate a link for 10 s. The directed tests are what guards these rules.
+
+After the fix, `lower_budget_during_drain` peaked at 84.9, 88.6 and 89.7%, and `drain_with_fast_clocks` at
+90.3, 90.6 and 91.2%. Those links have slow flows in both directions, so they reserve the full 10% for replies and
+use about 4%.
+
+The margins leave the heal goal little room. In two `zone-partition` drills, the heal took 19.93 s against a goal
+of 19.63 s (ext4, a busy disk, budget use 87.3%) and 18.97 s against 19.27 s (tmpfs, 88.4%). Before both fixes
+it took 19.0 s against 19.5 s, at 92%.
