@@ -1,6 +1,7 @@
 #include "control/heartbeat_monitor.h"
 
 #include "common/log.h"
+#include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -67,8 +68,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
-  if (heartbeat.condition() == proto::CONDITION_SLOW_DISK ||
-      heartbeat.condition() == proto::CONDITION_HUNG_DISK) {
+  if (is_slow_or_hung(heartbeat.condition())) {
     entry.status.probation_end = entry.receive_time + kProbationDuration;
   }
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {

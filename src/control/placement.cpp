@@ -1,5 +1,7 @@
 #include "control/placement.h"
 
+#include "rpc/server_condition.h"
+
 namespace buddy {
 namespace {
 
@@ -204,9 +206,8 @@ const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& rema
 bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
   return server.disks.size() > 1 && std::ranges::any_of(server.disks, [&](DiskId id) {
            const Disk& disk = context_.get_disk(id);
-           const proto::ServerCondition condition = context_.monitor.get_status(disk).condition;
-           return condition == proto::CONDITION_HUNG_DISK ||
-                  condition == proto::CONDITION_SLOW_DISK || (!disk.is_lost && !is_allowed(disk));
+           return is_slow_or_hung(context_.monitor.get_status(disk).condition) ||
+                  (!disk.is_lost && !is_allowed(disk));
          });
 }
 

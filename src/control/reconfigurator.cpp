@@ -1,6 +1,7 @@
 #include "control/reconfigurator.h"
 
 #include "common/log.h"
+#include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -130,7 +131,7 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   if (context_.has_pending_change(id)) return tl::unexpected(kPendingChangeRetryDelay);
   IssuedGrant* grant = context_.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &proposal.other &&
-      context_.runtime.get_time() < grant->hold_end_time + get_hold_extension(proposal, *grant) &&
+      context_.runtime.get_time() < get_hold_end_time(proposal, *grant) &&
       context_.monitor.is_alive(proposal.other)) {
     grant->is_contested = true;
     return tl::unexpected(kHoldRetryDelay);
@@ -152,36 +153,40 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   return decision;
 }
 
-// A slow member that interrupted its own replacement would become a slow primary.
-Duration Reconfigurator::get_hold_extension(const Proposal& proposal, const IssuedGrant& grant) {
-  const bool is_slow_member_replaced =
-      proposal.request.reason() == proto::REASON_RENEW_PAIR &&
-      grant.candidate != &proposal.proposer && placement_.is_usable(proposal.other) &&
-      context_.monitor.get_status(proposal.proposer).condition == proto::CONDITION_SLOW_DISK;
-  return is_slow_member_replaced ? kFailureTimeout : Duration::zero();
+// A healthy member goes first, because a slow one commits late and becomes a slow primary.
+MonotonicTime Reconfigurator::get_hold_end_time(const Proposal& proposal,
+                                                const IssuedGrant& grant) {
+  const auto has_precedence = [&](const Disk& member, const Disk& other) {
+    return placement_.is_usable(member) && proposal.volume.is_complete(member.id) &&
+           is_slow_or_hung(context_.monitor.get_status(other).condition);
+  };
+  if (has_precedence(proposal.proposer, proposal.other)) return MonotonicTime::min();
+  return grant.hold_end_time +
+         (has_precedence(proposal.other, proposal.proposer) ? kFailureTimeout : 0s);
 }
 
 Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& proposal) {
   const auto& [volume, proposer, other, request, message] = proposal;
-  const bool can_reach_other =
+  const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
+  const bool can_pair_with_other =
       !other.is_lost && !context_.has_pending_change(other) && !proposal.is_unreachable(other) &&
-      context_.monitor.get_status(other).condition != proto::CONDITION_FAILED_DISK;
+      condition != proto::CONDITION_FAILED_DISK && condition != proto::CONDITION_HUNG_DISK;
   if (request.is_restarted() && volume.has_started() && !other.is_lost) {
-    if (can_reach_other) return &other;
+    if (can_pair_with_other) return &other;
     return tl::unexpected(kNoCandidateRetryDelay);
   }
 
-  const bool is_other_alive = can_reach_other && context_.monitor.is_alive(other);
+  const bool is_other_eligible = can_pair_with_other && context_.monitor.is_alive(other);
   switch (request.reason()) {
     case proto::REASON_DIRECTIVE:
       return choose_directed_candidate(proposal);
     case proto::REASON_CLIENT_HANDOVER:
       // The primary may be cut off from the controllers as well as from the client.
-      if (can_reach_other && volume.is_complete(proposer.id)) return &other;
+      if (can_pair_with_other && volume.is_complete(proposer.id)) return &other;
       return tl::unexpected(kNoCandidateRetryDelay);
     case proto::REASON_RENEW_PAIR:
     case proto::REASON_BECOME_COMPLETE_PRIMARY:
-      if (is_other_alive && !proposal.is_excluded(other)) return &other;
+      if (is_other_eligible && !proposal.is_excluded(other)) return &other;
       break;
     default:
       break;
@@ -192,20 +197,24 @@ Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& propos
                                request.reason() != proto::REASON_REPLACE_PARTNER ||
                                proposal.is_excluded(other) || placement_.is_usable(other);
   if (replacement) return replacement;
-  if (!is_other_alive ||
-      context_.monitor.get_status(other).condition == proto::CONDITION_HUNG_DISK) {
-    if (const Decision retried = choose_excluded_replacement(proposal)) return retried;
-  }
-  return is_other_alive && has_epoch_ended ? Decision(&other) : replacement;
+  if (const Decision retried = choose_excluded_replacement(proposal, is_other_eligible))
+    return retried;
+  return is_other_eligible && has_epoch_ended ? Decision(&other) : replacement;
 }
 
-// A candidate that failed a moment ago is better than none.
-Reconfigurator::Decision Reconfigurator::choose_excluded_replacement(const Proposal& proposal) {
-  if (proposal.request.excluded_disks().empty()) return tl::unexpected(kNoCandidateRetryDelay);
+// A candidate that failed a moment ago is better than none. They take turns, oldest failure first.
+Reconfigurator::Decision Reconfigurator::choose_excluded_replacement(const Proposal& proposal,
+                                                                     bool is_other_eligible) {
   proto::PartnerRequest request = proposal.request;
-  request.clear_excluded_disks();
-  return choose_replacement(
-      {proposal.volume, proposal.proposer, proposal.other, request, proposal.message});
+  auto& excluded_disks = *request.mutable_excluded_disks();
+  while (!excluded_disks.empty()) {
+    excluded_disks.erase(excluded_disks.begin());
+    if (is_other_eligible && !contains_disk(excluded_disks, proposal.other)) break;
+    const Decision decision = choose_replacement(
+        {proposal.volume, proposal.proposer, proposal.other, request, proposal.message});
+    if (decision) return decision;
+  }
+  return tl::unexpected(kNoCandidateRetryDelay);
 }
 
 Reconfigurator::Decision Reconfigurator::choose_directed_candidate(const Proposal& proposal) {
@@ -238,6 +247,11 @@ Reconfigurator::Decision Reconfigurator::choose_replacement(const Proposal& prop
   if (candidate == nullptr) candidate = choose_slow_disk(proposal);
   if (candidate != nullptr) return candidate;
   context_.volumes_without_candidate.insert(volume.id);
+  // The proposer cannot reopen a link that the peer had opened, unless it learns the address.
+  for (const uint64_t peer : message.unreachable_peers()) {
+    if (context_.state.disks.find(DiskId{peer}) != nullptr)
+      sessions_.add_address(proposer, DiskId{peer});
+  }
   return tl::unexpected(kNoCandidateRetryDelay);
 }
 

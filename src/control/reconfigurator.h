@@ -55,12 +55,14 @@ class Reconfigurator {
   Decision choose_candidate(const Proposal& proposal);
   Decision choose_directed_candidate(const Proposal& proposal);
   Decision choose_replacement(const Proposal& proposal);
-  Decision choose_excluded_replacement(const Proposal& proposal);
+  // With `is_other_eligible`, it retries only those that failed before the other member did.
+  Decision choose_excluded_replacement(const Proposal& proposal, bool is_other_eligible);
   // As a last resort, it accepts a copy wherever that is placed.
   const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
   const Disk* choose_slow_disk(const Proposal& proposal);
   bool must_await_other_member(const Proposal& proposal) const;
-  Duration get_hold_extension(const Proposal& proposal, const IssuedGrant& grant);
+  // Until when the other member's `grant` excludes the proposer.
+  MonotonicTime get_hold_end_time(const Proposal& proposal, const IssuedGrant& grant);
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);
   void issue_grant(const Proposal& proposal, const Disk& candidate);

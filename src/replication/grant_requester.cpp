@@ -1,5 +1,7 @@
 #include "replication/grant_requester.h"
 
+#include <algorithm>
+
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr Duration kRequestRepeatInterval = 1s;
 constexpr Duration kExclusionDuration = 5s;
+// Longer than the interval in which the other member repeats a request that a grant excludes.
+constexpr Duration kMinBackOff = kHeartbeatInterval;
 
 }  // namespace
 
@@ -20,6 +24,7 @@ std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reaso
   if (now < next_attempt_time_) return next_attempt_time_;
   if (attempt_ == 0 || reason != reason_) {
     attempt_ = runtime.generate_random() | 1;
+    attempt_start_time_ = now;
     reason_ = reason;
     sent_session_ = 0;
   }
@@ -35,9 +40,16 @@ std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reaso
   request.set_reason(reason);
   request.set_is_restarted(is_restarted);
   request.set_has_epoch_ended(has_epoch_ended);
-  std::erase_if(exclusion_ends_, [now](const auto& exclusion) { return exclusion.second <= now; });
-  for (const auto& [disk, end] : exclusion_ends_) request.add_excluded_disks(to_integer(disk));
+  erase_expired_failures();
+  for (const Failure& failure : failures_) {
+    if (failure.is_excluded) request.add_excluded_disks(to_integer(failure.link->get_peer()));
+  }
   return std::nullopt;
+}
+
+void GrantRequester::cancel_request() {
+  attempt_ = 0;
+  if (!failures_.empty()) erase_expired_failures();
 }
 
 void GrantRequester::delay_next_attempt(Duration delay) {
@@ -45,21 +57,33 @@ void GrantRequester::delay_next_attempt(Duration delay) {
   next_attempt_time_ = host_.get_runtime().get_time() + delay;
 }
 
-void GrantRequester::record_candidate_failure(DiskId candidate) {
-  exclusion_ends_[candidate] = host_.get_runtime().get_time() + kExclusionDuration;
-  delay_next_attempt(++failure_count_ == 1 ? Duration::zero()
-                                           : add_jitter(host_.get_runtime(), kFailureTimeout));
+void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidate) {
+  std::erase_if(failures_, [&](const Failure& failure) { return failure.link == candidate; });
+  const bool is_excluded = candidate->is_reachable();
+  failures_.push_back(
+      {std::move(candidate), is_excluded, host_.get_runtime().get_time() + kExclusionDuration});
+  if (++failure_count_ == 1) return delay_next_attempt(Duration::zero());
+  const Duration attempt_duration = host_.get_runtime().get_time() - attempt_start_time_;
+  delay_next_attempt(
+      std::max(add_jitter(host_.get_runtime(), kFailureTimeout) - attempt_duration, kMinBackOff));
 }
 
 bool GrantRequester::is_excluded(DiskId candidate) const {
-  const auto found = exclusion_ends_.find(candidate);
-  return found != exclusion_ends_.end() && host_.get_runtime().get_time() < found->second;
+  return std::ranges::any_of(failures_, [&](const Failure& failure) {
+    return failure.is_excluded && failure.link->get_peer() == candidate &&
+           host_.get_runtime().get_time() < failure.expiry;
+  });
 }
 
 void GrantRequester::reset() {
   delay_next_attempt(Duration::zero());
   failure_count_ = 0;
-  exclusion_ends_.clear();
+  failures_.clear();
+}
+
+void GrantRequester::erase_expired_failures() {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  std::erase_if(failures_, [now](const Failure& failure) { return failure.expiry <= now; });
 }
 
 }  // namespace buddy

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "replication/replica_host.h"
 
@@ -17,28 +18,38 @@ class GrantRequester {
   // in the future.
   std::optional<MonotonicTime> request(proto::ProposalReason reason, Epoch known_epoch,
                                        bool is_restarted, bool has_epoch_ended);
-  void cancel_request() { attempt_ = 0; }
+  void cancel_request();
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
   // Cancels the request, and starts no attempt for `delay`.
   void delay_next_attempt(Duration delay);
-  // Avoids the candidate for a while. Repeated failures back off, so that the other member gets its
-  // turn.
-  void record_candidate_failure(DiskId candidate);
+  // Avoids the candidate for a while, or until it is reachable if it failed for that reason.
+  // Repeated failures back off, so that the other member gets its turn.
+  void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
   bool is_excluded(DiskId candidate) const;
   // A new configuration has been committed.
   void reset();
 
  private:
+  struct Failure {
+    // Holding it keeps an unreachable candidate listed as such, and reconnects to it.
+    std::shared_ptr<PeerLink> link;
+    bool is_excluded = false;
+    MonotonicTime expiry;
+  };
+
+  void erase_expired_failures();
+
   ReplicaHost& host_;
   const VolumeId volume_;
   uint64_t attempt_ = 0;
   proto::ProposalReason reason_{};
   uint64_t sent_session_ = 0;
+  MonotonicTime attempt_start_time_{};
   MonotonicTime repeat_time_{};
   MonotonicTime next_attempt_time_{};
   int failure_count_ = 0;
-  std::map<DiskId, MonotonicTime> exclusion_ends_;
+  std::vector<Failure> failures_;  // Oldest first.
 };
 
 }  // namespace buddy

@@ -19,10 +19,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
       is_restarted_(is_restarted),
-      is_last_resort_(grant.is_other_member() &&
-                      link_->get_condition() == proto::CONDITION_HUNG_DISK),
-      requires_healthy_member_(grant.is_other_member() && !is_restarted &&
-                               link_->get_condition() == proto::CONDITION_HEALTHY),
+      requires_healthy_candidate_(!(grant.is_other_member() && is_restarted) &&
+                                  link_->get_condition() == proto::CONDITION_HEALTHY),
       start_time_(host.get_runtime().get_time()),
       deadline_(start_time_ + kPrepareTimeout) {
   Store& store = host_.get_store();
@@ -50,8 +48,8 @@ void Proposal::advance(MonotonicTime lease_end) {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
     const proto::ServerCondition condition = link_->get_condition();
-    const bool is_hung = condition == proto::CONDITION_HUNG_DISK && !is_last_resort_;
-    const bool is_slow = condition == proto::CONDITION_SLOW_DISK && requires_healthy_member_;
+    const bool is_hung = condition == proto::CONDITION_HUNG_DISK;
+    const bool is_slow = condition == proto::CONDITION_SLOW_DISK && requires_healthy_candidate_;
     if (!link_->is_reachable() || is_hung || is_slow || now >= deadline_) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {

@@ -47,10 +47,8 @@ class Proposal {
   const VolumeId volume_;
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
-  // The other member was granted although its disk was already hung, so it is awaited.
-  const bool is_last_resort_;
-  // The other member was granted as healthy, and this proposer may pair with another server.
-  const bool requires_healthy_member_;
+  // The candidate was granted as healthy, and this proposer may pair with another server.
+  const bool requires_healthy_candidate_;
   const MonotonicTime start_time_;
   Step step_ = Step::kPreparing;
   bool has_slow_member_ = false;

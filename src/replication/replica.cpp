@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "replication/wire_codec.h"
+#include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kOptionalProposalTimeout = 1s;
 // How long a member waits for the commit of its durable prepare before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
+constexpr size_t kMaxUnconfirmedEpochCount = 64;
 
 // The controller chooses a slow disk only if there is no other candidate.
 bool accepts_new_roles(proto::ServerCondition condition) {
@@ -85,8 +87,7 @@ void Replica::poll() {
     const std::unique_ptr<ReceivedGrant> received = std::move(waiting_grant_);
     // Recorded even if the grant is now refused for another reason, such as isolation, or else the
     // controller would name the same candidate again.
-    const PeerLink& link = *received->link;
-    if (!link.is_reachable()) requester_.record_candidate_failure(link.get_peer());
+    if (!received->link->is_reachable()) requester_.record_candidate_failure(received->link);
     handle_grant(received->message);
   }
   if (primary_) primary_->poll();
@@ -101,6 +102,10 @@ void Replica::poll() {
   }
   const auto reason = get_proposal_reason(now);
   if (!reason) return requester_.cancel_request();
+  if (now < yield_end_ && has_healthy_partner()) {
+    requester_.cancel_request();
+    return schedule_poll(yield_end_);
+  }
   // A new volume has no data that a rollback could have lost.
   const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
   const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
@@ -147,10 +152,11 @@ void Replica::handle_view(const proto::VolumeView& message) {
   partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
   if (is_new_epoch) {
     requester_.reset();
-    directive_end_ = handover_end_ = {};
+    directive_end_ = handover_end_ = yield_end_ = {};
   }
-  if (is_member() && view_.epoch != Epoch{} && view_.epoch == last_role_epoch_) {
+  if (is_member() && std::ranges::count(unconfirmed_epochs_, view_.epoch) > 0) {
     is_restarted_ = false;
+    unconfirmed_epochs_.clear();
   }
 
   if (proposal_ && proposal_->get_epoch() == view_.epoch && !is_deleted) {
@@ -182,19 +188,19 @@ void Replica::handle_grant(const proto::Grant& grant) {
     return;
   }
   requester_.cancel_request();
-  // The request may have overtaken the hung member's own report. A prepare would only time out.
-  const bool is_partner_hung =
-      has_role() && grant.is_other_member() && link->get_condition() == proto::CONDITION_HUNG_DISK;
-  if (epoch <= get_promise() || is_partner_hung) {
+  // A prepare would only time out, while a working candidate may appear.
+  const bool is_candidate_hung =
+      link->get_condition() == proto::CONDITION_HUNG_DISK && link->is_reachable();
+  if (epoch <= get_promise() || is_candidate_hung) {
     abandon_grant(epoch);
     requester_.delay_next_attempt(kHeartbeatInterval);
   } else if (!link->is_reachable()) {
     abandon_grant(epoch);
-    requester_.record_candidate_failure(link->get_peer());
+    requester_.record_candidate_failure(std::move(link));
   } else {
     end_role();
     waiting_prepare_.reset();
-    last_role_epoch_ = epoch;
+    record_role_epoch(epoch);
     proposal_ = std::make_unique<Proposal>(host_, grant, std::move(link), is_restarted_);
   }
   poll();
@@ -206,7 +212,7 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
     if (proposal_->get_step() != Proposal::Step::kCommitting) return;
     // A disk reports itself as slow too late for a second slow prepare to fit in the stall bound.
     if (proposal_->has_slow_member()) {
-      requester_.record_candidate_failure(proposal_->get_link()->get_peer());
+      requester_.record_candidate_failure(proposal_->get_link());
     }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
@@ -258,7 +264,7 @@ void Replica::handle_message(PeerLink& link, const Leave& leave) {
   if (ends_role) {
     end_role();
     // A healthy partner leaves in order to propose, so it goes first.
-    if (has_healthy_partner()) requester_.delay_next_attempt(kFailureTimeout);
+    if (has_healthy_partner()) yield_end_ = host_.get_runtime().get_time() + kFailureTimeout;
   }
   link.send_urgent(LeaveReply{volume_, leave.epoch});
   handle_message(link, LeaveReply{volume_, leave.epoch});
@@ -286,6 +292,15 @@ Epoch Replica::get_role_epoch() const {
   return has_role() ? last_role_epoch_ : Epoch{};
 }
 
+void Replica::record_role_epoch(Epoch epoch) {
+  last_role_epoch_ = epoch;
+  if (!is_restarted_) return;
+  if (unconfirmed_epochs_.size() == kMaxUnconfirmedEpochCount) {
+    unconfirmed_epochs_.erase(unconfirmed_epochs_.begin());
+  }
+  unconfirmed_epochs_.push_back(epoch);
+}
+
 bool Replica::is_primary_of(const PeerLink& link, Epoch epoch) const {
   return primary_ && last_role_epoch_ == epoch && &primary_->get_link() == &link;
 }
@@ -303,13 +318,14 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
     return is_starter ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
   }
   const bool is_awaiting_commit = buddy_ && last_role_epoch_ > view_.epoch;
+  const bool is_self_healthy = host_.get_condition() == proto::CONDITION_HEALTHY;
   if (is_awaiting_commit && buddy_->get_link().is_reachable() &&
+      !(is_self_healthy && is_slow_or_hung(buddy_->get_link().get_condition())) &&
       now < buddy_->get_prepare_durable_time().value_or(now) + kCommitWaitTimeout) {
     return std::nullopt;
   }
   if (view_.is_partner_lost || !has_reachable_partner()) return proto::REASON_REPLACE_PARTNER;
 
-  const bool is_self_healthy = host_.get_condition() == proto::CONDITION_HEALTHY;
   const bool is_partner_healthy = has_healthy_partner();
   if (!has_role() || is_awaiting_commit) {
     const bool is_partner_usable =
@@ -337,7 +353,6 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
 
 void Replica::advance_proposal() {
   proposal_->advance(get_partner_lease_end());
-  const DiskId candidate = proposal_->get_link()->get_peer();
   switch (proposal_->get_step()) {
     case Proposal::Step::kAwaitingLeaseEnd:
       return schedule_poll(get_partner_lease_end());
@@ -347,9 +362,9 @@ void Replica::advance_proposal() {
       return;
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
-                volume_, last_role_epoch_, candidate);
-      end_role();
-      return requester_.record_candidate_failure(candidate);
+                volume_, last_role_epoch_, proposal_->get_link()->get_peer());
+      requester_.record_candidate_failure(proposal_->get_link());
+      return end_role();
     case Proposal::Step::kCandidateHasLongerLog:
       end_role();
       return requester_.delay_next_attempt(kFailureTimeout);
@@ -389,6 +404,7 @@ void Replica::try_accept_prepare() {
       prepare.start_sequence + received->tail.size() < last_sequence) {
     refuse(PrepareOutcome::kLongerLog);
     end_role();
+    yield_end_ = {};
     return requester_.delay_next_attempt(Duration::zero());
   }
   if (last_sequence < prepare.keep_through) {
@@ -409,7 +425,7 @@ void Replica::try_accept_prepare() {
                                  prepare.start_sequence,
                                  {prepare.attach_generation, prepare.attached_client},
                                  std::move(received->tail)});
-  last_role_epoch_ = prepare.epoch;
+  record_role_epoch(prepare.epoch);
   buddy_ = std::make_unique<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replication/buddy_log.h"
 #include "replication/grant_requester.h"
@@ -71,6 +72,7 @@ class Replica {
 
   Epoch get_promise() const;
   Epoch get_role_epoch() const;
+  void record_role_epoch(Epoch epoch);
   bool is_primary_of(const PeerLink& link, Epoch epoch) const;
   bool is_buddy_of(const PeerLink& link, Epoch epoch) const;
 
@@ -100,6 +102,9 @@ class Replica {
   // Until this process has been in a committed configuration, its disk may have been rolled back
   // without a trace.
   bool is_restarted_ = true;
+  // While is_restarted_: the latest epochs that this process has promised. It may learn of a commit
+  // only after further promises.
+  std::vector<Epoch> unconfirmed_epochs_;
   Epoch last_role_epoch_{};
   // The end of every lease that this server granted as a buddy of this volume.
   MonotonicTime granted_lease_end_;
@@ -107,6 +112,8 @@ class Replica {
   Epoch partner_left_epoch_{};
   MonotonicTime directive_end_{};
   MonotonicTime handover_end_{};
+  // Until then the other member proposes first, as long as it is healthy.
+  MonotonicTime yield_end_{};
 };
 
 }  // namespace buddy

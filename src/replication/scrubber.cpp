@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/wire_codec.h"
+#include "rpc/server_condition.h"
 
 namespace buddy {
 namespace {
@@ -34,9 +35,7 @@ void Scrubber::start_pass() {
 
 void Scrubber::scan_next_chunk() {
   if (remaining_volumes_.empty()) start_pass();
-  if (rate_limit_ == 0 || remaining_volumes_.empty() ||
-      host_.get_condition() == proto::CONDITION_SLOW_DISK ||
-      host_.get_condition() == proto::CONDITION_HUNG_DISK) {
+  if (rate_limit_ == 0 || remaining_volumes_.empty() || is_slow_or_hung(host_.get_condition())) {
     return timer_->start(kIdleInterval);
   }
   const VolumeId volume = remaining_volumes_.back();

@@ -77,18 +77,18 @@ void LinkTable::detect_failures() {
   const MonotonicTime now = context_.runtime.get_time();
   const Duration pause = now > next_detection_time_ ? now - next_detection_time_ : 0s;
   MonotonicTime earliest_suspicion = MonotonicTime::max();
-  MonotonicTime latest_suspicion = MonotonicTime::min();
   for (const auto& [peer, link] : links_) {
     if (pause > kPauseThreshold && link->is_reachable()) link->discount_pause(pause);
     link->update_reachability();
-    latest_suspicion = std::max(latest_suspicion, link->get_suspicion_time());
+    if (link->get_session() != 0)
+      latest_suspicion_ = std::max(latest_suspicion_, link->get_suspicion_time());
     if (link->is_reachable()) {
       earliest_suspicion = std::min(earliest_suspicion, link->get_suspicion_time());
     }
   }
   // Links that break together time out up to a heartbeat interval apart.
-  const bool are_all_silent = links_.size() > 2 && latest_suspicion < now + kHeartbeatInterval;
-  isolation_end_ = are_all_silent ? latest_suspicion + kSelfDoubtDuration : MonotonicTime::min();
+  const bool are_all_silent = links_.size() > 2 && latest_suspicion_ < now + kHeartbeatInterval;
+  isolation_end_ = are_all_silent ? latest_suspicion_ + kSelfDoubtDuration : MonotonicTime::min();
 
   next_detection_time_ = std::min(earliest_suspicion, now + kHeartbeatInterval);
   if (earliest_suspicion == next_detection_time_) {

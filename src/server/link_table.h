@@ -38,6 +38,9 @@ class LinkTable {
   std::vector<std::shared_ptr<Link>> partners_;
   std::unique_ptr<Timer> detection_timer_;
   MonotonicTime next_detection_time_;
+  // Of links with a session only, so that a failed connection attempt does not extend the
+  // isolation.
+  MonotonicTime latest_suspicion_ = MonotonicTime::min();
   MonotonicTime isolation_end_ = MonotonicTime::min();
 };
 

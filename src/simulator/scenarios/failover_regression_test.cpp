@@ -210,6 +210,46 @@ TEST_F(RegressionTest, MemberThatHangsDuringItsPrepareIsAbandoned) {
   EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, 1s));
 }
 
+// Seed 102029194.
+TEST_F(RegressionTest, BuddyThatBecomesCompleteReplacesHungIncompletePrimary) {
+  start_cluster();
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 0, kPrefilledBlocks));
+  const SimulatedServer& incomplete = get_buddy();
+  cluster->crash_server(*old_primary);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return is_member(*old_buddy); }));
+  ASSERT_EQ(&get_primary(), &incomplete);
+  // The fill's data has left the primary's disk when that hangs.
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillResult, 30s));
+  set_disk_conditions(incomplete, {.is_hung = true});
+  isolate_from_controllers(*old_buddy);
+  cluster->run_for(3s);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_FALSE(is_member(incomplete));
+}
+
+// Seed 102033357.
+TEST_F(RegressionTest, CandidateThatIsReachableAgainIsPreferredToSlowDisk) {
+  start_cluster();
+  std::vector<const SimulatedServer*> spares = list_spare_servers();
+  set_disk_conditions(*spares[0], {.minimum_latency = 1400ms, .maximum_latency = 1400ms});
+  cluster->run_for(4s);
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  partition_processes(*old_primary, *spares[1]);
+  // The candidate fails and returns before the next request reaches a controller.
+  cluster->run_for(100ms);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+  cluster->run_for(700ms);
+  get_network().heal_partitions();
+  cluster->run_for(1s);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.start();
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  EXPECT_EQ(&get_buddy(), spares[1]);
+}
+
 TEST_F(RegressionTest, HungDiskTakesNoGrant) {
   start_cluster_with_hung_primary();
   cluster->crash_server(*old_buddy);
@@ -228,6 +268,71 @@ TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
   cluster->run_for(1s);
   get_network().heal_partitions();
   EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
+}
+
+// Seed 101126823.
+TEST_F(RegressionTest, FailedCandidateIsRetriedBeforeMemberThatRefusedLater) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  set_disk_conditions(*old_buddy, {.is_full = true});
+  // The only spare server misses its prepare, and the full member then refuses to renew the pair.
+  bool has_prepared = false;
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+    partition_processes(*old_primary, *cluster->find_server(candidate));
+    has_prepared = true;
+  });
+  for (int count = 0; count < 64 && !has_prepared; ++count) {
+    get_client().submit_request(volume, VolumeHistory::Kind::kWrite, 0, 64 * kSectorsPerBlock);
+    cluster->run_for(50ms);
+  }
+  ASSERT_TRUE(has_prepared);
+  cluster->run_for(900ms);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 2500ms));
+}
+
+// Seed 101093014.
+TEST_F(RegressionTest, PeerThatOpenedTheLinkIsCandidateAfterItsRestart) {
+  ClusterOptions options = make_options(900, /*server_count=*/3);
+  options.zone_count = 2;
+  start_cluster(options);
+  // The spare server shares a zone with one member, so neither is told the other's address.
+  SimulatedServer& lone = cluster->get_servers()[1];
+  ASSERT_TRUE(is_member(lone));
+  SimulatedServer& member = &lone == old_primary ? *old_buddy : *old_primary;
+  const VolumeId own_volume = volume;
+  do {
+    volume = cluster->create_volume(kGiB);
+  } while (is_member(member));
+  SimulatedServer& spare = &lone == &get_primary() ? get_buddy() : get_primary();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  // The member accepts a prepare of the other volume, which keeps its link to the spare needed.
+  cluster->add_step_trigger(ProtocolStep::kPrepareReply, 0s, [&](auto&, auto&) { spare.kill(); });
+  isolate_from_controllers(member);
+  cluster->crash_server(lone);
+  cluster->run_for(3s);
+  spare.start();
+  get_network().heal_partitions();
+  volume = own_volume;
+  EXPECT_LT(measure_write(3), 3s);
+}
+
+// Seed 101078533.
+TEST_F(RegressionTest, RestartedMemberThatLearnsOfItsCommitLateReplacesItsPartner) {
+  start_cluster();
+  restart_buddy_with_slow_disk(1ms);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  const Epoch epoch = get_epoch();
+  isolate_from_controllers(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
+  ASSERT_EQ(&get_buddy(), old_buddy);
+  // It accepts one more prepare, which never commits.
+  cluster->run_for(1s);
+  old_primary->kill();
+  old_primary->start();
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepareReply));
+  cluster->crash_server(*old_primary);
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 
 TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {

@@ -46,6 +46,37 @@ TEST_F(LatentFaultTest, SlowSpareDisksAreNoCandidates) {
       2s);
 }
 
+// Seed 101086656.
+TEST_F(LatentFaultTest, CandidateThatBecomesSlowDuringItsPrepareIsAbandoned) {
+  start_cluster();
+  const std::vector<const SimulatedServer*> spares = list_spare_servers();
+  // The first spare is granted while it is only lagging, because the second is paused.
+  set_disk_conditions(*spares[0], {.minimum_latency = 1400ms, .maximum_latency = 1400ms});
+  spares[1]->get_host().pause();
+  cluster->run_for(600ms);
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  spares[1]->get_host().resume();
+  EXPECT_LT(measure_write(3), 1400ms);
+  EXPECT_EQ(&get_buddy(), spares[1]);
+  EXPECT_EQ(find_copy(*spares[0]), nullptr);
+}
+
+// Seed 101024263.
+TEST_F(LatentFaultTest, HealthyMemberDoesNotWaitForHungProposer) {
+  start_cluster();
+  set_disk_conditions(*old_buddy, {.is_hung = true});
+  submit_write(3);
+  const Duration start_time = cluster->get_world().get_time();
+  // The buddy gets a grant for the handover before it counts as hung.
+  cluster->run_for(1ms);
+  partition_processes(get_client(), *old_primary);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare, 1400ms));
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 1800ms);
+}
+
 // Seed 95100092.
 TEST_F(LatentFaultTest, RecoveredDiskReplacesSlowMember) {
   start_cluster_with_recently_slow_spare();

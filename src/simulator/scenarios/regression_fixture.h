@@ -7,6 +7,14 @@ namespace buddy {
 // Bugs that random schedules found. journal/simulator.md explains each.
 class RegressionTest : public ScenarioTest {
  protected:
+  std::vector<const SimulatedServer*> list_spare_servers() {
+    std::vector<const SimulatedServer*> spares;
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      if (!is_member(server)) spares.push_back(&server);
+    }
+    return spares;
+  }
+
   // The only spare server is old_buddy, which was replaced because its disk hung.
   void start_cluster_with_recently_slow_spare() {
     start_cluster(make_options(900, /*server_count=*/3));
