@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/peer_messages.h"
 #include "simulator/checkers/violation.h"
 
 namespace buddy {
@@ -10,8 +11,6 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // A link or a disk that is slower than this counts as faulty.
 constexpr Duration kMaxHealthyLatency = 20ms;
-// A configuration that commits this soon after a start may be the previous process's.
-constexpr Duration kLateCommitDelay = 2s;
 
 bool is_healthy(const SimulatedNetwork::Link& link) {
   const LinkConditions& conditions = link.conditions;
@@ -29,16 +28,24 @@ bool is_healthy(const DiskConditions& conditions) {
 StallChecker::StallChecker(Deployment& deployment)
     : deployment_(deployment), poll_event_(deployment.get_world(), nullptr, [this] { poll(); }) {
   deployment.add_state_observer([this] { record_configurations(); });
+  deployment.get_frame_monitor().add_observer(
+      [this](const ObservedFrame& frame) { record_promise(frame); });
   poll_event_.start(kPollInterval);
 }
 
 void StallChecker::record_configurations() {
   for (const auto& [id, volume] : deployment_.get_state().volumes) {
-    Configuration& configuration = configurations_[id];
-    if (configuration.epoch == volume.epoch) continue;
+    if (std::exchange(epochs_[id], volume.epoch) == volume.epoch) continue;
     ++deployment_.get_observations().counters["control.configuration"];
-    configuration = {volume.epoch, deployment_.get_world().get_time()};
   }
+}
+
+void StallChecker::record_promise(const ObservedFrame& frame) {
+  const auto prepare = frame.decode_header<Prepare>();
+  const auto reply = frame.decode_header<PrepareReply>();
+  if (!prepare && !(reply && reply->outcome == PrepareOutcome::kAccepted)) return;
+  promise_times_[{frame.stream.source.get_index(), prepare ? prepare->epoch : reply->epoch}] =
+      deployment_.get_world().get_time();
 }
 
 void StallChecker::poll() {
@@ -108,8 +115,10 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
   const ClusterState& state = deployment_.get_state();
   const DiskId partner = volume.get_other_member(member);
   if (is_candidate(partner)) return true;
+  // The commit can follow a restart by any time, so only the promise tells which process made it.
+  const auto promise = promise_times_.find({server.get_host().get_index(), volume.epoch});
   const bool is_restarted =
-      server.get_start_time() + kLateCommitDelay > configurations_[volume.id].commit_time;
+      promise == promise_times_.end() || promise->second <= server.get_start_time();
   if (is_restarted && !state.disks.find(partner)->is_lost) return false;
   return std::ranges::any_of(state.disks, [&](const auto& entry) {
     return entry.second.server->mode == proto::MODE_ACTIVE && is_candidate(entry.first);

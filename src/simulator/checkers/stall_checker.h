@@ -10,7 +10,8 @@ namespace buddy {
 // Checks that no request waits longer than the stall bound while the bound's conditions hold and no
 // further fault begins. The conditions are derived from the simulated network and the control log:
 // the client reaches a complete member; both reach the control plane; and that member reaches a
-// healthy server, which must be its partner if it has restarted since the latest configuration.
+// healthy server, which must be its partner if it has restarted since it promised the current
+// epoch.
 class StallChecker {
  public:
   static constexpr Duration kStallBound = 5s;
@@ -23,12 +24,9 @@ class StallChecker {
  private:
   // A client's host index, a volume and a member.
   using Path = std::tuple<size_t, VolumeId, DiskId>;
-  struct Configuration {
-    Epoch epoch{};
-    Duration commit_time{};
-  };
 
   void record_configurations();
+  void record_promise(const ObservedFrame& frame);
   void poll();
   Result<> check_stall(const SimulatedClient& client, const Volume& volume,
                        Duration conditions_start_time);
@@ -40,7 +38,9 @@ class StallChecker {
 
   Deployment& deployment_;
   EventQueue::Event poll_event_;
-  std::map<VolumeId, Configuration> configurations_;
+  std::map<VolumeId, Epoch> epochs_;
+  // When a server, by host index, last sent or accepted the prepare of an epoch.
+  std::map<std::pair<size_t, Epoch>, Duration> promise_times_;
   std::map<Path, Duration> conditions_start_times_;
   Duration longest_stall_{};
 };
