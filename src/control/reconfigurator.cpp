@@ -26,6 +26,7 @@ constexpr Duration kDirectiveInterval = 1s;
 constexpr Duration kDirectiveLifetime = 5s;
 // With this many retained copies, one of them is chosen even in the proposer's zone.
 constexpr size_t kMaxRetainedCount = 3;
+constexpr int kAlternativeCount = 16;
 
 bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const Disk& disk) {
   return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
@@ -114,7 +115,7 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
 
   const IssuedGrant* grant = context_.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &sender && grant->attempt == request.attempt()) {
-    return send_grant(*volume, *grant);
+    return send_grant(*volume, *grant, request);
   }
   const Proposal proposal{*volume, sender, context_.get_disk(volume->get_other_member(sender.id)),
                           request, message};
@@ -366,10 +367,11 @@ void Reconfigurator::issue_grant(const Proposal& proposal, const Disk& candidate
   context_.counts.set_grant_count(context_.counts.grant_count() + 1);
   log_event(LogLevel::kDebug, "epoch_granted", "volume={} epoch={} proposer={} candidate={}",
             proposal.volume.id, grant.epoch, grant.proposer->server->name, candidate.server->name);
-  send_grant(proposal.volume, grant);
+  send_grant(proposal.volume, grant, proposal.request);
 }
 
-void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) {
+void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant,
+                                const proto::PartnerRequest& request) {
   const DiskId candidate = grant.candidate->id;
   sessions_.add_address(*grant.proposer, candidate);
   proto::Grant& message = *sessions_.get_outbox(*grant.proposer).add_grants();
@@ -379,6 +381,19 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) 
   message.set_candidate(to_integer(candidate));
   message.set_is_other_member(volume.is_member(candidate));
   if (const Copy* copy = volume.find_copy(candidate)) message.set_keep_through(copy->keep_through);
+  if (request.had_unreachable_candidate()) add_alternatives(*grant.proposer, message);
+}
+
+// They depend only on the proposer, which bounds the links that all its volumes open.
+void Reconfigurator::add_alternatives(const Disk& proposer, proto::Grant& grant) {
+  const std::vector<const Disk*>& disks = context_.state.disks_by_index;
+  for (size_t offset = 1; offset < disks.size() && grant.alternatives_size() < kAlternativeCount;
+       ++offset) {
+    const Disk& disk = *disks[(proposer.index + offset) % disks.size()];
+    if (disk.server == proposer.server || !placement_.is_usable(disk)) continue;
+    sessions_.add_address(proposer, disk.id);
+    grant.add_alternatives(to_integer(disk.id));
+  }
 }
 
 void Reconfigurator::send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt,

@@ -66,7 +66,9 @@ class Reconfigurator {
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);
   void issue_grant(const Proposal& proposal, const Disk& candidate);
-  void send_grant(const Volume& volume, const IssuedGrant& grant);
+  void send_grant(const Volume& volume, const IssuedGrant& grant,
+                  const proto::PartnerRequest& request);
+  void add_alternatives(const Disk& proposer, proto::Grant& grant);
   void send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt, Duration retry_delay);
   void transmit_directive(VolumeId volume, const Directive& directive);
   void repeat_directives();

@@ -42,7 +42,11 @@ std::optional<MonotonicTime> GrantRequester::request(proto::ProposalReason reaso
   request.set_has_epoch_ended(has_epoch_ended);
   erase_expired_failures();
   for (const Failure& failure : failures_) {
-    if (failure.is_excluded) request.add_excluded_disks(to_integer(failure.link->get_peer()));
+    if (failure.is_excluded) {
+      request.add_excluded_disks(to_integer(failure.link->get_peer()));
+    } else {
+      request.set_had_unreachable_candidate(true);
+    }
   }
   return std::nullopt;
 }
@@ -75,15 +79,24 @@ bool GrantRequester::is_excluded(DiskId candidate) const {
   });
 }
 
+void GrantRequester::connect_to_alternatives(const proto::Grant& grant) {
+  if (grant.alternatives().empty() || failures_.empty()) return;
+  alternatives_.clear();
+  for (const uint64_t disk : grant.alternatives())
+    alternatives_.push_back(host_.get_link(DiskId{disk}));
+}
+
 void GrantRequester::reset() {
   delay_next_attempt(Duration::zero());
   failure_count_ = 0;
   failures_.clear();
+  alternatives_.clear();
 }
 
 void GrantRequester::erase_expired_failures() {
   const MonotonicTime now = host_.get_runtime().get_time();
   std::erase_if(failures_, [now](const Failure& failure) { return failure.expiry <= now; });
+  if (failures_.empty()) alternatives_.clear();
 }
 
 }  // namespace buddy

@@ -27,6 +27,8 @@ class GrantRequester {
   // Repeated failures back off, so that the other member gets its turn.
   void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
   bool is_excluded(DiskId candidate) const;
+  // Keeps a link to each alternative of `grant` until the failures have expired.
+  void connect_to_alternatives(const proto::Grant& grant);
   // A new configuration has been committed.
   void reset();
 
@@ -50,6 +52,7 @@ class GrantRequester {
   MonotonicTime next_attempt_time_{};
   int failure_count_ = 0;
   std::vector<Failure> failures_;  // Oldest first.
+  std::vector<std::shared_ptr<PeerLink>> alternatives_;
 };
 
 }  // namespace buddy

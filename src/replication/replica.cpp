@@ -181,6 +181,7 @@ void Replica::handle_grant(const proto::Grant& grant) {
     requester_.cancel_request();
     return abandon_grant(epoch);
   }
+  requester_.connect_to_alternatives(grant);
   std::shared_ptr<PeerLink> link = host_.get_link(DiskId{grant.candidate()});
   // The pair keeps serving while the connection opens.
   if (link->is_connecting()) {

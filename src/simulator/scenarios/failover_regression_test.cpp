@@ -167,13 +167,15 @@ TEST_F(RegressionTest, PeerWhoseUnneededLinkDiedIsStillCandidate) {
   EXPECT_LT(measure_write(3), 2s);
 }
 
-// Seed 30136155. The primary reaches only the spare server. Unless that is one of its partners, it
-// hears no peer.
-TEST_F(RegressionTest, ProposerThatHearsNoPeerTriesEachUnreachableServerOnce) {
-  ClusterOptions options = make_options(900, /*server_count=*/6);
+// Seeds 30136155 and 102037400. The primary reaches only the spare server. Unless that is one of
+// its partners, it hears no peer.
+TEST_F(RegressionTest, ProposerFindsTheOnlyReachableServerInThreeAttempts) {
+  ClusterOptions options = make_options();
   options.zone_count = 1;
   options.settings.set_partner_count(2);
-  for (options.loop_count = 1; options.loop_count <= 3; ++options.loop_count) {
+  for (const auto& [server_count, loop_count] : {std::pair(6, 1), {6, 2}, {6, 3}, {14, 1}}) {
+    options.server_count = server_count;
+    options.loop_count = loop_count;
     for (size_t spare_index = 0; spare_index < options.server_count; ++spare_index) {
       SCOPED_TRACE(fmt::format("{} loops, spare {}", options.loop_count, spare_index));
       start_cluster(options);
@@ -184,7 +186,7 @@ TEST_F(RegressionTest, ProposerThatHearsNoPeerTriesEachUnreachableServerOnce) {
       for (const SimulatedServer& server : cluster->get_servers()) {
         if (&server != &spare && &server != old_primary) partition_processes(*old_primary, server);
       }
-      EXPECT_LT(measure_write(3), StallChecker::kStallBound);
+      EXPECT_LT(measure_write(3), 4s);
     }
   }
 }
