@@ -228,7 +228,8 @@ With these rules and the two of the previous section, 6,000 normal schedules fro
 the change ran 10,000 held schedules each, with 2, 0 and 0 failures. No lower failure rate has been shown,
 and no rule has run at full scale.
 
-Open and not analysed: held seeds 94701761, 94705385 and 95100092 exceed 5 s, and also do at 66eaa15.
+Held seeds 94701761, 94705385 and 95100092 still exceeded 5 s. `stall-tail.md` has their analysis, and the
+general rules that replaced several of those above.
 
 ## Placement by a new leader
 
@@ -238,8 +239,8 @@ third did. Neither then had space for the full copy of a volume whose buddy was 
 leader now defers creations while a disk is unreachable. That also ends the refusal "needs 2 servers"
 right after a takeover.
 
-A cluster whose other servers really are full still waits for space, as documented. A schedule can still
-reach that state, because its limit of 6 volumes does not count pending creations. The workload is unchanged.
+A cluster whose other servers really are full still waits for space, as documented. See
+`simulated-capacity.md` for how schedules treat that.
 
 ## A shared disk
 
