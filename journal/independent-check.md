@@ -47,6 +47,9 @@ The exact windows found two violations of the budget, which payload counters had
 | Server clocks 4% fast | 103.4% and 103.7%, in 2 of 2 runs | The pacer counts in its own seconds, and the allocator had no margin for that. |
 | True clocks, flows below 160 KiB/s, fills in both directions | 100.1-100.4%, in 3 of 6 runs | A one-block frame of 4,208 bytes takes 4,472 on the link (6.3% more; 4.6% allowed), and 188 on the reverse link (4.2%; 2.5% allowed). |
 
+With the margin for the clock alone, both conditions together still reached 100.02%. Since each frame
+also pays for its packets in both directions, ten runs of both faults have peaked at 90.8-98.3%.
+
 Each new check was shown to fail on real processes, with one temporary change each:
 
 | change | fault | verdict that failed |
