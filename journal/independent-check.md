@@ -71,3 +71,16 @@ The rule that dates a closed connection from the worker's previous request was r
 author. It admits only a session that ended inside an exempt fault and was noticed later. Timeouts are
 still dated from their own start, and no read or write is exempted, so it is as strict as before for
 everything that the product controls.
+
+## Review of the replaced budget and error verdicts
+
+The verdicts of `fc4e56c` were compared with those of `af76618` apart from their author, on 30,000
+random pairs of records. `errors` was weaker in two ways, both now fixed and tested:
+
+- Any other client's attach excused fencing, even an unforced one outside every fault (216 pairs).
+  Fencing again also needs an exempt fault or a competing recorder.
+- The allowance for scheduling delay had no limit (1,191 pairs). The limit of 6 s is back.
+
+Now no pair passes `errors` or `stall bound` that failed before, and a stored run of 306,734 requests
+still passes `errors`. `budget` is as strict for the promise, and fails if the capture drops a packet.
+It newly accepts two full bursts 10.01 s apart, which keep the promise; the old windows exceeded 10 s.

@@ -4,8 +4,8 @@
 --faults is a JSON list of {"start": UNIX_SECONDS, "end": UNIX_SECONDS, "description": TEXT}. A
 fault that puts volumes outside the conditions of the stall bound names them in "exempt", or has
 "exempt": "all". Its "errors" are those that it may cause there: ["timeout"] by default, and also
-"closed" if it stops a gateway. With "record": FILE_NAME it exempts only that recorder. No fault
-exempts a wrong read or a second writer.
+"closed" if it stops a gateway. With "record": FILE_NAME it exempts only that recorder. Only an
+exempt or competing recorder may be fenced. No fault exempts a wrong read or a second writer.
 """
 
 import argparse
@@ -26,6 +26,8 @@ STALL_BOUND_SECONDS = 5
 IO_TIMEOUT_SECONDS = 5
 # The library checks its deadlines at this interval.
 TIMEOUT_TOLERANCE_SECONDS = 0.1
+# Applies whatever the recorder's scheduling delay, which the library itself can cause.
+MAX_NATIVE_REPLY_SECONDS = 6
 MAX_PRINTED_VIOLATIONS = 8
 
 Verdict = collections.namedtuple("Verdict", "summary violations")
@@ -198,8 +200,11 @@ def is_error_expected(history, faults, request, previous_start, success_start):
     """
     error = request["error"]
     is_native = request["header"]["is_native"]
-    fencing_error = "fenced" if is_native else "closed"
-    if error == fencing_error and has_other_client_attached(history, request, success_start):
+    exempt_faults = get_exempt_faults(faults, request)
+    may_be_fenced = request["header"]["is_competing"] or any(
+        overlaps(fault, previous_start, request["end"]) for fault in exempt_faults)
+    if (error == ("fenced" if is_native else "closed") and may_be_fenced
+            and has_other_client_attached(history, request, success_start)):
         return True
     if error != ("timeout" if is_native else "closed"):
         return False
@@ -208,11 +213,13 @@ def is_error_expected(history, faults, request, previous_start, success_start):
         return False
     start = request["start"] if is_native else previous_start
     return any(error in fault.get("errors", ["timeout"]) and overlaps(fault, start, request["end"])
-               for fault in get_exempt_faults(faults, request))
+               for fault in exempt_faults)
 
 
 def is_reply_late(history, entry):
     """Allows for the scheduling delay that the recorder's own samples show at the deadline."""
+    if entry["end"] - entry["start"] > MAX_NATIVE_REPLY_SECONDS:
+        return True
     deadline = entry["start"] + IO_TIMEOUT_SECONDS + TIMEOUT_TOLERANCE_SECONDS
     return entry["end"] > deadline and entry["end"] > deadline + max(
         (sample["end"] - sample["start"] - SAMPLE_SECONDS for sample in history.samples

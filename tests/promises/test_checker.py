@@ -119,6 +119,9 @@ ERROR_CASES = {
     "early timeout": (True, [make_write(3, 7.8, 8, error="timeout")], OUTAGE, ["errors"]),
     "late timeout": (True, [LATE_TIMEOUT], OUTAGE, ["errors"]),
     "late timeout of a delayed recorder": (True, [LATE_TIMEOUT, DELAYED_SAMPLE], OUTAGE, []),
+    "timeout after 6 s of a delayed recorder": (
+        True, [make_write(3, 9.1, 8, error="timeout"), DELAYED_SAMPLE | {"end": 9.2}], OUTAGE,
+        ["errors"]),
     "late success": (True, [make_read(3, 8.3, 7)], OUTAGE, ["errors"]),
     "late attach": (True, [LATE_TIMEOUT | {"kind": "attach", "session": 0}], OUTAGE, ["errors"]),
     "timeout that the fault cannot cause": (True, [TIMEOUT], OUTAGE | {"errors": []}, ["errors"]),
@@ -140,14 +143,17 @@ def test_error_gets_expected_verdict(write_record, is_native, entries, fault, ex
 
 
 @pytest.mark.parametrize("is_native, error", [(True, "fenced"), (False, "closed")])
-@pytest.mark.parametrize("other_start, expected", [(0.5, ["errors"]), (3, []), (7, ["errors"])])
-def test_fencing_needs_an_attach_since_the_last_success(write_record, is_native, error,
-                                                        other_start, expected):
+@pytest.mark.parametrize("other_start, fault_start, is_competing, expected", [
+    (3, 2, False, []), (0.5, 2, False, ["errors"]), (7, 2, False, ["errors"]),
+    (3, 10, False, ["errors"]), (3, 10, True, []), (7, 10, True, ["errors"])])
+def test_fencing_needs_an_exemption_and_an_attach_since_the_last_success(
+        write_record, is_native, error, other_start, fault_start, is_competing, expected):
     paths = [write_record([make_write(1, 2, 7), make_write(5, 6, 8, error=error)],
-                          is_native=is_native),
+                          is_native=is_native, is_competing=is_competing),
              write_record([make_read(other_start, other_start + 1, 7)]),
              write_record([make_read(20, 21, 7)], mode="read-all")]
-    assert list_broken_promises(paths) == expected
+    faults = [make_fault(fault_start, fault_start + 2, errors=[])]
+    assert list_broken_promises(paths, faults) == expected
 
 
 def make_packet(time, length, source="a", target="c", direction="out"):
