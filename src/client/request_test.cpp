@@ -128,6 +128,26 @@ TEST_F(ClientRequestTest, LimitsBytesInFlightFurtherWhileServerIsContended) {
   EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
 }
 
+TEST_F(ClientRequestTest, LimitsOnlyWritesInFlightWhileServerIsCongested) {
+  const auto submit_write = [&](uint64_t index) {
+    volume->write(index, Buffer::allocate_zeroed(1), {});
+  };
+  for (size_t window_size = kMaxRequestsInFlight; window_size > 1; window_size /= 2) {
+    submit_write(window_size);
+    take_request(primary).reply({.is_congested = 1});
+    deliver_messages();
+  }
+  for (uint64_t index = 0; index < 8; ++index) submit_write(index);
+  volume->read(100, 1, {});
+  EXPECT_THAT(list_received_ranges(),
+              ElementsAre(FieldsAre(Operation::kWrite, 0, 1), FieldsAre(Operation::kRead, 100, 1)));
+
+  take_request(primary).reply();
+  EXPECT_THAT(list_received_ranges(),
+              ElementsAre(FieldsAre(Operation::kRead, 100, 1), FieldsAre(Operation::kWrite, 1, 1),
+                          FieldsAre(Operation::kWrite, 2, 1)));
+}
+
 TEST_F(ClientRequestTest, EnforcesOperationLimit) {
   route.set_max_operations_per_second(100);
   EXPECT_NEAR(count_writes(512), 210, 2);

@@ -110,7 +110,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (!route_) return;
   const auto part = std::ranges::find(parts_, reply.request_id, &RequestPart::request_id);
   const bool is_handover_reply = part == parts_.end();
-  if (!is_handover_reply) part->request_id = 0;
+  if (!is_handover_reply) finish_attempt(*part);
 
   const bool is_primary = reply.status == ReplyStatus::kWrongEpoch ||
                           (is_handover_reply && reply.status == ReplyStatus::kOk);
@@ -121,6 +121,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   }
   if (is_handover_reply) return;
   max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
+  if (part->operation == Operation::kWrite) write_window_.adjust_size(reply.is_congested != 0);
 
   if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
@@ -135,6 +136,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
 void VolumeSession::handle_link_change(ServerLink& link) {
   if (!route_ || &link != route_->get_primary()) return;
   if (link.is_ready()) return send_unsent_parts();
+  write_window_.handle_channel_loss();
   abandon_all_attempts();
 }
 
@@ -163,6 +165,7 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
 }
 
 void VolumeSession::start_ready_parts() {
+  if (is_write_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + kMaxRequestBytes <= max_bytes_in_flight_ && !is_throttled()) {
     RequestPart& part = parts_.emplace_back(queue_.take_ready_part());
@@ -190,6 +193,10 @@ void VolumeSession::send_part(RequestPart& part) {
   if (!route_) return;
   ServerLink* primary = route_->get_primary();
   if (primary == nullptr || !primary->is_ready()) return;
+  if (part.operation == Operation::kWrite && !write_window_.try_start_attempt()) {
+    is_write_deferred_ = true;
+    return;
+  }
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
   const bool is_forced = part.operation == Operation::kAttach && is_forced_;
@@ -206,6 +213,7 @@ void VolumeSession::send_part(RequestPart& part) {
 }
 
 void VolumeSession::send_unsent_parts() {
+  is_write_deferred_ = false;
   for (RequestPart& part : parts_) {
     if (part.request_id == 0) send_part(part);
   }
@@ -274,10 +282,16 @@ void VolumeSession::schedule_retry() {
   retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
 }
 
+void VolumeSession::finish_attempt(RequestPart& part) {
+  part.request_id = 0;
+  if (part.operation == Operation::kWrite) write_window_.finish_attempt();
+}
+
 void VolumeSession::abandon_attempt(RequestPart& part) {
   if (part.request_id == 0 || !route_) return;
   ++context_.counters.abandoned_attempt_count;
-  route_->get_primary()->cancel_request(std::exchange(part.request_id, 0));
+  route_->get_primary()->cancel_request(part.request_id);
+  finish_attempt(part);
   connection_number_ = context_.allocate_number();
   if (part.operation == Operation::kAttach) is_possibly_attached_ = true;
 }

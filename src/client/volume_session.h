@@ -16,6 +16,7 @@
 #include "client/rate_limiter.h"
 #include "client/request_queue.h"
 #include "client/volume_route.h"
+#include "client/write_window.h"
 
 namespace buddy {
 
@@ -67,6 +68,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
 
+  void finish_attempt(RequestPart& part);
   void abandon_attempt(RequestPart& part);
   void abandon_all_attempts();
   void finish_request(RequestList::iterator request);
@@ -94,10 +96,12 @@ class VolumeSession final : public ServerLink::User,
   bool is_detaching_ = false;
 
   RequestQueue queue_;
-  // The parts in flight: sent, or waiting for the link or for retry_timer_.
+  // The parts in flight: sent, or waiting for the link, write_window_ or retry_timer_.
   std::vector<RequestPart> parts_;
   uint64_t bytes_in_flight_ = 0;
   uint64_t max_bytes_in_flight_ = kMaxBytesInFlight;
+  WriteWindow write_window_;
+  bool is_write_deferred_ = false;  // A part waits for write_window_.
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
 

@@ -102,7 +102,9 @@ struct ClientReply {
   Epoch epoch{};
   uint64_t attach_generation = 0;
   // 1 if another volume is active on the server's disk. It affects only the client's flow control.
-  uint64_t is_contended = 0;
+  uint32_t is_contended = 0;
+  // 1 if the network delays the server's heartbeats to the volume's other member. See WriteWindow.
+  uint32_t is_congested = 0;
 };
 
 struct StatusRun {

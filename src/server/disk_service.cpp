@@ -121,6 +121,11 @@ void DiskService::send_reply(const PendingRequest& request, ClientReply reply, B
   reply.request_id = request.header.request_id;
   const MonotonicTime now = runtime_.get_time();
   reply.is_contended = replicas_.get_contention().is_contended(request.header.volume, now) ? 1 : 0;
+  const auto replica = replicas_.get_replicas().find(request.header.volume);
+  if (replica != replicas_.get_replicas().end()) {
+    const DiskId partner = replica->second.get_view().get_partner(store_.get_disk_id());
+    reply.is_congested = links_.is_congested(partner) ? 1 : 0;
+  }
   statistics_.record_reply(request, reply.status, now);
   clients_.send_reply(request.session, reply, std::move(payload));
 }

@@ -40,6 +40,8 @@ class Link final : public PeerLink,
   bool check_lease() override;
   MonotonicTime get_granted_lease_end() const override { return granted_lease_end_; }
 
+  // The latest round trip was so long that the peer becomes unreachable if it stays so.
+  bool is_congested() const { return is_echo_late_; }
   // When the peer becomes unreachable if it stays silent.
   MonotonicTime get_suspicion_time() const;
   // Neither side has needed the link for a while.

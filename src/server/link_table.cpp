@@ -68,6 +68,11 @@ std::vector<DiskId> LinkTable::list_unreachable_peers() const {
   return peers;
 }
 
+bool LinkTable::is_congested(DiskId peer) const {
+  const auto found = links_.find(peer);
+  return found != links_.end() && found->second->is_congested();
+}
+
 bool LinkTable::is_isolated() const {
   return isolation_end_ != MonotonicTime::min() && context_.runtime.get_time() < isolation_end_;
 }

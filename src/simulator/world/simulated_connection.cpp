@@ -175,9 +175,11 @@ void SimulatedConnection::push_segment(End& end, size_t size_bytes) {
   const LinkConditions& conditions = end.link.conditions;
   Duration arrival_time = queue_.get_time();
   if (conditions.bytes_per_second != 0) {
-    arrival_time = std::max(arrival_time, end.link.busy_until) +
+    Duration& busy_until =
+        conditions.is_queue_shared ? network_.shared_queue_busy_until_ : end.link.busy_until;
+    arrival_time = std::max(arrival_time, busy_until) +
                    Duration(size_bytes * 1'000'000'000 / conditions.bytes_per_second);
-    end.link.busy_until = arrival_time;
+    busy_until = arrival_time;
   }
   arrival_time += generate_delay(end);
   end.segments.push_back({arrival_time, size_bytes});

@@ -18,6 +18,8 @@ struct LinkConditions {
   Duration minimum_delay = 50us;
   Duration maximum_delay = 200us;
   uint64_t bytes_per_second = 0;  // 0 means unlimited.
+  // All links with this flag pass through one queue, like hosts behind one uplink.
+  bool is_queue_shared = false;
   // Of each segment. A lost segment delays its connection by one retransmission timeout.
   double loss_probability = 0;
   // That a segment reaches the receiver in two calls, cut at a random byte.
@@ -89,6 +91,7 @@ class SimulatedNetwork {
 
   EventQueue& queue_;
   LinkConditions default_conditions_;
+  Duration shared_queue_busy_until_{};
   Duration max_retransmission_timeout_ = 400ms;
   StreamObserver send_observer_;
   StreamObserver link_observer_;

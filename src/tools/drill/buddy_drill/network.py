@@ -51,8 +51,8 @@ def format_link_commands(interface: str, neighbour: str) -> list[str]:
     ]
 
 
-def format_shaping_command(interface: str, rate: str) -> str:
-    return f"qdisc add dev {interface} root tbf rate {rate} burst 256k latency 100ms"
+def format_shaping_command(interface: str, rate: str, queue_delay: str) -> str:
+    return f"qdisc add dev {interface} root tbf rate {rate} burst 256k latency {queue_delay}"
 
 
 def create_router() -> None:
@@ -96,17 +96,21 @@ def create_hosts(hosts: list[str]) -> None:
 def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
     if links.server:
         for host in server_hosts:
-            run_batch([*get_launcher(host), "tc"], [format_shaping_command("eth0", links.server)])
+            command = format_shaping_command("eth0", links.server, links.queue_delay)
+            run_batch([*get_launcher(host), "tc"], [command])
         run_batch(
             ["tc"],
-            [format_shaping_command(get_interface(host), links.server) for host in server_hosts],
+            [
+                format_shaping_command(get_interface(host), links.server, links.queue_delay)
+                for host in server_hosts
+            ],
         )
     if links.zone:
         for index, prefix in enumerate(sorted({get_prefix(host, 2) for host in server_hosts})):
-            shape_zone_link(index + 1, f"{prefix}/16", links.zone)
+            shape_zone_link(index + 1, f"{prefix}/16", links)
 
 
-def shape_zone_link(number: int, subnet: str, rate: str) -> None:
+def shape_zone_link(number: int, subnet: str, links: LinksTable) -> None:
     """Routes what enters the zone through a shaped veth pair whose ends are both in the router."""
     ingress, egress = f"zone{number}-in", f"zone{number}-out"
     next_hop = f"10.255.255.{number}"
@@ -123,7 +127,7 @@ def shape_zone_link(number: int, subnet: str, rate: str) -> None:
             f"rule add priority 2 to {subnet} lookup {number}",
         ],
     )
-    run_batch(["tc"], [format_shaping_command(ingress, rate)])
+    run_batch(["tc"], [format_shaping_command(ingress, links.zone, links.queue_delay)])
 
 
 class Partition:

@@ -68,6 +68,8 @@ class LinksTable:
 
     server: str = ""
     zone: str = ""
+    # The longest wait in a shaped link's queue, beyond which packets are dropped.
+    queue_delay: str = "100ms"
 
 
 @dataclass(frozen=True)

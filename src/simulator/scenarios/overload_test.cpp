@@ -1,0 +1,96 @@
+// Load above the capacity of the network or the disks. See journal/overload.md.
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+class OverloadTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kQueueDepth = 128;
+
+  void start_volumes(size_t volume_count, uint64_t seed = 1) {
+    ClusterOptions options = make_options();
+    options.seed = seed;
+    options.io_timeout = 30min;
+    start_cluster(options);
+    cluster->set_sample_probabilities(0, 0);
+    volumes = {volume};
+    while (volumes.size() < volume_count) {
+      ASSERT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
+    }
+    cluster->run_for(2s);
+  }
+
+  // Applies to the links among the client and the servers.
+  void set_data_link_conditions(const LinkConditions& conditions) {
+    cluster->record_fault("link_conditions", "data");
+    std::vector<const SimulatedHost*> hosts = {&get_client().get_host()};
+    for (const SimulatedServer& server : cluster->get_servers())
+      hosts.push_back(&server.get_host());
+    for (const SimulatedHost* source : hosts) {
+      for (const SimulatedHost* destination : hosts) {
+        get_network().get_link(*source, *destination).conditions = conditions;
+      }
+    }
+  }
+
+  // Submits kQueueDepth one-block writes to each volume.
+  void submit_burst() {
+    for (uint64_t block = 0; block < kQueueDepth; ++block) {
+      for (const VolumeId id : volumes) {
+        ++unfinished_count;
+        get_client().submit_request(id, VolumeHistory::Kind::kWrite, block * kSectorsPerBlock,
+                                    kSectorsPerBlock, [this](const Result<>& result) {
+                                      EXPECT_TRUE(result);
+                                      --unfinished_count;
+                                    });
+      }
+    }
+  }
+
+  [[nodiscard]] bool wait_for_writes(Duration timeout) {
+    return cluster->run_until([this] { return unfinished_count == 0; }, timeout);
+  }
+
+  std::vector<VolumeId> volumes;
+  size_t unfinished_count = 0;
+};
+
+TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
+  constexpr size_t kVolumeCount = 16;
+  constexpr uint64_t kBytesPerSecond = 512 * kKiB;
+  // Each block crosses the shared queue twice.
+  constexpr Duration kTransferTime =
+      1s * (2 * kVolumeCount * kQueueDepth * kBlockBytes) / kBytesPerSecond;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    start_volumes(kVolumeCount, seed);
+    set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});
+    submit_burst();
+    ASSERT_TRUE(wait_for_writes(3 * kTransferTime)) << "unfinished_count=" << unfinished_count;
+  }
+}
+
+TEST_F(OverloadTest, SlowDisksDoNotLimitWritesInFlight) {
+  start_volumes(1);
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    set_disk_conditions(server, {.minimum_latency = 500ms, .maximum_latency = 500ms});
+  }
+  for (int round = 0; round < 5; ++round) {
+    submit_burst();
+    ASSERT_TRUE(wait_for_writes(2s));
+  }
+}
+
+TEST_F(OverloadTest, LongRoundTripDoesNotLimitWritesInFlight) {
+  start_volumes(1);
+  set_data_link_conditions({.minimum_delay = 125ms, .maximum_delay = 125ms});
+  for (int round = 0; round < 10; ++round) {
+    submit_burst();
+    ASSERT_TRUE(wait_for_writes(1s));
+  }
+}
+
+}  // namespace
+}  // namespace buddy
