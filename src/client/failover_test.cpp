@@ -58,6 +58,23 @@ TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   EXPECT_LE(attempt_count, 55);
 }
 
+TEST_F(ClientFailoverTest, ProbesWithoutDataWhileCongestedServerRefuses) {
+  first_attempt.reply({.status = ReplyStatus::kUnavailable, .is_congested = 1});
+  const ReceivedRequest refused_probe = take_request(primary);
+  EXPECT_EQ(refused_probe.operation, Operation::kBlockStatus);
+  refused_probe.reply({.status = ReplyStatus::kNotPrimary, .is_congested = 1});
+  const ReceivedRequest served_probe = take_request(primary, 20ms);
+  EXPECT_EQ(served_probe.operation, Operation::kBlockStatus);
+  served_probe.reply({.is_congested = 1});
+
+  const ReceivedRequest retry = take_request(primary);
+  EXPECT_EQ(retry.operation, Operation::kWrite);
+  EXPECT_TRUE(write.is_pending());
+  retry.reply();
+  deliver_messages();
+  EXPECT_TRUE(write.has_succeeded());
+}
+
 TEST_F(ClientFailoverTest, RefreshesRouteWhileRefused) {
   primary.on_request = [](const ReceivedRequest& request) {
     request.reply({.status = ReplyStatus::kNotPrimary});

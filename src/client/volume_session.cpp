@@ -81,7 +81,7 @@ void VolumeSession::apply_route(const proto::Route& route) {
   const bool is_new_epoch = Epoch{route.epoch()} > route_->get_epoch();
   if (is_new_epoch) abandon_all_attempts();
   route_->update(Epoch{route.epoch()}, DiskId{route.primary()}, DiskId{route.buddy()});
-  if (is_new_epoch) send_unsent_parts();
+  if (is_new_epoch) resend_in_new_epoch();
   start_ready_parts();
 }
 
@@ -117,11 +117,14 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (is_primary && reply.epoch > route_->get_epoch()) {
     abandon_all_attempts();
     route_->follow_primary(reply.epoch, link.get_disk());
-    return send_unsent_parts();
+    return resend_in_new_epoch();
   }
   if (is_handover_reply) return;
   max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
-  if (part->operation == Operation::kWrite) write_window_.adjust_size(reply.is_congested != 0);
+  const bool is_refusal = reply.status != ReplyStatus::kOk && !is_final(reply.status);
+  if (part->operation == Operation::kWrite) {
+    write_window_.handle_reply(reply.is_congested != 0, is_refusal);
+  }
 
   if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
@@ -200,16 +203,21 @@ void VolumeSession::send_part(RequestPart& part) {
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
   const bool is_forced = part.operation == Operation::kAttach && is_forced_;
-  primary->send_request({.request_id = part.request_id,
-                         .volume = volume_,
-                         .epoch = route_->get_epoch(),
-                         .attach_generation = generation_,
-                         .connection_number = connection_number_,
-                         .offset_bytes = part.offset_bytes,
-                         .length_bytes = part.length_bytes,
-                         .operation = part.operation,
-                         .flags = is_forced ? kForceFlag : 0},
-                        part.get_payload(), *this);
+  ClientRequest header{.request_id = part.request_id,
+                       .volume = volume_,
+                       .epoch = route_->get_epoch(),
+                       .attach_generation = generation_,
+                       .connection_number = connection_number_,
+                       .offset_bytes = part.offset_bytes,
+                       .length_bytes = part.length_bytes,
+                       .operation = part.operation,
+                       .flags = is_forced ? kForceFlag : 0};
+  if (part.is_probe) {
+    header.operation = Operation::kBlockStatus;
+    header.offset_bytes -= header.offset_bytes % kBlockBytes;
+    header.length_bytes = kBlockBytes;
+  }
+  primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
 }
 
 void VolumeSession::send_unsent_parts() {
@@ -219,9 +227,15 @@ void VolumeSession::send_unsent_parts() {
   }
 }
 
+void VolumeSession::resend_in_new_epoch() {
+  for (RequestPart& part : parts_) part.is_probe = false;
+  send_unsent_parts();
+}
+
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
+  if (std::exchange(part->is_probe, false)) return send_part(*part);
   if (part->operation == Operation::kDetach && !is_attached_ &&
       std::exchange(is_possibly_attached_, false)) {
     // An unanswered attach may have advanced the generation. The server ignores a detach by a
@@ -264,6 +278,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
     return send_part(part);
   }
+  part.is_probe = part.operation == Operation::kWrite;
   schedule_retry();
 }
 

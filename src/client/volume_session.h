@@ -62,6 +62,7 @@ class VolumeSession final : public ServerLink::User,
   bool is_throttled();
   void send_part(RequestPart& part);
   void send_unsent_parts();
+  void resend_in_new_epoch();
 
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);

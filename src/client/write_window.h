@@ -8,8 +8,8 @@
 namespace buddy {
 
 // Congestion control for the writes of one volume. A network queue that delays heartbeats beyond
-// the lease stops all service, and resends would then keep that queue full. See
-// journal/overload.md.
+// the lease stops all service, and resends would then keep that queue full. Latency is not the
+// signal, because a slow disk needs a full window. See journal/overload.md.
 class WriteWindow {
  public:
   // Returns false if the window is full.
@@ -20,13 +20,15 @@ class WriteWindow {
   }
   void finish_attempt() { --attempt_count_; }
 
-  // Call for each reply to a write. Latency is no signal, since a slow disk needs a full window.
-  void adjust_size(bool is_congested) {
-    max_attempt_count_ = std::clamp<size_t>(
-        is_congested ? max_attempt_count_ / 2 : max_attempt_count_ + 1, 1, kMaxRequestsInFlight);
+  void handle_reply(bool is_congested, bool is_refusal) {
+    if (is_congested) {
+      max_attempt_count_ = std::max<size_t>(max_attempt_count_ / 2, 1);
+    } else if (!is_refusal) {
+      max_attempt_count_ = std::min(max_attempt_count_ + 1, kMaxRequestsInFlight);
+    }
   }
 
-  // A long queue also silences channels, and then no reply arrives.
+  // A long queue also silences the channel, and then no reply arrives.
   void handle_channel_loss() {
     if (attempt_count_ > 0) max_attempt_count_ = 1;
   }
