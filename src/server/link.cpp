@@ -191,7 +191,9 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
     const MonotonicTime sent_time = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now);
     lease_end_ = sent_time + kLeaseDuration;
     is_echo_late_ = now > sent_time + kMaxRoundTrip;
-    if (!is_echo_late_) {
+    if (is_echo_late_) {
+      last_congestion_time_ = now;
+    } else {
       echo_deadline_ = now + kSlowLinkTimeout;
       has_recovered = !std::exchange(is_reachable_, true);
     }

@@ -42,6 +42,7 @@ class Link final : public PeerLink,
 
   // The latest round trip was so long that the peer becomes unreachable if it stays so.
   bool is_congested() const { return is_echo_late_; }
+  MonotonicTime get_last_congestion_time() const { return last_congestion_time_; }
   // When the peer becomes unreachable if it stays silent.
   MonotonicTime get_suspicion_time() const;
   // Neither side has needed the link for a while.
@@ -86,6 +87,7 @@ class Link final : public PeerLink,
   MonotonicTime lease_end_ = MonotonicTime::min();
   bool is_lease_awaited_ = false;
   bool is_echo_late_ = false;
+  MonotonicTime last_congestion_time_ = MonotonicTime::min();
   // When the peer becomes unreachable if every echo until then is late.
   MonotonicTime echo_deadline_{};
   MonotonicTime granted_lease_end_ = MonotonicTime::min();

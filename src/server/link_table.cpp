@@ -74,7 +74,8 @@ bool LinkTable::is_congested(DiskId peer) const {
 }
 
 bool LinkTable::is_isolated() const {
-  return isolation_end_ != MonotonicTime::min() && context_.runtime.get_time() < isolation_end_;
+  return is_every_link_congested_ ||
+         (isolation_end_ != MonotonicTime::min() && context_.runtime.get_time() < isolation_end_);
 }
 
 // Runs at every maintain(), and in between exactly when a link's timeout ends.
@@ -82,11 +83,18 @@ void LinkTable::detect_failures() {
   const MonotonicTime now = context_.runtime.get_time();
   const Duration pause = now > next_detection_time_ ? now - next_detection_time_ : 0s;
   MonotonicTime earliest_suspicion = MonotonicTime::max();
+  size_t timely_count = 0;
+  size_t congested_count = 0;
   for (const auto& [peer, link] : links_) {
     if (pause > kPauseThreshold && link->is_reachable()) link->discount_pause(pause);
     link->update_reachability();
     if (link->get_session() != 0)
       latest_suspicion_ = std::max(latest_suspicion_, link->get_suspicion_time());
+    if (link->get_last_congestion_time() > now - kSelfDoubtDuration) {
+      ++congested_count;
+    } else if (link->is_reachable() && link->get_session() != 0) {
+      ++timely_count;
+    }
     if (link->is_reachable()) {
       earliest_suspicion = std::min(earliest_suspicion, link->get_suspicion_time());
     }
@@ -94,6 +102,8 @@ void LinkTable::detect_failures() {
   // Links that break together time out up to a heartbeat interval apart.
   const bool are_all_silent = links_.size() > 2 && latest_suspicion_ < now + kHeartbeatInterval;
   isolation_end_ = are_all_silent ? latest_suspicion_ + kSelfDoubtDuration : MonotonicTime::min();
+  // No other partner would be faster, and the prepares would lengthen the network's queues.
+  is_every_link_congested_ = congested_count > 2 && timely_count == 0;
 
   next_detection_time_ = std::min(earliest_suspicion, now + kHeartbeatInterval);
   if (earliest_suspicion == next_detection_time_) {

@@ -27,7 +27,7 @@ class LinkTable {
   std::vector<DiskId> list_unreachable_peers() const;
   bool is_congested(DiskId peer) const;
   size_t get_link_count() const { return links_.size(); }
-  // True for a limited time after several links have all become silent.
+  // True for a limited time after several links have all become silent or congested.
   bool is_isolated() const;
 
  private:
@@ -43,6 +43,7 @@ class LinkTable {
   // isolation.
   MonotonicTime latest_suspicion_ = MonotonicTime::min();
   MonotonicTime isolation_end_ = MonotonicTime::min();
+  bool is_every_link_congested_ = false;
 };
 
 }  // namespace buddy
