@@ -49,8 +49,8 @@ struct RequestPart {
   // Of the unanswered attempt. request_id is 0 if there is none.
   uint64_t request_id = 0;
   uint64_t connection_number = 0;
-  // A refused write sends no data until a status request for its first block has succeeded, or the
-  // epoch has changed. Resends could otherwise saturate the network.
+  // After congestion, a refused write sends no data until a status request for its first block has
+  // succeeded or the epoch has changed.
   bool is_probe = false;
 
   // The data bytes that travel in either direction.

@@ -233,9 +233,9 @@ void VolumeSession::resend_in_new_epoch() {
 }
 
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+  if (std::exchange(part->is_probe, false)) return send_part(*part);
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
-  if (std::exchange(part->is_probe, false)) return send_part(*part);
   if (part->operation == Operation::kDetach && !is_attached_ &&
       std::exchange(is_possibly_attached_, false)) {
     // An unanswered attach may have advanced the generation. The server ignores a detach by a
@@ -278,7 +278,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
     return send_part(part);
   }
-  part.is_probe = part.operation == Operation::kWrite;
+  part.is_probe = part.operation == Operation::kWrite && write_window_.is_reduced();
   schedule_retry();
 }
 

@@ -19,6 +19,7 @@ class WriteWindow {
     return true;
   }
   void finish_attempt() { --attempt_count_; }
+  bool is_reduced() const { return max_attempt_count_ < kMaxRequestsInFlight; }
 
   void handle_reply(bool is_congested, bool is_refusal) {
     if (is_congested) {
