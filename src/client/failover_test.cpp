@@ -58,7 +58,7 @@ TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   EXPECT_LE(attempt_count, 55);
 }
 
-TEST_F(ClientFailoverTest, ProbesWithoutDataWhileCongestedServerRefuses) {
+TEST_F(ClientFailoverTest, ProbesWithoutDataAfterCongestion) {
   first_attempt.reply({.status = ReplyStatus::kUnavailable, .is_congested = 1});
   const ReceivedRequest refused_probe = take_request(primary);
   EXPECT_EQ(refused_probe.operation, Operation::kBlockStatus);

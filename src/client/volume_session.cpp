@@ -121,8 +121,8 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   }
   if (is_handover_reply) return;
   max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
-  const bool is_refusal = reply.status != ReplyStatus::kOk && !is_final(reply.status);
   if (part->operation == Operation::kWrite) {
+    const bool is_refusal = reply.status != ReplyStatus::kOk && !is_final(reply.status);
     write_window_.handle_reply(reply.is_congested != 0, is_refusal);
   }
 

@@ -9,8 +9,8 @@ class OverloadTest : public ScenarioTest {
  protected:
   static constexpr uint64_t kQueueDepth = 128;
 
-  void start_volumes(size_t volume_count, uint64_t seed = 1) {
-    ClusterOptions options = make_options();
+  void start_volumes(size_t volume_count, uint64_t seed = 1, uint32_t server_count = 4) {
+    ClusterOptions options = make_options(900, server_count);
     options.seed = seed;
     options.io_timeout = 30min;
     start_cluster(options);
@@ -68,8 +68,20 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
     start_volumes(kVolumeCount, seed);
     set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});
     submit_burst();
-    ASSERT_TRUE(wait_for_writes(3 * kTransferTime)) << "unfinished_count=" << unfinished_count;
+    ASSERT_TRUE(wait_for_writes(2 * kTransferTime)) << "unfinished_count=" << unfinished_count;
   }
+}
+
+TEST_F(OverloadTest, CongestionOfEveryLinkCausesNoReconfiguration) {
+  start_volumes(16, /*seed=*/1, /*server_count=*/6);
+  const uint64_t initial_count = get_counter("control.configuration");
+  for (int round = 0; round < 5; ++round) {
+    set_data_link_conditions({.minimum_delay = 220ms, .maximum_delay = 250ms});
+    cluster->run_for(3s);
+    set_data_link_conditions({});
+    cluster->run_for(1s);
+  }
+  EXPECT_EQ(get_counter("control.configuration"), initial_count);
 }
 
 TEST_F(OverloadTest, SlowDisksDoNotLimitWritesInFlight) {
