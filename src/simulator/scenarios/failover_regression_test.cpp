@@ -16,20 +16,20 @@ TEST_F(RegressionTest, RetainedCopyOnDrainingServerIsCandidateOfLastResort) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
-TEST_F(RegressionTest, RecentlySlowDiskIsCandidateOfLastResort) {
-  start_cluster_with_recently_slow_spare();
+TEST_F(RegressionTest, SlowDiskIsCandidateOfLastResort) {
+  start_cluster_with_slow_spare();
   cluster->crash_server(get_buddy());
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
-TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddy) {
-  start_cluster_with_recently_slow_spare();
+TEST_F(RegressionTest, SlowDiskReplacesHungBuddy) {
+  start_cluster_with_slow_spare();
   set_disk_conditions(get_buddy(), {.is_hung = true});
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
-TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddyThatIsStopping) {
-  start_cluster_with_recently_slow_spare();
+TEST_F(RegressionTest, SlowDiskReplacesHungBuddyThatIsStopping) {
+  start_cluster_with_slow_spare();
   cluster->run_for(500ms);
   set_disk_conditions(get_buddy(), {.is_hung = true});
   get_buddy().shut_down();
@@ -37,14 +37,10 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesHungBuddyThatIsStopping) {
 }
 
 // Seed 93036227.
-TEST_F(RegressionTest, RecentlySlowDiskReplacesStoppingPrimary) {
-  ClusterOptions options = make_options(/*wait_seconds=*/1, /*server_count=*/3);
+TEST_F(RegressionTest, SlowDiskReplacesStoppingPrimary) {
+  ClusterOptions options = make_options(/*wait_seconds=*/1);
   options.settings.set_server_bytes_per_second(kPrefilledBytes);
-  start_cluster(options);
-  set_disk_conditions(*old_buddy, {.is_hung = true});
-  ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  set_disk_conditions(*old_buddy, {});
-  // The new buddy becomes complete while old_buddy is still reported as slow.
+  start_cluster_with_slow_spare(options);
   ASSERT_TRUE(wait_until_synchronized(6s));
   partition_processes(get_client(), *old_primary);
   old_primary->shut_down();
@@ -52,13 +48,13 @@ TEST_F(RegressionTest, RecentlySlowDiskReplacesStoppingPrimary) {
 }
 
 // Seed 93010415.
-TEST_F(RegressionTest, RecentlySlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
+TEST_F(RegressionTest, RecoveredPrimaryReplacesSlowBuddyThatBlocksWrites) {
   start_cluster(make_options(900, /*server_count=*/3));
   for (SimulatedServer& server : cluster->get_servers()) {
     if (!is_member(server)) cluster->isolate_process(server);
   }
   cluster->run_for(2s);
-  // Without a candidate the pair stays, and both disks are then reported as slow for 10 s.
+  // Without a candidate the pair stays while both disks hang.
   set_disk_conditions(*old_primary, {.is_hung = true});
   set_disk_conditions(*old_buddy, {.is_hung = true});
   submit_write(3);
@@ -77,8 +73,8 @@ TEST_F(RegressionTest, RecentlySlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
   EXPECT_FALSE(is_member(slow_buddy));
 }
 
-TEST_F(RegressionTest, RecentlySlowDiskReplacesFullBuddy) {
-  start_cluster_with_recently_slow_spare();
+TEST_F(RegressionTest, SlowDiskReplacesFullBuddy) {
+  start_cluster_with_slow_spare();
   const SimulatedServer& full = get_buddy();
   set_disk_conditions(full, {.is_full = true});
   const Duration start_time = cluster->get_world().get_time();
@@ -114,6 +110,53 @@ TEST_F(RegressionTest, HungCandidateIsAbandonedTogetherWithItsOtherLoop) {
     });
     cluster->crash_server(*old_buddy);
     EXPECT_LT(measure_write(3), 2700ms);
+  }
+}
+
+TEST_F(RegressionTest, OtherLoopsOfUnreachableServerAreNotTried) {
+  ClusterOptions options = make_options();
+  options.zone_count = 1;
+  options.loop_count = 6;
+  options.settings.set_partner_count(2);
+  for (const size_t unreachable_index : {0, 1}) {
+    start_cluster(options);
+    const std::vector<const SimulatedServer*> spares = list_spare_servers();
+    // Only the penalty for a failing server outweighs that for a draining one.
+    ASSERT_TRUE(set_mode(*spares[1 - unreachable_index], proto::MODE_DRAINING));
+    cluster->run_for(1s);
+    partition_processes(*old_primary, *spares[unreachable_index]);
+    cluster->crash_server(*old_buddy);
+    EXPECT_LT(measure_write(3), 2s);
+  }
+}
+
+TEST_F(RegressionTest, CandidateWhoseConnectionTimesOutDuringIsolationIsNotRetried) {
+  ClusterOptions options = make_options(900, /*server_count=*/6);
+  options.zone_count = 1;
+  options.settings.set_partner_count(2);
+  for (const size_t reachable_index : {0, 1}) {
+    start_cluster(options);
+    const ClusterState& state = cluster->get_state();
+    const std::vector<DiskId> partners =
+        build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+    // The candidates are two servers to which the primary has no link.
+    std::vector<const SimulatedServer*> candidates;
+    for (const SimulatedServer* spare : list_spare_servers()) {
+      const bool is_partner = std::ranges::any_of(
+          partners, [&](DiskId disk) { return &cluster->get_server(disk) == spare; });
+      if (!is_partner && candidates.size() < 2) {
+        candidates.push_back(spare);
+      } else {
+        ASSERT_TRUE(set_mode(*spare, proto::MODE_DRAINING));
+      }
+    }
+    ASSERT_EQ(candidates.size(), 2U);
+    cluster->crash_server(*old_buddy);
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+    for (const SimulatedServer* spare : list_spare_servers()) {
+      if (spare != candidates[reachable_index]) partition_processes(*old_primary, *spare);
+    }
+    EXPECT_LT(measure_write(3), 2400ms);
   }
 }
 
@@ -186,19 +229,19 @@ TEST_F(RegressionTest, ProposerFindsTheOnlyReachableServerInThreeAttempts) {
       for (const SimulatedServer& server : cluster->get_servers()) {
         if (&server != &spare && &server != old_primary) partition_processes(*old_primary, server);
       }
-      EXPECT_LT(measure_write(3), 4s);
+      EXPECT_LT(measure_write(3), 3500ms);
     }
   }
 }
 
 // Seed 30285519. The controller hears of the hung disk later than the primary does.
 TEST_F(RegressionTest, HungMemberIsNotPreparedWhileItsReportIsDelayed) {
-  start_cluster_with_recently_slow_spare();
+  start_cluster_with_slow_spare();
   const SimulatedServer& hung = get_buddy();
   get_network().get_link(hung.get_host(), cluster->find_leader()->get_host()).conditions = {
       .minimum_delay = 15ms, .maximum_delay = 15ms};
   set_disk_conditions(hung, {.is_hung = true});
-  EXPECT_LT(measure_write(4), 2700ms);
+  EXPECT_LT(measure_write(4), 2300ms);
 }
 
 TEST_F(RegressionTest, MemberThatHangsDuringItsPrepareIsAbandoned) {
@@ -227,8 +270,12 @@ TEST_F(RegressionTest, BuddyThatBecomesCompleteReplacesHungIncompletePrimary) {
   set_disk_conditions(incomplete, {.is_hung = true});
   isolate_from_controllers(*old_buddy);
   cluster->run_for(3s);
+  // No replacement is reachable until the buddy has learned that it is complete.
   get_network().heal_partitions();
-  EXPECT_TRUE(cluster->write_blocks(volume, 3));
+  for (const SimulatedServer* spare : list_spare_servers()) partition_processes(*old_buddy, *spare);
+  cluster->run_for(1500ms);
+  get_network().heal_partitions();
+  EXPECT_LT(measure_write(3), 3s);
   EXPECT_FALSE(is_member(incomplete));
 }
 
@@ -260,7 +307,27 @@ TEST_F(RegressionTest, HungDiskTakesNoGrant) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
-TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
+TEST_F(RegressionTest, HungDiskOfStoppingServerTakesNoGrant) {
+  start_cluster_with_hung_primary();
+  old_primary->shut_down();
+  // The restart ends the epoch, so a stopping member with a working disk would ask to renew it.
+  old_buddy->kill();
+  old_buddy->start();
+  EXPECT_FALSE(cluster->run_until_step(ProtocolStep::kGrant, 3s));
+}
+
+TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItHung) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  const SimulatedServer& spare = *list_spare_servers().front();
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  set_disk_conditions(spare, {.is_hung = true});
+  cluster->run_for(2s);
+  set_disk_conditions(spare, {});
+  EXPECT_LT(measure_write(3), 1s);
+}
+
+TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItWasUnreachable) {
   start_cluster(make_options(900, /*server_count=*/3));
   cluster->crash_server(*old_buddy);
   submit_write(3);
@@ -275,20 +342,23 @@ TEST_F(RegressionTest, OnlyCandidateIsRetriedSoonAfterItFailed) {
 // Seed 101126823.
 TEST_F(RegressionTest, FailedCandidateIsRetriedBeforeMemberThatRefusedLater) {
   start_cluster(make_options(900, /*server_count=*/3));
+  // The only spare server hangs in its prepare. The full member then refuses to renew the pair,
+  // and cannot renew it itself, because it has restarted with a shorter log.
+  const SimulatedServer& spare = *list_spare_servers().front();
+  set_disk_conditions(spare, {.is_hung = true});
+  cluster->run_for(1s);
   set_disk_conditions(*old_buddy, {.is_full = true});
-  // The only spare server misses its prepare, and the full member then refuses to renew the pair.
   bool has_prepared = false;
-  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
-    partition_processes(*old_primary, *cluster->find_server(candidate));
-    has_prepared = true;
-  });
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, auto&) { has_prepared = true; });
   for (int count = 0; count < 64 && !has_prepared; ++count) {
     get_client().submit_request(volume, VolumeHistory::Kind::kWrite, 0, 64 * kSectorsPerBlock);
     cluster->run_for(50ms);
   }
   ASSERT_TRUE(has_prepared);
-  cluster->run_for(900ms);
-  get_network().heal_partitions();
+  old_buddy->kill();
+  old_buddy->start();
+  cluster->run_for(2s);
+  set_disk_conditions(spare, {});
   EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 2500ms));
 }
 
@@ -315,7 +385,7 @@ TEST_F(RegressionTest, PeerThatOpenedTheLinkIsCandidateAfterItsRestart) {
   spare.start();
   get_network().heal_partitions();
   volume = own_volume;
-  EXPECT_LT(measure_write(3), 3s);
+  EXPECT_LT(measure_write(3), 1500ms);
 }
 
 // Seed 101078533.
@@ -337,7 +407,16 @@ TEST_F(RegressionTest, RestartedMemberThatLearnsOfItsCommitLateReplacesItsPartne
   EXPECT_TRUE(cluster->write_blocks(volume, 3));
 }
 
-TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
+TEST_F(RegressionTest, RestartedMemberWhosePromiseDidNotCommitKeepsItsPartner) {
+  start_cluster();
+  restart_buddy_with_slow_disk(1ms);
+  cluster->crash_server(*old_primary);
+  // The next leader repeats the view of the epoch that the previous process had promised.
+  cluster->find_leader()->kill();
+  EXPECT_FALSE(cluster->run_until([&] { return !is_member(*old_primary); }, 10s));
+}
+
+TEST_F(RegressionTest, SlowPrimaryReplacesHungBuddy) {
   start_cluster();
   for (const SimulatedServer* server : {old_primary, old_buddy})
     set_disk_conditions(*server, {.is_hung = true});
@@ -345,16 +424,16 @@ TEST_F(RegressionTest, RecentlySlowPrimaryReplacesHungBuddy) {
   isolate_from_controllers(*old_buddy);
   submit_write(3);
   cluster->run_for(2s);
-  set_disk_conditions(*old_primary, {});
+  set_disk_conditions(*old_primary, kSlowDisk);
   cluster->run_for(300ms);
   get_network().heal_partitions();
   EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }, 3s));
 }
 
 // Seed 30333348.
-TEST_F(RegressionTest, RecentlySlowPrimaryReplacesFullBuddy) {
+TEST_F(RegressionTest, SlowPrimaryReplacesFullBuddy) {
   start_cluster_with_hung_primary();
-  set_disk_conditions(*old_primary, {});
+  set_disk_conditions(*old_primary, kSlowDisk);
   set_disk_conditions(*old_buddy, {.is_full = true});
   const Duration start_time = cluster->get_world().get_time();
   for (int count = 0; count < 64 && is_member(*old_buddy); ++count) {
@@ -376,7 +455,8 @@ TEST_F(RegressionTest, PairWithSlowMemberIsRenewedAfterItsReplacementFails) {
   set_disk_conditions(*old_primary, {.is_hung = true});
   for (const SimulatedServer* server : {old_primary, old_buddy}) isolate_from_controllers(*server);
   cluster->run_for(2s);
-  for (const SimulatedServer* server : {old_primary, old_buddy}) set_disk_conditions(*server, {});
+  for (const SimulatedServer* server : {old_primary, old_buddy})
+    set_disk_conditions(*server, kSlowDisk);
   cluster->run_for(2s);
   get_network().heal_partitions();
   EXPECT_LT(measure_write(4), 3s);
@@ -390,7 +470,7 @@ TEST_F(RegressionTest, MemberWithSlowPrepareIsReplacedAfterLeaderChangeVoidsTheG
     restart_buddy_with_slow_disk(latency);
     cluster->add_step_trigger(ProtocolStep::kPrepare, 0s,
                               [&](auto&, auto&) { cluster->find_leader()->kill(); });
-    EXPECT_LT(measure_write(4), 2s);
+    EXPECT_LT(measure_write(4), latency + 400ms);
     EXPECT_FALSE(is_member(*old_buddy));
   }
 }
@@ -507,15 +587,16 @@ TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
 }
 
 // Seed 30659074. No third server can replace the slow member.
-TEST_F(RegressionTest, RecentlySlowMemberDoesNotPreventClientHandover) {
+TEST_F(RegressionTest, SlowMemberDoesNotPreventClientHandover) {
   for (const bool is_primary_slow : {true, false}) {
     start_cluster(make_options(900, /*server_count=*/2));
     const SimulatedServer& slow = is_primary_slow ? *old_primary : *old_buddy;
     set_disk_conditions(slow, {.is_hung = true});
     submit_write(3);
     cluster->run_for(2s);
-    set_disk_conditions(slow, {});
+    set_disk_conditions(slow, kSlowDisk);
     ASSERT_TRUE(cluster->write_blocks(volume, 4));
+    ASSERT_TRUE(is_reported_slow(slow));
     ASSERT_EQ(&get_primary(), old_primary);
     partition_processes(get_client(), *old_primary);
     EXPECT_LT(measure_write(5), 2s) << "is_primary_slow=" << is_primary_slow;

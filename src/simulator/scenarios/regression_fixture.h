@@ -7,6 +7,15 @@ namespace buddy {
 // Bugs that random schedules found. journal/simulator.md explains each.
 class RegressionTest : public ScenarioTest {
  protected:
+  // A disk that has hung stays in CONDITION_SLOW_DISK for as long as it has this latency.
+  static constexpr DiskConditions kSlowDisk{.minimum_latency = 220ms, .maximum_latency = 220ms};
+
+  bool is_reported_slow(const SimulatedServer& server) {
+    proto::AdminRequest request;
+    request.mutable_list_servers()->set_name(server.get_name());
+    return cluster->execute_request(request).value().server_list().servers(0).state() == "slow";
+  }
+
   std::vector<const SimulatedServer*> list_spare_servers() {
     std::vector<const SimulatedServer*> spares;
     for (const SimulatedServer& server : cluster->get_servers()) {
@@ -15,12 +24,15 @@ class RegressionTest : public ScenarioTest {
     return spares;
   }
 
-  // The only spare server is old_buddy, which was replaced because its disk hung.
-  void start_cluster_with_recently_slow_spare() {
-    start_cluster(make_options(900, /*server_count=*/3));
+  // The only spare server is old_buddy, which was replaced because its disk hung and is now slow.
+  void start_cluster_with_slow_spare(ClusterOptions options = make_options()) {
+    options.server_count = 3;
+    start_cluster(options);
     set_disk_conditions(*old_buddy, {.is_hung = true});
     ASSERT_TRUE(cluster->write_blocks(volume, 3));
-    set_disk_conditions(*old_buddy, {});
+    set_disk_conditions(*old_buddy, kSlowDisk);
+    cluster->run_for(2s);
+    ASSERT_TRUE(is_reported_slow(*old_buddy));
   }
 
   // old_primary keeps its role, because old_buddy reaches no controller.
