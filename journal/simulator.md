@@ -293,6 +293,31 @@ The third review found no defect:
 | 5e52200: `RefusedDirectiveDoesNotDelayFailover` | Kept. A delay of 2 ms fixes the order of two messages, and the limit of 800 ms is unchanged. Without its fix it fails with 1.19 s. |
 | a6ed4b9: store format version 2 | Kept. The three golden records differ only in the version and the checksum. An opening writes both superblocks durably before the log starts, and one unknown version refuses the store, so an older program never replays a new operation, even after a crash between the two writes. That error stops the server and quarantines nothing. The golden bytes of version 1 are gone, but the 0.1.0 fixture still opens with its data. |
 
+The fourth review covered af76618..e32e202. It applied each seeded bug for disks, links, grants and
+candidates, and counted only a failing directed test as a detection:
+
+| change | verdict |
+| --- | --- |
+| 94e4b1b: capacity before convergence | Kept. The condition uses only the volumes' sizes, and the checker is unchanged. It is weaker where the volumes exceed one disk but would still fit the cluster: an added server can hide a placement defect there, as [its entry](simulated-capacity.md) says. |
+| 31bca31: the budget checker counts headers and acknowledgements | Kept; stricter. It only adds bytes, in both directions, with its own constants. Its three seeded bugs are detected. |
+| 45b6376: the stall checker reads restarts from the prepares | Kept. It matches `Replica::is_restarted_`, which also needs the view and so is never cleared earlier. It newly exempts only a process that did not promise the current epoch, as condition 2 allows, and checks those that the 2 s rule exempted. If no member may replace its partner, it reports the stall. |
+| 1ea9ce0, 0f050e3: expectations for the 4% clock margin | Kept. The upper limits are 4% stricter. The lower limits and the estimate of the time to heal move by that factor only. |
+| `DiskMonitorTest` | Kept. It follows the new rule, and brackets its 1 s between 0.8 and 1 s. |
+| `ScrubStaysWithinItsRate` allows for the probe | Kept. The expected value changes and the tolerance does not, so it also fails without the probe. |
+| `leader_change_test.cpp` | Kept; stricter (2.5 s, from 4 s). Its four seeded bugs are detected. |
+| `delay_primary_reconfiguration` moves delay from the peer links to the controllers | Kept. The commit is as late as before, and the test fails without the longer hold. |
+| `PairWithLinkSlowerThanLeaseReplacesOneMember`, `BuddyTakesOverFromPrimaryWhoseGrantExpires` | Kept. Both ends now detect a slow link, so either may go; the first gains a limit of 100 ms. The second no longer requires that the primary leaves the pair, because that rule was removed. Its limit is unchanged. |
+| The `RecentlySlow` tests, unchanged | Broken by the shorter slow condition: their disks were healthy again. They now keep a latency of 220 ms, and the fixture asserts that the controller reports the spare as slow. |
+| Tests of candidates, unchanged or new | Several passed without their rule, because the probe, the alternatives or another fix covered for it. They have new setups or lower limits, and five tests are new. |
+
+Before the repair, at least 14 of these seeded bugs passed the directed failover tests. Five rules had no seeded bug, among them
+the safety rule that only its own promise confirms a restarted member. The repaired setups exposed three defects:
+
+- A healthy primary cancelled every client handover to a slow buddy, if no third server could replace that buddy.
+- A link with a round trip of 350 ms counted as unreachable every 5 s, if one end's clock was 4% slow.
+- A slow primary kept a much slower buddy beside two healthy servers. That rule had been removed because
+  its test passed without it, but the test's primary was no longer slow.
+
 `control_log_fuzzer` found that a volume entry with the identifier 0 was accepted and then left out of
 snapshots. No leader writes one; it is now refused.
 
