@@ -151,9 +151,9 @@ void Deployment::mark_disks_damaged(const SimulatedServer& server) {
   for (const auto& [id, disk] : get_state().disks) {
     if (disk.server->name == server.get_name()) observations_.damaged_disks.insert(id);
   }
-  for (const Store* store : server.list_stores()) {
-    observations_.damaged_disks.insert(store->get_disk_id());
-  }
+  // A registration may still be on its way to the log.
+  for (const auto& [loop, disk] : server.get_latest_disks())
+    observations_.damaged_disks.insert(disk);
 }
 
 bool Deployment::has_full_redundancy() const {

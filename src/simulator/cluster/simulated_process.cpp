@@ -77,6 +77,14 @@ std::vector<Store*> SimulatedServer::list_stores() const {
   return stores;
 }
 
+std::map<size_t, DiskId> SimulatedServer::get_latest_disks() const {
+  std::map<size_t, DiskId> disks = ended_process_disks_;
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    if (const Store* store = loops_[index]->get_store()) disks[index] = store->get_disk_id();
+  }
+  return disks;
+}
+
 void SimulatedServer::create_program() {
   for (const ServerOptions& options : loop_options_) {
     loops_.push_back(start_server(host_, options,
@@ -85,6 +93,7 @@ void SimulatedServer::create_program() {
 }
 
 void SimulatedServer::destroy_program() {
+  ended_process_disks_ = get_latest_disks();
   loops_.clear();
   stopped_loop_count_ = 0;
   is_shutting_down_ = false;

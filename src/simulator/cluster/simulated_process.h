@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -61,6 +62,8 @@ class SimulatedServer final : public SimulatedProcess {
 
   // The open stores.
   std::vector<Store*> list_stores() const;
+  // Of each event loop, the disk that it has open, or else had open when a process last ended.
+  std::map<size_t, DiskId> get_latest_disks() const;
 
  private:
   void create_program() override;
@@ -69,6 +72,7 @@ class SimulatedServer final : public SimulatedProcess {
 
   std::vector<ServerOptions> loop_options_;
   std::vector<std::unique_ptr<Server>> loops_;
+  std::map<size_t, DiskId> ended_process_disks_;
   size_t stopped_loop_count_ = 0;
   bool is_shutting_down_ = false;
   EventQueue::Event exit_event_;
