@@ -49,6 +49,7 @@ struct RequestPart {
   // Of the unanswered attempt. request_id is 0 if there is none.
   uint64_t request_id = 0;
   uint64_t connection_number = 0;
+  uint32_t refusal_count = 0;  // In this epoch.
   // After congestion, a refused write sends no data until a status request for its first block has
   // succeeded or the epoch has changed.
   bool is_probe = false;

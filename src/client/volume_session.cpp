@@ -17,6 +17,10 @@ bool is_final(ReplyStatus status) {
   return status >= ReplyStatus::kAttachedElsewhere;
 }
 
+bool is_persistently_refused(const RequestPart& part) {
+  return part.refusal_count >= 6;
+}
+
 }  // namespace
 
 VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
@@ -228,14 +232,22 @@ void VolumeSession::send_unsent_parts() {
 }
 
 void VolumeSession::resend_in_new_epoch() {
-  for (RequestPart& part : parts_) part.is_probe = false;
+  for (RequestPart& part : parts_) {
+    part.is_probe = false;
+    part.refusal_count = 0;
+  }
   send_unsent_parts();
 }
 
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
   if (std::exchange(part->is_probe, false)) return send_part(*part);
-  retry_delay_ = {};
-  last_refusal_ = ReplyStatus::kOk;
+  // A primary that has missed a resize serves some parts and refuses others. The backoff must then
+  // still grow, because its limit starts a handover.
+  part->refusal_count = 0;
+  if (last_refusal_ != ReplyStatus::kOk && std::ranges::none_of(parts_, is_persistently_refused)) {
+    retry_delay_ = {};
+    last_refusal_ = ReplyStatus::kOk;
+  }
   if (part->operation == Operation::kDetach && !is_attached_ &&
       std::exchange(is_possibly_attached_, false)) {
     // An unanswered attach may have advanced the generation. The server ignores a detach by a
@@ -265,6 +277,7 @@ void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, 
 
 void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) {
   ++context_.counters.refusal_count;
+  ++part.refusal_count;
   last_refusal_ = reply.status;
   if (part.operation == Operation::kAttach) {
     if (reply.status == ReplyStatus::kGenerationMismatch &&

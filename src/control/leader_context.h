@@ -25,17 +25,23 @@ struct IssuedGrant {
   MonotonicTime issue_time{};
   // Until then the other member gets no grant.
   MonotonicTime hold_end_time{};
-  bool is_contested = false;
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 
   bool is_committing() const { return commit_index != 0; }
 };
 
+// A hold for which the other member was refused. Later grants to its holder do not renew it.
+struct ContestedHold {
+  const Disk* holder = nullptr;
+  MonotonicTime end_time{};
+};
+
 struct VolumeActivity {
   // The log index of the volume's last queued change.
   uint64_t pending_index = 0;
   std::optional<IssuedGrant> grant;
+  ContestedHold contested_hold;
   // Since when a member has been yielding to the other one, and when that lapses unless it asks
   // again.
   MonotonicTime yield_start_time{};

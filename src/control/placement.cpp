@@ -25,7 +25,7 @@ constexpr int kIsLagging = 64;
 // The event loops of a server fail together, although not all may have noticed yet.
 constexpr int kOnFailingServer = 128;
 // When the whole fleet is saturated, no scan would find a disk without these.
-constexpr int kLoadPenalties = kIsOnProbation + kIsLagging;
+constexpr int kLoadPenalties = kIsOnProbation + kIsLagging + kOnFailingServer;
 
 int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
   return (first.zone_index == second.zone_index ? kInSameZone : 0) +

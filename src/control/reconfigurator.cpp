@@ -26,7 +26,8 @@ constexpr Duration kDirectiveInterval = 1s;
 constexpr Duration kDirectiveLifetime = 5s;
 // With this many retained copies, one of them is chosen even in the proposer's zone.
 constexpr size_t kMaxRetainedCount = 3;
-constexpr int kAlternativeCount = 16;
+// In a larger fleet, a proposer has enough partners, and a link to every disk would cost too much.
+constexpr size_t kMaxDiskCountForAlternatives = 32;
 
 bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const Disk& disk) {
   return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
@@ -93,6 +94,7 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   VolumeActivity& activity = context_.get_activity(id);
   activity.pending_index = log_index;
   activity.yield_reset_time = {};
+  activity.contested_hold = {};
   context_.counts.set_commit_count(context_.counts.commit_count() + 1);
 }
 
@@ -130,15 +132,22 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
   // servers that it still reaches run prepares that cannot commit.
   if (!context_.log.is_leadership_confirmed()) return tl::unexpected(kHoldRetryDelay);
   if (context_.has_pending_change(id)) return tl::unexpected(kPendingChangeRetryDelay);
-  IssuedGrant* grant = context_.find_valid_grant(id);
-  if (grant != nullptr && grant->proposer == &proposal.other &&
-      context_.runtime.get_time() < get_hold_end_time(proposal, *grant) &&
-      context_.monitor.is_alive(proposal.other)) {
-    grant->is_contested = true;
+  const IssuedGrant* grant = context_.find_valid_grant(id);
+  const Duration extension =
+      has_precedence(proposal.volume, proposal.other, proposal.proposer) ? kFailureTimeout : 0s;
+  const bool is_held = grant != nullptr && grant->proposer == &proposal.other &&
+                       context_.runtime.get_time() < grant->hold_end_time + extension &&
+                       context_.monitor.is_alive(proposal.other);
+  const auto refuse_for_hold = [&]() -> Decision {
+    context_.get_activity(id).contested_hold = {grant->proposer, grant->hold_end_time};
     return tl::unexpected(kHoldRetryDelay);
-  }
+  };
+  if (is_held && !has_precedence(proposal.volume, proposal.proposer, proposal.other))
+    return refuse_for_hold();
 
   const Decision decision = choose_candidate(proposal);
+  // Interrupting a slow member only to pair with it again would gain nothing.
+  if (is_held && decision == &proposal.other) return refuse_for_hold();
   if (!decision) return decision;
   const Disk& candidate = **decision;
   if (const Duration delay = get_yield_delay(proposal, candidate); delay > 0s) {
@@ -155,15 +164,9 @@ Reconfigurator::Decision Reconfigurator::decide(const Proposal& proposal) {
 }
 
 // A healthy member goes first, because a slow one commits late and becomes a slow primary.
-MonotonicTime Reconfigurator::get_hold_end_time(const Proposal& proposal,
-                                                const IssuedGrant& grant) {
-  const auto has_precedence = [&](const Disk& member, const Disk& other) {
-    return placement_.is_usable(member) && proposal.volume.is_complete(member.id) &&
-           is_slow_or_hung(context_.monitor.get_status(other).condition);
-  };
-  if (has_precedence(proposal.proposer, proposal.other)) return MonotonicTime::min();
-  return grant.hold_end_time +
-         (has_precedence(proposal.other, proposal.proposer) ? kFailureTimeout : 0s);
+bool Reconfigurator::has_precedence(const Volume& volume, const Disk& member, const Disk& other) {
+  return is_slow_or_hung(context_.monitor.get_status(other).condition) &&
+         placement_.is_usable(member) && volume.is_complete(member.id);
 }
 
 Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& proposal) {
@@ -356,13 +359,13 @@ void Reconfigurator::issue_grant(const Proposal& proposal, const Disk& candidate
                     .issue_time = now,
                     .hold_end_time = now + kHoldDuration};
   // A proposer whose attempts keep failing must not exclude the other member for ever.
-  const IssuedGrant* previous = context_.find_valid_grant(proposal.volume.id);
-  if (previous != nullptr && previous->proposer == grant.proposer && previous->is_contested &&
-      now < previous->hold_end_time) {
-    grant.hold_end_time = previous->hold_end_time;
-    grant.is_contested = true;
+  VolumeActivity& activity = context_.get_activity(proposal.volume.id);
+  if (activity.contested_hold.holder == grant.proposer) {
+    grant.hold_end_time = activity.contested_hold.end_time;
+  } else {
+    activity.contested_hold = {};
   }
-  context_.get_activity(proposal.volume.id).grant = grant;
+  activity.grant = grant;
   context_.volumes_without_candidate.erase(proposal.volume.id);
   context_.counts.set_grant_count(context_.counts.grant_count() + 1);
   log_event(LogLevel::kDebug, "epoch_granted", "volume={} epoch={} proposer={} candidate={}",
@@ -384,15 +387,12 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant,
   if (request.had_unreachable_candidate()) add_alternatives(*grant.proposer, message);
 }
 
-// They depend only on the proposer, which bounds the links that all its volumes open.
 void Reconfigurator::add_alternatives(const Disk& proposer, proto::Grant& grant) {
-  const std::vector<const Disk*>& disks = context_.state.disks_by_index;
-  for (size_t offset = 1; offset < disks.size() && grant.alternatives_size() < kAlternativeCount;
-       ++offset) {
-    const Disk& disk = *disks[(proposer.index + offset) % disks.size()];
-    if (disk.server == proposer.server || !placement_.is_usable(disk)) continue;
-    sessions_.add_address(proposer, disk.id);
-    grant.add_alternatives(to_integer(disk.id));
+  if (context_.monitor.get_reachable_count() > kMaxDiskCountForAlternatives) return;
+  for (const Disk* disk : context_.state.disks_by_index) {
+    if (disk->server == proposer.server || !placement_.is_usable(*disk)) continue;
+    sessions_.add_address(proposer, disk->id);
+    grant.add_alternatives(to_integer(disk->id));
   }
 }
 

@@ -61,8 +61,7 @@ class Reconfigurator {
   const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
   const Disk* choose_slow_disk(const Proposal& proposal);
   bool must_await_other_member(const Proposal& proposal) const;
-  // Until when the other member's `grant` excludes the proposer.
-  MonotonicTime get_hold_end_time(const Proposal& proposal, const IssuedGrant& grant);
+  bool has_precedence(const Volume& volume, const Disk& member, const Disk& other);
   // How much longer the proposer must leave the first move to the other member.
   Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);
   void issue_grant(const Proposal& proposal, const Disk& candidate);

@@ -147,13 +147,14 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
 
 void ControlSession::remember_position(const proto::ControllerMessage& message) {
   const proto::LogPosition& position = message.position();
-  if (std::pair(position.term(), position.index()) <= std::pair(record_.term, record_.index)) {
-    return;
+  const bool is_new_term = position.term() > record_.term;
+  if (std::pair(position.term(), position.index()) > std::pair(record_.term, record_.index)) {
+    record_.term = position.term();
+    record_.index = position.index();
+    record_.term_nonce = position.term_nonce();
+    is_position_saved_ = false;
   }
-  const bool is_new_term = position.term() != record_.term;
-  record_.term = position.term();
-  record_.index = position.index();
-  record_.term_nonce = position.term_nonce();
+  if (is_position_saved_) return;
   // A log from before a view or a release would misjudge the copies. Those write to the store
   // anyway.
   const bool changes_copies = !message.views().empty() || !message.releases().empty();
@@ -161,6 +162,7 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
 }
 
 void ControlSession::save_record() {
+  is_position_saved_ = true;
   next_save_time_ = runtime_.get_time() + kSaveInterval;
   store_.set_owner_record({reinterpret_cast<const char*>(&record_), sizeof(record_)});
 }

@@ -66,6 +66,7 @@ class ControlSession {
   bool is_refused_ = false;
   uint64_t session_count_ = 0;
   DurableRecord record_;
+  bool is_position_saved_ = true;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;
   MonotonicTime batch_delay_end_time_{};

@@ -95,7 +95,7 @@ void Link::maintain(const std::string& address, bool is_needed) {
   // On an idle link the lower disk sends and the higher one replies. The reply carries TCP's
   // acknowledgement, which saves one packet in four.
   // Only a requested reply measures the round trip without the wait for the next heartbeat.
-  const bool is_initiator = context_.disk < peer_ || is_echo_late_;
+  const bool is_initiator = context_.disk < peer_ || is_echo_late_ || !is_reachable_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
     send_heartbeat(is_initiator || is_lease_awaited_);
   }
@@ -195,7 +195,10 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
       last_congestion_time_ = now;
     } else {
       echo_deadline_ = now + kSlowLinkTimeout;
-      has_recovered = !std::exchange(is_reachable_, true);
+      // Otherwise a link near the limit would return with each lucky round trip.
+      const bool is_convincing =
+          now <= sent_time + kMaxRoundTrip / 2 || now > last_congestion_time_ + kSlowLinkTimeout;
+      if (is_convincing) has_recovered = !std::exchange(is_reachable_, true);
     }
   }
   if (heartbeat.needs_link != 0) last_needed_time_ = now;

@@ -172,6 +172,19 @@ TEST_F(StaleCopyTest, RolledBackControlLogIsNotLed) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(StaleCopyTest, ViewAfterReconnectionStoresTheControlLogPosition) {
+  start_cluster();
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->run_for(3s);
+  const Store& store = *old_buddy->list_stores().front();
+  const std::string owner_record = store.get_owner_record();
+  const std::string view = store.find_copy(volume)->record;
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return store.find_copy(volume)->record != view; }));
+  EXPECT_NE(store.get_owner_record(), owner_record);
+}
+
 TEST_F(StaleCopyTest, RestartedServersExposeRolledBackControlLog) {
   start_cluster();
   const SimulatedLog::State old_state = cluster->get_log().get_state();

@@ -1,0 +1,64 @@
+// A member that works in part must not keep the other one from taking over.
+
+#include "simulator/scenarios/regression_fixture.h"
+
+namespace buddy {
+namespace {
+
+using PartialServiceTest = RegressionTest;
+
+// Seed 103040199.
+TEST_F(PartialServiceTest, BuddyTakesOverFromBusyPrimaryThatMissedResize) {
+  start_cluster();
+  isolate_from_controllers(*old_primary);
+  ASSERT_TRUE(
+      cluster->execute_request(make_resize_request(cluster->get_volume(volume).name, 2 * kGiB)));
+  cluster->run_for(100ms);
+  submit_write(kGiB / kBlockBytes);
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 3));
+    cluster->run_for(20ms);
+  }
+  EXPECT_EQ(&get_primary(), old_buddy);
+}
+
+// Seed 103012250.
+TEST_F(PartialServiceTest, LinkNearTheRoundTripLimitStaysFailed) {
+  start_cluster();
+  LinkConditions& conditions =
+      get_network().get_link(old_buddy->get_host(), old_primary->get_host()).conditions;
+  conditions = {.minimum_delay = 900ms, .maximum_delay = 900ms};
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  const Epoch epoch = get_epoch();
+  for (int count = 0; count < 10; ++count) {
+    for (const Duration delay : {300ms, 500ms}) {
+      conditions = {.minimum_delay = delay, .maximum_delay = delay};
+      cluster->run_for(900ms);
+    }
+  }
+  EXPECT_EQ(get_epoch(), epoch);
+  conditions = {.minimum_delay = 300ms, .maximum_delay = 300ms};
+  EXPECT_TRUE(cluster->run_until([&] { return is_member(*old_buddy); }, 5s));
+}
+
+// Seed 103105105.
+TEST_F(PartialServiceTest, FailedAttemptDoesNotRenewContestedHold) {
+  start_cluster(make_options(900, /*server_count=*/5));
+  partition_processes(*old_primary, *old_buddy);
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+    partition_processes(*old_primary, *cluster->find_server(candidate));
+  });
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  const Duration start_time = cluster->get_world().get_time();
+  const Epoch epoch = get_epoch();
+  cluster->run_for(1ms);
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+    set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
+  });
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
+  EXPECT_EQ(&get_primary(), old_buddy);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 2s);
+}
+
+}  // namespace
+}  // namespace buddy
