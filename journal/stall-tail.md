@@ -35,7 +35,7 @@ the one above. A change shifts the schedules, so counts under ten are noise.
 | Operations over 500 ms count twice; two special rules removed | 40 | 9 | 1 | 1 | 1 |
 | With the takeover change (150,000 other seeds, scaled) | 29 | 5 | 2 | 1 | 0.8 |
 
-Removed, because their tests pass without them: a slow primary replacing a buddy that blocks writes, the
+Removed, because their tests pass without them: the
 exclusion of a partner whose replacement was voided, another candidate after an expired grant, the slow
 candidate with the oldest condition, and waiting for a hung member as a last resort.
 

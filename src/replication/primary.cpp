@@ -100,6 +100,13 @@ void Primary::poll() {
   refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
 }
 
+bool Primary::is_blocked_by_buddy(MonotonicTime arrived_before) const {
+  if (commit_queue_.empty()) return false;
+  const CommitWaiter& waiter = commit_queue_.front();
+  return waiter.request.arrival_time < arrived_before &&
+         waiter.sequence <= log_.get_local_durable_sequence();
+}
+
 void Primary::refuse_all_requests() {
   refuse_requests(MonotonicTime::max(), ReplyStatus::kNotPrimary);
 }

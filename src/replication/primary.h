@@ -22,6 +22,9 @@ class Primary {
 
   Epoch get_epoch() const { return log_.get_epoch(); }
   PeerLink& get_link() const { return log_.get_link(); }
+  // Whether a request that arrived before `arrived_before` waits only for the buddy's
+  // acknowledgement.
+  bool is_blocked_by_buddy(MonotonicTime arrived_before) const;
 
   void handle_request(PendingRequest request);
   void handle_join_reply(const JoinReply& reply);

@@ -20,6 +20,7 @@ class PrimaryLog {
   Epoch get_epoch() const { return epoch_; }
   PeerLink& get_link() const { return *link_; }
   const CopyState& get_copy() const { return log_.get_copy(); }
+  Sequence get_local_durable_sequence() const { return log_.get_durable_sequence(); }
 
   // While this is true, no later configuration can have been committed by the buddy.
   bool check_lease() { return is_joined() && link_->check_lease(); }

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kOptionalProposalTimeout = 1s;
 // How long a member waits for the commit of its durable prepare before it proposes itself.
 constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
+// How long a locally durable write waits for a slow buddy before a slow primary replaces it.
+// Without that evidence, a fleet in which every disk is saturated would ask for candidates in vain.
+constexpr Duration kSlowBuddyTimeout = 1s;
 constexpr size_t kMaxUnconfirmedEpochCount = 64;
 
 // The controller chooses a slow disk only if there is no other candidate.
@@ -342,7 +345,11 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
       accepts_new_roles(partner_link_->get_condition())) {
     return proto::REASON_CLIENT_HANDOVER;
   }
-  const bool is_partner_blocking = partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
+  const bool is_slow_buddy_blocking =
+      primary_ && partner_link_->get_condition() == proto::CONDITION_SLOW_DISK &&
+      primary_->is_blocked_by_buddy(now - kSlowBuddyTimeout);
+  const bool is_partner_blocking = is_slow_buddy_blocking ||
+                                   partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
                                    partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
   const bool is_slow_with_blocking_partner =
       host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;

@@ -92,10 +92,11 @@ void Link::maintain(const std::string& address, bool is_needed) {
     connect_delay_ = std::min(2 * connect_delay_, kMaxConnectDelay);
   }
   if (are_heartbeats_paused(now)) return;
+  // Only a requested reply measures the round trip without the wait for the next heartbeat.
+  if (is_echo_late_ || !is_reachable_) return send_heartbeat(true);
   // On an idle link the lower disk sends and the higher one replies. The reply carries TCP's
   // acknowledgement, which saves one packet in four.
-  // Only a requested reply measures the round trip without the wait for the next heartbeat.
-  const bool is_initiator = context_.disk < peer_ || is_echo_late_ || !is_reachable_;
+  const bool is_initiator = context_.disk < peer_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
     send_heartbeat(is_initiator || is_lease_awaited_);
   }

@@ -117,7 +117,10 @@ TEST_F(LatentFaultTest, RoundTripThatSustainsTheLeaseCausesNoReconfiguration) {
   for (const bool is_primary_delayed : {true, false}) {
     start_cluster();
     const Epoch epoch = get_epoch();
-    delay_outgoing_packets(is_primary_delayed ? *old_primary : *old_buddy, 350ms);
+    const SimulatedServer& delayed = is_primary_delayed ? *old_primary : *old_buddy;
+    delay_outgoing_packets(delayed, 350ms);
+    // An echo that waits for this server's next heartbeat then takes more than 400 ms.
+    delayed.get_host().set_clock_drift(-40'000);
     cluster->run_for(20s);
     EXPECT_TRUE(cluster->write_blocks(volume, 3));
     EXPECT_EQ(get_epoch(), epoch);

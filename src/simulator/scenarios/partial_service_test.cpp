@@ -22,6 +22,20 @@ TEST_F(PartialServiceTest, BuddyTakesOverFromBusyPrimaryThatMissedResize) {
   EXPECT_EQ(&get_primary(), old_buddy);
 }
 
+TEST_F(PartialServiceTest, SlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
+  start_cluster();
+  isolate_from_controllers(*old_primary);
+  isolate_from_controllers(*old_buddy);
+  set_disk_conditions(*old_primary, {.minimum_latency = 450ms, .maximum_latency = 450ms});
+  set_disk_conditions(*old_buddy, {.minimum_latency = 1300ms, .maximum_latency = 1300ms});
+  cluster->run_for(20s);
+  get_network().heal_partitions();
+  cluster->run_for(2s);
+  ASSERT_TRUE(is_member(*old_buddy));
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_FALSE(is_member(*old_buddy));
+}
+
 // Seed 103012250.
 TEST_F(PartialServiceTest, LinkNearTheRoundTripLimitStaysFailed) {
   start_cluster();
