@@ -591,7 +591,7 @@ TEST_F(RegressionTest, BuddyTakesOverFromPrimaryThatMissedItsCommit) {
 
 // Seed 30659074. No third server can replace the slow member.
 TEST_F(RegressionTest, SlowMemberDoesNotPreventClientHandover) {
-  for (const bool is_primary_slow : {true}) {
+  for (const bool is_primary_slow : {true, false}) {
     start_cluster(make_options(900, /*server_count=*/2));
     const SimulatedServer& slow = is_primary_slow ? *old_primary : *old_buddy;
     set_disk_conditions(slow, {.is_hung = true});
