@@ -1,5 +1,7 @@
 #include "server/disk_monitor.h"
 
+#include <algorithm>
+
 namespace buddy {
 namespace {
 
@@ -19,10 +21,13 @@ constexpr Duration kFailedIoAge = 10s;
 
 }  // namespace
 
-proto::ServerCondition DiskMonitor::observe(Duration oldest_io_age, bool is_full,
-                                            MonotonicTime now) {
-  const bool is_late = oldest_io_age > kSlowIoAge;
-  const int weight = (is_late ? 1 : 0) + (oldest_io_age > kVerySlowIoAge ? 1 : 0);
+proto::ServerCondition DiskMonitor::observe(const Sample& sample, MonotonicTime now) {
+  const Duration oldest_io_age = sample.oldest_io_age;
+  // A checkpoint can block writes for a long series of operations, none of which is slow.
+  const Duration delay =
+      std::max(sample.oldest_io_age, sample.is_full ? 0s : sample.write_refusal_age);
+  const bool is_late = delay > kSlowIoAge;
+  const int weight = (is_late ? 1 : 0) + (delay > kVerySlowIoAge ? 1 : 0);
   slow_share_ += kSmoothingFactor * (weight - slow_share_);
   if (is_late) last_late_time_ = now;
   is_lagging_ = now < last_late_time_ + kRecoveryDuration;
@@ -30,7 +35,7 @@ proto::ServerCondition DiskMonitor::observe(Duration oldest_io_age, bool is_full
       is_lagging_ && (is_slow_ || oldest_io_age > kHungIoAge || slow_share_ > kSlowShareThreshold);
   if (has_failed_ || oldest_io_age > kFailedIoAge) return proto::CONDITION_FAILED_DISK;
   if (oldest_io_age > kHungIoAge) return proto::CONDITION_HUNG_DISK;
-  if (is_full) return proto::CONDITION_FULL_DISK;
+  if (sample.is_full) return proto::CONDITION_FULL_DISK;
   return is_slow_ ? proto::CONDITION_SLOW_DISK : proto::CONDITION_HEALTHY;
 }
 

@@ -8,8 +8,14 @@ namespace buddy {
 // Classifies a disk by its I/O progress, since a server with a hung disk still sends heartbeats.
 class DiskMonitor {
  public:
+  struct Sample {
+    Duration oldest_io_age{};
+    Duration write_refusal_age{};
+    bool is_full = false;
+  };
+
   // Call every kHeartbeatInterval. Returns the disk's condition.
-  proto::ServerCondition observe(Duration oldest_io_age, bool is_full, MonotonicTime now);
+  proto::ServerCondition observe(const Sample& sample, MonotonicTime now);
   // A recent operation was slow, which may not affect the condition yet.
   bool is_lagging() const { return is_lagging_; }
   // Permanent, because a failed write cannot be retried safely.

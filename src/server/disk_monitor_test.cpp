@@ -12,7 +12,7 @@ class DiskMonitorTest : public testing::Test {
   proto::ServerCondition observe_for(Duration duration, Duration io_age) {
     proto::ServerCondition condition{};
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += kHeartbeatInterval) {
-      condition = monitor_.observe(io_age, false, now_);
+      condition = monitor_.observe({.oldest_io_age = io_age}, now_);
     }
     return condition;
   }

@@ -233,8 +233,11 @@ void DiskService::report_statistics() {
 }
 
 void DiskService::update_condition() {
-  proto::ServerCondition condition = disk_monitor_.observe(
-      store_.get_oldest_io_age(), store_.get_space_usage().is_full, runtime_.get_time());
+  proto::ServerCondition condition =
+      disk_monitor_.observe({.oldest_io_age = store_.get_oldest_io_age(),
+                             .write_refusal_age = store_.get_write_refusal_age(),
+                             .is_full = store_.get_space_usage().is_full},
+                            runtime_.get_time());
   // A stopping server still serves, so that condition must not hide a disk that does not.
   if (is_stopping_ && condition != proto::CONDITION_FAILED_DISK &&
       condition != proto::CONDITION_HUNG_DISK) {

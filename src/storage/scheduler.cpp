@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kTickInterval = 1s;
 constexpr int kTicksUntilIdle = 3;
 constexpr Duration kPacingInterval = 500us;
+// A writer that still waits asks more often than this.
+constexpr Duration kRefusalLifetime = 500ms;
 
 // The log is written in order, so the data that is admitted ahead of a small write bounds its
 // delay. Bulk writes stop earlier, which leaves room for small ones.
@@ -149,10 +151,25 @@ bool Scheduler::has_log_space() {
 bool Scheduler::admit_write(uint64_t data_bytes) {
   const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
   if (block_count == 0) return true;
+  if (try_admit_blocks(block_count)) {
+    last_refusal_time_ = MonotonicTime::min();
+    return true;
+  }
+  const MonotonicTime now = runtime_.get_time();
+  if (now > last_refusal_time_ + kRefusalLifetime) first_refusal_time_ = now;
+  last_refusal_time_ = now;
+  return false;
+}
+
+Duration Scheduler::get_write_refusal_age() const {
+  const MonotonicTime now = runtime_.get_time();
+  return now > last_refusal_time_ + kRefusalLifetime ? 0s : now - first_refusal_time_;
+}
+
+bool Scheduler::try_admit_blocks(uint64_t block_count) {
   const uint64_t max_pending_blocks =
       block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
   if (engine_.log.get_pending_blocks() >= max_pending_blocks ||
-
       engine_.device.is_write_waiting_for_space() || !has_log_space()) {
     return false;
   }

@@ -18,6 +18,7 @@ class Scheduler {
 
   // A refusal may start provisioning.
   bool admit_write(uint64_t data_bytes);
+  Duration get_write_refusal_age() const;
   SpaceUsage get_space_usage() const;
 
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
@@ -32,6 +33,7 @@ class Scheduler {
 
   uint64_t estimate_checkpoint_work() const;
   bool has_log_space();
+  bool try_admit_blocks(uint64_t block_count);
 
   Runtime& runtime_;
   Engine& engine_;
@@ -53,6 +55,9 @@ class Scheduler {
   uint64_t live_blocks_ = 0;
   // The largest write that was refused for lack of space and has not been admitted since.
   uint64_t refused_blocks_ = 0;
+  // The first and the latest refusal since a write was admitted.
+  MonotonicTime first_refusal_time_{};
+  MonotonicTime last_refusal_time_ = MonotonicTime::min();
   uint64_t checkpoint_count_ = 0;
   TaskScope tasks_;
 };

@@ -46,6 +46,7 @@ class LogStructuredStore final : public Store {
   }
   SpaceUsage get_space_usage() const override { return scheduler_->get_space_usage(); }
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
+  Duration get_write_refusal_age() const override { return scheduler_->get_write_refusal_age(); }
   void probe_device() override {
     Device& device = engine_->device;
     if (device.is_idle()) tasks_.adopt(device.read(0, Buffer::allocate_aligned(kBlockBytes)));

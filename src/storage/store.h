@@ -166,6 +166,8 @@ class Store {
   virtual SpaceUsage get_space_usage() const = 0;
   // How long the oldest unfinished device operation has been running; zero if there is none.
   virtual Duration get_oldest_io_age() const = 0;
+  // For how long can_write() has been asked repeatedly and has refused every time.
+  virtual Duration get_write_refusal_age() const = 0;
   // Reads one block unless an operation is running, so that get_oldest_io_age() also reveals an
   // idle device that is slow or hung.
   virtual void probe_device() = 0;
