@@ -97,7 +97,8 @@ seconds of its end, with no full copy.
 
 No data was at risk, and the rate did not run away, but a longer timeout would probably have served these runs
 better. Not tried: scaling the failure timeout with a link's measured round trip. It trades against the
-1.5 s stall goal, and needs machines of this size to evaluate.
+1.5 s stall goal, and needs machines of this size to evaluate. `overload.md` later reproduced this on one
+machine, where the rate did run away, and found that resends matter more than the timeout.
 
 ## A mistake in the first hour's method
 

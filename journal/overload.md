@@ -1,0 +1,137 @@
+# Overload
+
+## Problem
+
+At 400,000 writes/s, requests waited 31 s with no fault, and 99,000 reconfigurations happened in 45 s
+(`full-scale-runs.md`). The question was how much of that is queueing under an open loop, and how much
+the product adds.
+
+That run's logs point at the network. Of the 9,292 `peer_unreachable` records before the cut, 6,110
+involved 8 of the 86 server machines, both as observers and as targets. A machine's servers share one
+user-space tunnel, and so one queue.
+
+## Method
+
+One machine, 12 AMD EPYC vCPUs, tmpfs. 60 servers in six racks. A base load runs on 1,200 volumes, and a
+second load on 1,200 others from 3 s to 18 s. `tbf` limits what enters each rack to 80 Mbit/s, with
+`mpu 1000` and a queue of 1.5 s. The base load takes 40% to 50% of the capacity. The peak is about 1.3 times
+the capacity with the small profile, and twice with the mixed one.
+
+| profile | requests/s: base, second load |
+| --- | --- |
+| small: 4 KiB | 3,000, 6,000 |
+| mixed: 4 to 512 KiB | 500, 1,500 |
+
+The rack limits were set by a script around the drill's modules, which is not in the repository. It removed
+them at 39 s if requests were still waiting. `scenarios/overload.toml` is the small profile with limits on the
+zone links, where the control plane's traffic queues too.
+
+The reference for plain queueing is a build whose failure, lease, hold and channel timeouts are 18 s or more.
+
+## What the product added
+
+These first runs had a second load of 20 s. One run each, at `af76618`.
+
+| bottleneck | product | without timeouts |
+| --- | --- | --- |
+| Processor: 120 servers on 2 cores, 43,000 requests/s | Steady goodput, 532 reconfigurations, longest stall 6.2 s. Write p99 was 5 ms again 4 s after the load | not run |
+| Two racks at about 1.75 times their capacity, 1.5 s queues | 6,570 reconfigurations, stall 25 s | stall 26 s |
+| The same with 100 ms queues | 3,710 reconfigurations, stall 35 s | stall 30 s |
+| All racks, 1.5 s queues | **No recovery.** The links were still full 210 s after the second load, after 1.1 million partner requests and 1,000 commits | stall 21 s; recovered 6 s after the load |
+
+So a stall of about the overload's length is queueing: a hot volume's backlog stays full. Processor overload
+is stable, probably because batches grow with the queue. In these runs the leader never changed, and no
+request reached its timeout.
+
+A saturated network was metastable:
+
+1. A round trip above 600 ms leaves no valid lease, so nothing is acknowledged.
+2. Primaries refuse requests after 3 s, or at once if they have left their epoch. Channels that are silent for
+   1.5 s are reopened.
+3. Clients resend every outstanding write. They sent 40 to 60 MB/s against 9 MB/s of new writes, which keeps
+   the queues full.
+4. Whenever the queues shrink, links become reachable one by one. Volumes reconfigure, and each prepare
+   carries a tail, which fills the queues again.
+
+## Options
+
+One run each. "Stuck" means that the backlog had not cleared when the limits were removed.
+
+| option | small | mixed |
+| --- | --- | --- |
+| Resend one write at a time until a success | stuck, probably because each success or new epoch released the whole backlog | |
+| A window of 1 after a 2 s stall, which grows with every success | stuck | |
+| The same, growing only with successes within 200 ms | recovers; 4,662 reconfigurations | |
+| Halve the window at each write slower than 300 ms | recovers; no reconfiguration | |
+| A: halve it when the reply reports a heartbeat round trip above 400 ms | recovers; 2,215 and 3,109 | |
+| A with 300 ms | recovers; 133 | |
+| A and B: a window of 1 after the loss of a channel | recovers, also from a second load of 15,000/s | stuck; 105 |
+| A, B and C: retry a refused write as a probe without data | | stuck; 17,614 |
+| D alone: propose nothing while every link is late | | stuck; none |
+| A, B and D | | recovers; 2,498; stall 33 s |
+| A, B, C, and D at 70% of the links | | recovers; none; stall 21 s |
+| **A, B, C and D** (chosen) | recovers; 1,112; stall 17 s | recovers; 562; stall 21 s |
+
+Three better-looking rows were rejected on paper, because each harms a cluster that meets the bound today:
+
+- **Latency as the signal.** A disk that needs 400 ms per write would get one write at a time instead of 128.
+- **300 ms.** An echo includes up to 200 ms of waiting at the peer, so a link with a constant, tolerated delay
+  would be throttled for ever. A link that stays above 400 ms is replaced anyway.
+- **70% of the links.** A server with one good link could then stall although the bound's conditions hold.
+
+`OverloadTest` guards a slow disk and a 250 ms round trip against such throttling.
+
+The adaptive failure timeout was not built. The lease, not the timeout, stops the service, and D alone shows
+that a cluster without any reconfiguration stays stuck.
+
+In the simulator, 16 volumes submit 128 writes each through one shared queue of 512 KiB/s. Three seeds:
+
+| rules | time, over the transfer time | reconfigurations |
+| --- | --- | --- |
+| all | 1.3 to 1.5 | 22 to 32 |
+| without A | 2.0 to 2.5 | 21 to 107 |
+| without B | unfinished at 5 | 0 |
+| without C | 1.4 to 1.5 | 32 to 57 |
+| without D | 1.4 to 1.7 | 51 to 86 |
+
+## Result
+
+`708129a` against the same with the four rules, alternating, three runs each. The stalls before the change end
+only because the limits were removed.
+
+| | before | after |
+| --- | --- | --- |
+| Small: every volume healthy, after the second load | not within 21 s | 2, 4, 4 s |
+| Longest stall | 37 s | 16.5, 15.6, 17.5 s |
+| Volumes of 2,400 that stalled over 5 s | 2,080, 2,088, 2,083 | 63, 64, 79 |
+| Mixed: every volume healthy | not within 21 s | 11, 10, 10 s |
+| Longest stall | 37 to 38 s | 25.6, 22.8, 24.0 s |
+| Volumes that stalled over 5 s | 1,570, 1,645, 1,572 | 537, 439, 581 |
+| Two racks, 100 ms queues, a second load of 9,000/s: every volume healthy | 15 s, not within 21 s, 18 s | 11, 12, 11 s |
+| Longest stall | 28.6, 43.5, 31.6 s | 28.8, 31.3, 24.8 s |
+| Leader's zone cut during the overload, one run: longest stall | stuck; 45 s | 19 s |
+| Processor overload, one run, before at `af76618`: writes/s of the second load | 23,000 to 25,000 | 24,000 to 25,000 |
+| `scenarios/overload.toml`: longest stall | unfinished after 110 s, one run | 15.2 s; 12.3 s with A and B only |
+
+## Left
+
+- The stall bound does not hold during an overload, and false failovers remain: 340 to 1,520 per run with long queues.
+- Nothing was measured on separate machines, so it is not known whether the full-scale run would now pass.
+- Short queues gain little, and keep about 2,000 to 2,500 reconfigurations. Loss probably makes those links
+  silent instead of late.
+- Reads are not limited. A load that saturates the servers' outbound links was not tried.
+
+## `fast-writers` on a saturated disk
+
+The scenario's load ran without its cut on ext4, while four fio jobs wrote 1.5 GiB/s to the same disk for 12 s.
+All nine servers and etcd share that disk.
+
+| | `708129a`, fio depth 32 | with the rules, fio depth 128 |
+| --- | --- | --- |
+| Longest stall | 12.2 s | 12.0 s |
+| Reconfigurations; leader changes | 31; 1 | 51; 0 |
+| Reports of a hung disk; of a failed disk | 12; 3 | 26; 0 |
+
+No volume was stalled a second after fio had ended. In a separate run without Buddy, a 4 KiB `O_DSYNC`
+write beside the depth-32 jobs took 234 ms on average and at most 413 ms. No healthy disk exists in this state, so no failover can help, and
+nothing was changed. Why single operations of the servers took over 1.5 s, and three over 10 s, was not found.
