@@ -50,10 +50,28 @@ With the common kinds gone, the remaining failures were mostly stalls without an
 | 101093014 | A candidate kept the link that a proposer had opened. It did not know that address, so it never reconnected, and listed the only working server as unreachable. | A refusal for lack of a candidate comes with the addresses. |
 | 102029194 | A buddy became complete beside a hung primary. The controller granted that primary, and the buddy dropped the grant, for ever. | A hung member is never granted. |
 | 102041197 | The checker was wrong: it assumed that a commit follows a restart by at most 2 s, and this one took 6 s. | It reads from the prepares which process promised the epoch. That also checks the members that it used to exempt for those 2 s. |
-| 102037400, 4.7 s | Unreachable servers that are no partners were tried one by one: the first kind again, for links. | After one such failure, the grant names 16 alternatives to connect to in parallel. |
+| 102037400, 4.7 s | Unreachable servers that are no partners were tried one by one: the first kind again, for links. | After one such failure, the grant names alternatives to connect to in parallel. |
 | 101086656, 101024263 | A healthy member waited 1.5 s for a slow or hung proposer, and 2 s for a slow candidate. | The healthy member has precedence, and a candidate that turns slow is abandoned. |
 | 101126823, 102033357 | A candidate stayed excluded after it was reachable again. A full member or a slow disk was used instead. | An unreachable candidate is not excluded. Its link is kept, and says when it returns. |
 | 102024655, 4.5 s | Each new link restarted the 1.4 s in which a server that hears nobody yields. | Only links with a session count. |
+
+The next 300,000 schedules, and a review, found these:
+
+| source | cause | fix |
+| --- | --- | --- |
+| 103105105 | A proposer behind a slow network abandoned a grant and asked again in one batch, which renewed its hold. | A contested hold is not renewed. |
+| 103012250, 4.3 s | A link near 400 ms returned with each lucky round trip. | It needs 200 ms, or 1.4 s without a late echo. |
+| 103040199, 4.2 s; no bound | A primary without a controller had missed a resize. Each request that it served reset the backoff that starts a handover. | A part that has been refused six times keeps the backoff growing. |
+| 104168428, 3.7 s | A checkpoint on a mildly slow disk blocked all writes, although no operation counted as slow. | The time for which a store refuses every write counts like an operation's age. 1.3 s. |
+| 103175160 | The simulator wiped a disk whose registration was not yet in the log, and then called it intact. | It remembers the disks of an ended process. |
+| review | **Caused by these changes:** a healthy primary interrupted each handover to a slow buddy, only to pair with it again. | Precedence needs another candidate. |
+| review | **Caused by these changes:** an unrequested echo waits for the next heartbeat, so any round trip of 200 to 400 ms could measure above 400. | A late link requests a reply with every heartbeat. |
+| review | **Caused by these changes:** a slow primary no longer replaced a slow buddy. The rule was removed because its test passed, but that test's disk no longer counted as slow. At least 14 seeded bugs had lost their directed test in that way. | The rule is back, and the tests use disks that really are slow. |
+| review | Sixteen alternatives gain nothing among 2,000 servers, and cost links. | All disks are named in a fleet of up to 32, and none in a larger one. |
+
+Left as it is: a link whose round trip is mostly just above 400 ms, with a timely echo every second, never
+fails. Its volumes are served slowly, and a backlog of requests has stalled one for 4.0 s. Failing a link by
+the share of late echoes would also act on a saturated network, where `overload.md` wants fewer failovers.
 
 ## Rejected
 

@@ -174,12 +174,16 @@ TEST_F(StaleCopyTest, RolledBackControlLogIsNotLed) {
 
 TEST_F(StaleCopyTest, ViewAfterReconnectionStoresTheControlLogPosition) {
   start_cluster();
-  cluster->isolate_process(*old_buddy);
+  isolate_from_controllers(*old_buddy);
+  old_primary->kill();
+  old_primary->start();
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
-  cluster->run_for(3s);
+  ASSERT_EQ(&get_buddy(), old_buddy);
   const Store& store = *old_buddy->list_stores().front();
   const std::string owner_record = store.get_owner_record();
   const std::string view = store.find_copy(volume)->record;
+  // The view that is in transit is lost, so the next follows a reply with the same position.
+  get_network().reset_connections(old_buddy->get_host(), nullptr);
   get_network().heal_partitions();
   ASSERT_TRUE(cluster->run_until([&] { return store.find_copy(volume)->record != view; }));
   EXPECT_NE(store.get_owner_record(), owner_record);
