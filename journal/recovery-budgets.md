@@ -190,3 +190,26 @@ use about 4%.
 The margins leave the heal goal little room. In two `zone-partition` drills, the heal took 19.93 s against a goal
 of 19.63 s (ext4, a busy disk, budget use 87.3%) and 18.97 s against 19.27 s (tmpfs, 88.4%). Before both fixes
 it took 19.0 s against 19.5 s, at 92%.
+
+## The floor on budget use
+
+`server-remove` failed its floor of 90% with a median of 87.4%, and `4f8fd9a` lowered the floor to 86.5%. An
+independent review of that commit **agrees: no fix reaches 90% in this drill while the budget promise holds.** A
+second run had the same median, and its link samples show the zone links saturated in both directions.
+
+| TCP payload on a link with fills in both directions, after | share of the budget |
+| --- | --- |
+| Headers and one acknowledgement per two segments: 1,448 / (1,514 + 33) | 93.6% |
+| A source's clock that is 4% fast | 90.0% |
+| A burst of 100 ms in 10 s | 89.1% |
+| 2.6% reserved for replies and acknowledgements, instead of 2.3% | 88.8% |
+| Measured | 87.4% |
+
+- 90.0% needs no burst, no reply and no partial segment. Timing the leases by the controller's clock would
+  not help, because it may be 4% fast too.
+- The new floor is 90 / 1.04. It is as strict as the old one: the product passes it by 0.9 points, and passed the old one by 2.
+- The clock does not explain the whole loss: 92 / 1.04 is 88.5. The rest probably comes from `31bca31`, which reserves
+  8 KiB/s of replies per opposing flow. Nine flows on a link of 8 MiB/s cost 0.8 points, and large frames use little
+  of that reserve. A reverse rate in each lease could recover some of it, up to the 89.1%.
+- One opposing flow, however slow, costs a link the whole reserve of 2.3 points. With fills mostly in one direction, that is
+  waste, and 90% is reachable. It does not apply to this drill.
