@@ -314,7 +314,7 @@ bool Replica::is_buddy_of(const PeerLink& link, Epoch epoch) const {
 }
 
 std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
-  if (!is_member() || host_.is_isolated()) return std::nullopt;
+  if (!is_member() || host_.is_isolated(view_.get_partner(disk_))) return std::nullopt;
   // A hung disk cannot record the promise, and its grant would exclude the other member.
   if (host_.get_condition() == proto::CONDITION_HUNG_DISK) return std::nullopt;
   if (view_.epoch == Epoch{}) {

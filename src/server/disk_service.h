@@ -41,7 +41,7 @@ class DiskService final : private ReplicaHost {
   MonotonicTime get_start_time() const override { return start_time_; }
   proto::ServerCondition get_condition() const override { return condition_; }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
-  bool is_isolated() const override { return links_.is_isolated(); }
+  bool is_isolated(DiskId partner) const override { return links_.is_isolated(partner); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
   uint64_t get_control_session() const override { return control_.get_session(); }

@@ -73,9 +73,13 @@ bool LinkTable::is_congested(DiskId peer) const {
   return found != links_.end() && found->second->is_congested();
 }
 
-bool LinkTable::is_isolated() const {
-  return is_every_link_congested_ ||
-         (isolation_end_ != MonotonicTime::min() && context_.runtime.get_time() < isolation_end_);
+bool LinkTable::is_isolated(DiskId partner) const {
+  const MonotonicTime now = context_.runtime.get_time();
+  if (now < isolation_end_) return true;
+  if (!is_every_link_congested_) return false;
+  // Congestion does not explain a long silence, and a server without a link may be fast.
+  const auto found = links_.find(partner);
+  return found != links_.end() && now < found->second->get_suspicion_time() + kSelfDoubtDuration;
 }
 
 // Runs at every maintain(), and in between exactly when a link's timeout ends.

@@ -27,9 +27,9 @@ class LinkTable {
   std::vector<DiskId> list_unreachable_peers() const;
   bool is_congested(DiskId peer) const;
   size_t get_link_count() const { return links_.size(); }
-  // True for a limited time after several links have all become silent, and while every link that
-  // is not silent has been congested recently.
-  bool is_isolated() const;
+  // True for a limited time after several links have all become silent. Also while every link that
+  // is not silent has been congested recently, unless `partner` has been silent for that time.
+  bool is_isolated(DiskId partner) const;
 
  private:
   void detect_failures();

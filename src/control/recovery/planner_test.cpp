@@ -361,6 +361,21 @@ TEST_F(PlannerTest, UnfinishedMoveDoesNotDisplaceAnotherVolumeFromItsTarget) {
   EXPECT_EQ(other.copies.size(), 2U);
 }
 
+// Seed 120339748.
+TEST_F(PlannerTest, MoveEndsWhenAMemberSharesTheServerOfItsTarget) {
+  for (const DiskId disk : all_disks) {
+    state.disks[disk].capacity_bytes = 12 * kVolumeBytes;
+    state.disks[disk].reserved_bytes = (disk == kB ? 3 : 1) * kVolumeBytes;
+  }
+  run_for(31s);
+  commit_directive(kA, kB, 100);
+  expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  state.disks[kA].server = state.disks[kC].server;
+  end_fill(volume_, FillOutcome::kRecorded);
+  run_for();
+  EXPECT_EQ(volume_.find_copy(kC), nullptr);
+}
+
 TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
   volume_.preferred_zone = state.disks[kB].server->zone;
   run_for(31s);

@@ -280,8 +280,8 @@ class VolumePlanner {
     const FillPriority priority = is_drain ? FillPriority::kDrain : FillPriority::kRebalance;
     const DiskId target = is_drain ? choose_drain_target(survivor) : hints_.move->to;
     if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
-    // A failover has made the pre-copy a member in place of the member that was to stay.
-    if (target == survivor) return {};
+    // A failover has replaced the member that was to stay with a disk of the target's server.
+    if (!can_pair(survivor, target)) return {};
     if (!is_reserved(target)) {
       const bool can_start = is_drain || (get_disk(target).accepts_copies && has_space(target));
       return can_start ? plan_step(PlanStep::kReserve, survivor, target, priority) : VolumePlan{};

@@ -53,6 +53,21 @@ TEST_F(PartialServiceTest, PrimaryWhoseStoreAdmitsNoWritesIsReplaced) {
   EXPECT_FALSE(is_member(*old_primary));
 }
 
+// Seed 120472079. The fault is not the primary's, although all its links are congested.
+TEST_F(PartialServiceTest, PrimaryWhosePeersAreAllSlowReplacesSilentBuddy) {
+  start_cluster(make_options(900, /*server_count=*/9));
+  // Only the servers of its own zone are no partners.
+  const std::string& zone = old_primary->get_loop_options().front().zone;
+  for (const SimulatedServer* server : list_spare_servers()) {
+    if (server->get_loop_options().front().zone == zone) continue;
+    get_network().get_link(server->get_host(), old_primary->get_host()).conditions = {
+        .minimum_delay = 600ms, .maximum_delay = 600ms};
+  }
+  cluster->run_for(3s);
+  cluster->crash_server(*old_buddy);
+  EXPECT_LT(measure_write(3), 3s);
+}
+
 // Seed 103012250.
 TEST_F(PartialServiceTest, LinkNearTheRoundTripLimitStaysFailed) {
   start_cluster();
