@@ -69,7 +69,19 @@ The next 300,000 schedules, and a review, found these:
 | review | **Caused by these changes:** a slow primary no longer replaced a slow buddy. The rule was removed because its test passed, but that test's disk no longer counted as slow. At least 14 seeded bugs had lost their directed test in that way. | The rule is back, and the tests use disks that really are slow. |
 | review | Sixteen alternatives gain nothing among 2,000 servers, and cost links. | All disks are named in a fleet of up to 32, and none in a larger one. |
 
-Left as it is: a link whose round trip is mostly just above 400 ms, with a timely echo every second, never
+At bf70f2d, a held run from seed 120,000,000 was stopped after about 620,000 schedules, to fix its two failures.
+Per 60,000, 45 reached 2.5 s, 6 reached 3 s, 1.5 reached 3.5 s and 0.4 reached 4 s.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 120472079 | **Caused by the overload change:** the primary's other peers were all behind slow links, so it took the congestion for its own and never replaced a buddy that was cut off. | Congestion excuses 2.1 s of silence at most. |
+| 120339748, no convergence | After a failover, a rebalancing move's target shared a server with the member that was to stay. The swap was refused for ever, and the third copy stayed. | The move ends. |
+
+Left as it is: a client asks for no handover from a primary whose replies are only late. A backlog then stalled
+seed 120124497 for 4.3 s, until the repair. A client that saturates its own link sees the same, and would move the
+primary back and forth.
+
+Also left: a link whose round trip is mostly just above 400 ms, with a timely echo every second, never
 fails. Its volumes are served slowly, and a backlog of requests has stalled one for 4.0 s. Failing a link by
 the share of late echoes would also act on a saturated network, where `overload.md` wants fewer failovers.
 
