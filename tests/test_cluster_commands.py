@@ -2,10 +2,12 @@
 
 import concurrent.futures
 import os
+import re
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 from collections import Counter
 from pathlib import Path
 
@@ -75,6 +77,19 @@ def test_every_role_starts_at_once_after_sigkill_with_a_deleted_data_directory(c
         shutil.rmtree(process["data_directory"])
         cluster.start(name)
     assert cluster.read_volume("disk", MIB) == data
+    cluster.wait_until_healthy()
+    assert None not in get_pids(cluster).values()
+
+
+def test_etcd_member_waits_until_its_port_is_released(cluster):
+    process = cluster.get_processes()["etcd-2"]
+    arguments = Path(f"/proc/{process['pid']}/cmdline").read_text()
+    host, port = re.search(r"--listen-peer-urls[=\0]https://([\d.]+):(\d+)", arguments).groups()
+    cluster.kill("etcd-2")
+    shutil.rmtree(process["data_directory"])
+    holder = socket.create_server((host, int(port)))
+    threading.Timer(0.5, holder.close).start()
+    cluster.start("etcd-2")
     cluster.wait_until_healthy()
     assert None not in get_pids(cluster).values()
 

@@ -171,7 +171,10 @@ bool Reconfigurator::has_precedence(const Volume& volume, const Disk& member, co
 
 Reconfigurator::Decision Reconfigurator::choose_candidate(const Proposal& proposal) {
   const auto& [volume, proposer, other, request, message] = proposal;
-  const proto::ServerCondition condition = context_.monitor.get_status(other).condition;
+  // The last condition of a disk that only the proposer reaches may be outdated.
+  const DiskStatus& status = context_.monitor.get_status(other);
+  const proto::ServerCondition condition =
+      status.is_reachable ? status.condition : proto::CONDITION_HEALTHY;
   const bool can_pair_with_other =
       !other.is_lost && !context_.has_pending_change(other) && !proposal.is_unreachable(other) &&
       condition != proto::CONDITION_FAILED_DISK && condition != proto::CONDITION_HUNG_DISK;

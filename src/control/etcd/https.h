@@ -50,7 +50,7 @@ class HttpsResponder {
  public:
   static Result<std::unique_ptr<HttpsResponder>> create(const TlsFiles& tls,
                                                         const std::string& listen_address,
-                                                        HttpsResponse response);
+                                                        const HttpsResponse& response);
   virtual ~HttpsResponder() = default;
 };
 

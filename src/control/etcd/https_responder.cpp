@@ -12,6 +12,10 @@
 namespace buddy {
 namespace {
 
+// A killed etcd holds its port until its last thread has exited.
+constexpr int kMaxListenAttempts = 100;
+constexpr std::chrono::milliseconds kListenRetryDelay{20};
+
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using AsioError = boost::system::error_code;
@@ -77,18 +81,23 @@ class FixedResponder final : public HttpsResponder {
 
 Result<std::unique_ptr<HttpsResponder>> HttpsResponder::create(const TlsFiles& tls,
                                                                const std::string& listen_address,
-                                                               HttpsResponse response) {
-  Result<asio::ssl::context> context = create_tls_context(tls);
-  if (!context) return tl::unexpected(context.error());
+                                                               const HttpsResponse& response) {
   const Result<HostAndPort> parsed = parse_host_and_port(listen_address);
   if (!parsed) return tl::unexpected(parsed.error());
-  try {
-    return std::make_unique<FixedResponder>(
-        std::move(*context), tcp::endpoint(asio::ip::make_address(parsed->host), parsed->port),
-        std::move(response));
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", listen_address,
-                      error.code().message());
+  for (int attempt = 1;; ++attempt) {
+    Result<asio::ssl::context> context = create_tls_context(tls);
+    if (!context) return tl::unexpected(context.error());
+    try {
+      return std::make_unique<FixedResponder>(
+          std::move(*context), tcp::endpoint(asio::ip::make_address(parsed->host), parsed->port),
+          response);
+    } catch (const boost::system::system_error& error) {
+      if (error.code() != asio::error::address_in_use || attempt == kMaxListenAttempts) {
+        return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", listen_address,
+                          error.code().message());
+      }
+    }
+    std::this_thread::sleep_for(kListenRetryDelay);
   }
 }
 

@@ -68,6 +68,18 @@ TEST_F(PartialServiceTest, PrimaryWhosePeersAreAllSlowReplacesSilentBuddy) {
   EXPECT_LT(measure_write(3), 3s);
 }
 
+// Seed 130153384.
+TEST_F(PartialServiceTest, OutdatedConditionOfPrimaryDoesNotPreventHandover) {
+  start_cluster(make_options(900, /*server_count=*/2));
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  cluster->run_for(3s);
+  isolate_from_controllers(*old_primary);
+  set_disk_conditions(*old_primary, {});
+  cluster->run_for(3s);
+  partition_processes(get_client(), *old_primary);
+  EXPECT_LT(measure_write(3), 2s);
+}
+
 // Seed 103012250.
 TEST_F(PartialServiceTest, LinkNearTheRoundTripLimitStaysFailed) {
   start_cluster();
