@@ -77,6 +77,10 @@ Per 60,000, 45 reached 2.5 s, 6 reached 3 s, 1.5 reached 3.5 s and 0.4 reached 4
 | 120472079 | **Caused by the overload change:** the primary's other peers were all behind slow links, so it took the congestion for its own and never replaced a buddy that was cut off. | Congestion excuses 2.1 s of silence at most. |
 | 120339748, no convergence | After a failover, a rebalancing move's target shared a server with the member that was to stay. The swap was refused for ever, and the third copy stayed. | The move ends. |
 
+Of 500,000 held schedules at bad9d2b one failed, seed 130153384. A primary lost the controllers while its disk was
+reported as failed, and recovered. The controller refused every handover because of that last report. It now
+ignores the condition of a member that it does not hear, and the seed has 1.0 s.
+
 Left as it is: a client asks for no handover from a primary whose replies are only late. A backlog then stalled
 seed 120124497 for 4.3 s, until the repair. A client that saturates its own link sees the same, and would move the
 primary back and forth.
