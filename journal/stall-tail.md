@@ -81,6 +81,9 @@ Of 500,000 held schedules at bad9d2b one failed, seed 130153384. A primary lost 
 reported as failed, and recovered. The controller refused every handover because of that last report. It now
 ignores the condition of a member that it does not hear, and the seed has 1.0 s.
 
+At bf34412, held seed 150001946 failed. A link near the limit had reduced the write window to one, and a request
+that had waited for an overlap then queued again behind newer ones. The client now sends the oldest first.
+
 Left as it is: a client asks for no handover from a primary whose replies are only late. A backlog then stalled
 seed 120124497 for 4.3 s, until the repair. A client that saturates its own link sees the same, and would move the
 primary back and forth.

@@ -128,6 +128,21 @@ TEST_F(ClientRequestTest, LimitsBytesInFlightFurtherWhileServerIsContended) {
   EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
 }
 
+// Seed 150001946.
+TEST_F(ClientRequestTest, SendsOldestWriteFirstWhileServerIsCongested) {
+  for (size_t window_size = kMaxRequestsInFlight; window_size > 1; window_size /= 2) {
+    volume->write(0, Buffer::allocate_zeroed(1), {});
+    take_request(primary).reply({.is_congested = 1});
+    deliver_messages();
+  }
+  for (const uint64_t offset_bytes : {0, 0, 1, 2, 3}) {
+    volume->write(offset_bytes, Buffer::allocate_zeroed(1), {});
+    deliver_messages();
+  }
+  for (int count = 0; count < 2; ++count) take_request(primary).reply({.is_congested = 1});
+  EXPECT_THAT(list_received_ranges(), ElementsAre(FieldsAre(Operation::kWrite, 0, 1)));
+}
+
 TEST_F(ClientRequestTest, LimitsOnlyWritesInFlightWhileServerIsCongested) {
   const auto submit_write = [&](uint64_t index) {
     volume->write(index, Buffer::allocate_zeroed(1), {});

@@ -175,7 +175,14 @@ void VolumeSession::start_ready_parts() {
   if (is_write_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + kMaxRequestBytes <= max_bytes_in_flight_ && !is_throttled()) {
-    RequestPart& part = parts_.emplace_back(queue_.take_ready_part());
+    // Oldest first, so that a request that waited for an overlap does not wait again for the
+    // window.
+    const RequestPart ready_part = queue_.take_ready_part();
+    auto position = parts_.end();
+    while (position != parts_.begin() &&
+           std::prev(position)->request->deadline > ready_part.request->deadline)
+      --position;
+    RequestPart& part = *parts_.insert(position, ready_part);
     bytes_in_flight_ += part.get_transfer_bytes();
     if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
       const MonotonicTime now = context_.runtime.get_time();
