@@ -52,6 +52,17 @@ class PlannerTest : public ::testing::Test, protected ScriptedRecoveryContext {
     run_for();
   }
 
+  // Makes B the fullest disk, and expects the pre-copy that moves the volume from B to C.
+  void start_move() {
+    for (const DiskId disk : all_disks) {
+      state.disks[disk].capacity_bytes = 12 * kVolumeBytes;
+      state.disks[disk].reserved_bytes = (disk == kB ? 3 : 1) * kVolumeBytes;
+    }
+    run_for(31s);
+    commit_directive(kA, kB, 100);
+    expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  }
+
   bool is_at_rest() const { return fills.empty() && directives.empty(); }
 
   std::vector<DiskId> list_copies() const {
@@ -348,13 +359,7 @@ TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
 // Seed 30421096 of the simulator: two volumes displaced each other for ever.
 TEST_F(PlannerTest, UnfinishedMoveDoesNotDisplaceAnotherVolumeFromItsTarget) {
   const Volume& other = add_volume(kC, kE);
-  for (const DiskId disk : all_disks) {
-    state.disks[disk].capacity_bytes = 12 * kVolumeBytes;
-    state.disks[disk].reserved_bytes = (disk == kB ? 3 : 1) * kVolumeBytes;
-  }
-  run_for(31s);
-  commit_directive(kA, kB, 100);
-  expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  start_move();
   state.disks[kC].reserved_bytes += kVolumeBytes;
   run_for(10s);
   EXPECT_FALSE(directives.contains(other.id));
@@ -363,13 +368,7 @@ TEST_F(PlannerTest, UnfinishedMoveDoesNotDisplaceAnotherVolumeFromItsTarget) {
 
 // Seed 120339748.
 TEST_F(PlannerTest, MoveEndsWhenAMemberSharesTheServerOfItsTarget) {
-  for (const DiskId disk : all_disks) {
-    state.disks[disk].capacity_bytes = 12 * kVolumeBytes;
-    state.disks[disk].reserved_bytes = (disk == kB ? 3 : 1) * kVolumeBytes;
-  }
-  run_for(31s);
-  commit_directive(kA, kB, 100);
-  expect_fill(kA, kC, {0, 100}, FillPriority::kRebalance);
+  start_move();
   state.disks[kA].server = state.disks[kC].server;
   end_fill(volume_, FillOutcome::kRecorded);
   run_for();
