@@ -29,8 +29,8 @@ struct FillCost {
 // acknowledgement per two of them, the FillReply, and the acknowledgement of that.
 constexpr FillCost compute_frame_cost(uint64_t content_bytes) {
   const uint64_t stream_bytes = sizeof(FramePrefix) + content_bytes;
-  const uint64_t segment_count = (stream_bytes + kSegmentBytes - 1) / kSegmentBytes;
-  const uint64_t acknowledgement_count = (segment_count + 1) / 2;
+  const uint64_t segment_count = divide_rounding_up(stream_bytes, kSegmentBytes);
+  const uint64_t acknowledgement_count = divide_rounding_up(segment_count, 2);
   return {
       stream_bytes + (segment_count + 1) * kPacketHeaderBytes,
       sizeof(FramePrefix) + sizeof(FillReply) + (acknowledgement_count + 1) * kPacketHeaderBytes};

@@ -1,6 +1,5 @@
 // Regressions that delayed or prevented a failover.
 
-#include "control/partner_graph.h"
 #include "simulator/scenarios/regression_fixture.h"
 
 namespace buddy {
@@ -136,9 +135,7 @@ TEST_F(RegressionTest, CandidateWhoseConnectionTimesOutDuringIsolationIsNotRetri
   options.settings.set_partner_count(2);
   for (const size_t reachable_index : {0, 1}) {
     start_cluster(options);
-    const ClusterState& state = cluster->get_state();
-    const std::vector<DiskId> partners =
-        build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+    const std::vector<DiskId> partners = list_primary_partners();
     // The candidates are two servers to which the primary has no link.
     std::vector<const SimulatedServer*> candidates;
     for (const SimulatedServer* spare : list_spare_servers()) {
@@ -186,8 +183,7 @@ TEST_F(RegressionTest, PeerWhoseUnneededLinkDiedIsStillCandidate) {
   start_cluster(options);
   // Of the other servers only one remains, to which the primary keeps no partner link.
   const ClusterState& state = cluster->get_state();
-  const std::vector<DiskId> partners =
-      build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+  const std::vector<DiskId> partners = list_primary_partners();
   SimulatedServer* spare = nullptr;
   for (const auto& [id, disk] : state.disks) {
     SimulatedServer& server = cluster->get_server(id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/partner_graph.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -7,6 +8,11 @@ namespace buddy {
 // Bugs that random schedules found. journal/simulator.md explains each.
 class RegressionTest : public ScenarioTest {
  protected:
+  std::vector<DiskId> list_primary_partners() {
+    const ClusterState& state = cluster->get_state();
+    return build_partner_graph(state)[state.disks.find(cluster->get_volume(volume).primary)->index];
+  }
+
   // A disk that has hung stays in CONDITION_SLOW_DISK for as long as it has this latency.
   static constexpr DiskConditions kSlowDisk{.minimum_latency = 220ms, .maximum_latency = 220ms};
 
