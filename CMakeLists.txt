@@ -44,8 +44,9 @@ if(BUDDY_BUILD_TESTS)
 endif()
 
 include(cmake/components.cmake)
-foreach(component common runtime rpc storage replication server control client gateway simulator
-                  tools libbuddy cli)
+foreach(component common runtime rpc storage replication server control etcd client frontend config
+                  admin bench daemon libbuddy command_line cli)
   add_subdirectory(src/${component})
 endforeach()
+add_subdirectory(testing)
 add_subdirectory(packaging)

@@ -20,7 +20,7 @@ TOTAL_VOLUME_MIB = 1440
 REQUESTS_PER_SECOND = 2000
 PROBES_PER_SECOND = 9000
 GROWN_VOLUME_COUNT = 90
-# The layout of src/tools/history/history.h.
+# The layout of src/bench/history/history.h.
 HISTORY_MAGIC_BYTES = 8
 HISTORY_TIMES = "<32xqq"
 

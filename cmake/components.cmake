@@ -53,3 +53,11 @@ function(add_protobuf_sources target)
   endforeach()
   target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
 endfunction()
+
+# add_program(NAME COMMAND_LIBRARY) builds an executable whose commands are in COMMAND_LIBRARY.
+function(add_program name command_library)
+  add_executable(${name})
+  # Commands register themselves, so nothing refers to their object files.
+  target_link_libraries(${name} PRIVATE buddy_main "$<LINK_LIBRARY:WHOLE_ARCHIVE,${command_library}>")
+  target_link_options(${name} PRIVATE LINKER:--gc-sections)
+endfunction()

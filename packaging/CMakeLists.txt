@@ -1,7 +1,7 @@
 # Installation rules, and the Debian package that the target `package` builds.
 include(GNUInstallDirs)
 
-install(TARGETS buddy)
+install(TARGETS buddy buddy-simulator)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
 install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parent.parent
-sys.path.insert(0, str(ROOT / "src/tools/drill"))
+sys.path.insert(0, str(ROOT / "python"))
 
 from buddy_drill import faults, socket_counters, stall_conditions  # noqa: E402
 from buddy_drill.commands import DrillError  # noqa: E402

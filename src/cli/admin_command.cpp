@@ -1,7 +1,7 @@
 #include "cli/admin_command.h"
 
-#include "cli/output.h"
-#include "tools/admin/admin_json.h"
+#include "admin/admin_json.h"
+#include "command_line/output.h"
 
 namespace buddy {
 

@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "cli/command.h"
+#include "admin/admin_client.h"
+#include "command_line/command.h"
 #include "rpc/admin.pb.h"
-#include "tools/admin/admin_client.h"
 
 namespace buddy {
 

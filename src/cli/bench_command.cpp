@@ -5,10 +5,10 @@
 #include <map>
 #include <random>
 
-#include "cli/command.h"
-#include "tools/admin/admin_client.h"
-#include "tools/bench/bench.h"
-#include "tools/config/client_config.h"
+#include "admin/admin_client.h"
+#include "bench/bench.h"
+#include "command_line/command.h"
+#include "config/client_config.h"
 
 namespace buddy {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
-#include "cli/output.h"
-#include "tools/history/history_checker.h"
+#include "bench/history/history_checker.h"
+#include "command_line/command.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

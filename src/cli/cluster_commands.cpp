@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
-#include "cli/output.h"
-#include "tools/cluster/local_cluster.h"
-#include "tools/cluster/readiness.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/readiness.h"
+#include "command_line/command.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
-#include "cli/output.h"
+#include "command_line/output.h"
 #include "runtime/file_system.h"
 
 namespace buddy {

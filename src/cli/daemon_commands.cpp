@@ -1,9 +1,9 @@
 // buddy server, controller, gateway and etcd.
 
-#include "cli/command.h"
+#include "command_line/command.h"
+#include "daemon/daemons.h"
 #include "runtime/daemon_log.h"
 #include "runtime/file_system.h"
-#include "tools/daemon/daemons.h"
 
 namespace buddy {
 namespace {

@@ -1,12 +1,9 @@
 // `buddy drill`: hands over to the Python package buddy_drill.
 
-#include <unistd.h>
-
-#include <cerrno>
 #include <cstdlib>
-#include <cstring>
 
-#include "cli/command.h"
+#include "cli/replace_process.h"
+#include "command_line/command.h"
 
 namespace buddy {
 namespace {
@@ -40,14 +37,8 @@ class DrillCommand : public Command {
     const char* interpreter = std::getenv("BUDDY_PYTHON");
     if (interpreter == nullptr) interpreter = kDefaultInterpreter;
     arguments_.insert(arguments_.begin(), {interpreter, "-B", "-P", "-m", "buddy_drill"});
-    std::vector<char*> pointers;
-    pointers.reserve(arguments_.size() + 1);
-    for (std::string& argument : arguments_) pointers.push_back(argument.data());
-    pointers.push_back(nullptr);
-    execvp(interpreter, pointers.data());
-    return make_error(ErrorCode::kNotFound,
-                      "cannot run {}: {}; install python3 or set BUDDY_PYTHON", interpreter,
-                      std::strerror(errno));
+    return make_error(ErrorCode::kNotFound, "{}; install python3 or set BUDDY_PYTHON",
+                      replace_process(arguments_).error().message);
   }
 
   std::vector<std::string> arguments_;

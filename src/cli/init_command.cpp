@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
-#include "cli/output.h"
-#include "tools/cluster/deployment.h"
+#include "cli/cluster/deployment.h"
+#include "command_line/command.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

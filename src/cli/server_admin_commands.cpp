@@ -1,9 +1,9 @@
 // buddy server-admin list, drain, maintenance, activate and remove.
 
+#include "admin/admin_json.h"
+#include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
-#include "cli/output.h"
-#include "tools/admin/admin_json.h"
-#include "tools/config/cluster_settings.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

@@ -1,8 +1,8 @@
 // buddy budget and buddy settings, which both edit the cluster-wide settings.
 
+#include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
-#include "cli/output.h"
-#include "tools/config/cluster_settings.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

@@ -1,6 +1,6 @@
+#include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
-#include "cli/output.h"
-#include "tools/config/cluster_settings.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

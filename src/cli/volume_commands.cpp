@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "admin/admin_json.h"
+#include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
-#include "cli/output.h"
-#include "tools/admin/admin_json.h"
-#include "tools/config/cluster_settings.h"
+#include "command_line/output.h"
 
 namespace buddy {
 namespace {

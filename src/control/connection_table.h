@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "control/indexed_map.h"
+#include "control/state/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
 

@@ -3,7 +3,7 @@
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/restore/backup_receiver.h"
-#include "control/settings.h"
+#include "control/state/settings.h"
 
 namespace buddy {
 namespace {

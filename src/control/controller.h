@@ -5,8 +5,8 @@
 
 #include "common/metrics.h"
 #include "common/result.h"
-#include "control/cluster_state.h"
-#include "control/durable_log.h"
+#include "control/log/durable_log.h"
+#include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
 #include "rpc/credentials.h"
 #include "runtime/runtime.h"

@@ -1,8 +1,8 @@
 #include "control/leader.h"
 
 #include "common/log.h"
-#include "control/prefetch.h"
 #include "control/recovery/budget_allocator.h"
+#include "control/state/prefetch.h"
 
 namespace buddy {
 namespace {

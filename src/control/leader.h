@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "control/admin/admin_service.h"
-#include "control/copy_operations.h"
+#include "control/recovery/copy_operations.h"
 #include "control/restore/volume_confirmer.h"
-#include "control/route_service.h"
+#include "control/routing/route_service.h"
 
 namespace buddy {
 

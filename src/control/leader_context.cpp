@@ -1,7 +1,7 @@
 #include "control/leader_context.h"
 
 #include "common/check.h"
-#include "control/prefetch.h"
+#include "control/state/prefetch.h"
 
 namespace buddy {
 namespace {

@@ -8,8 +8,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "control/heartbeat_monitor.h"
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
+#include "control/membership/heartbeat_monitor.h"
 
 namespace buddy {
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "buddy/client.h"
+#include "config/client_config.h"
 #include "libbuddy/client_thread.h"
-#include "tools/config/client_config.h"
 
 namespace buddy::api {
 namespace {

@@ -4,10 +4,10 @@
 #include <optional>
 #include <vector>
 
-#include "replication/buddy_log.h"
-#include "replication/grant_requester.h"
-#include "replication/primary.h"
-#include "replication/proposal.h"
+#include "replication/reconfiguration/grant_requester.h"
+#include "replication/reconfiguration/proposal.h"
+#include "replication/role/buddy_log.h"
+#include "replication/role/primary.h"
 #include "replication/volume_view.h"
 
 namespace buddy {

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "replication/contention_detector.h"
 #include "replication/replica.h"
+#include "replication/role/contention_detector.h"
 
 namespace buddy {
 

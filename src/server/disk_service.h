@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "replication/repair/scrubber.h"
 #include "replication/replica_table.h"
-#include "replication/scrubber.h"
 #include "server/client_sessions.h"
 #include "server/control_session.h"
 #include "server/copy_reporter.h"

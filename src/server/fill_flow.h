@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "replication/fill_source.h"
+#include "replication/fill/fill_source.h"
 #include "server/address_book.h"
 #include "server/connection.h"
 #include "server/fill_pacer.h"

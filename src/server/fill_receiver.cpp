@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/log.h"
-#include "replication/fill_target.h"
+#include "replication/fill/fill_target.h"
 
 namespace buddy {
 namespace {

@@ -4,9 +4,9 @@
 #include "common/quantities.h"
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
-#include "control/last_copy_check.h"
-#include "control/settings.h"
-#include "control/validation.h"
+#include "control/membership/last_copy_check.h"
+#include "control/state/settings.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/admin/volume_creator.h"
-#include "control/registrar.h"
+#include "control/membership/registrar.h"
 #include "control/restore/volume_confirmer.h"
 
 namespace buddy {

@@ -1,7 +1,7 @@
 #include "control/admin/query_service.h"
 
-#include "control/placement.h"
-#include "control/validation.h"
+#include "control/placement/placement.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {

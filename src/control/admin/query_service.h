@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "control/admin/volume_health.h"
-#include "control/fleet_statistics.h"
 #include "control/leader_context.h"
+#include "control/membership/fleet_statistics.h"
 
 namespace buddy {
 

@@ -4,7 +4,7 @@
 // result of a later change. rpc/admin.proto describes the exchange.
 
 #include "common/result.h"
-#include "control/cluster_state.h"
+#include "control/state/cluster_state.h"
 
 namespace buddy {
 

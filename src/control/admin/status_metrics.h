@@ -2,7 +2,7 @@
 
 #include "common/metrics.h"
 #include "control/connection_table.h"
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
 
 namespace buddy {
 

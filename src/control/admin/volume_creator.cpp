@@ -2,8 +2,8 @@
 
 #include "common/log.h"
 #include "common/quantities.h"
-#include "control/snapshot.h"
-#include "control/validation.h"
+#include "control/state/snapshot.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "control/placement.h"
+#include "control/placement/placement.h"
 
 namespace buddy {
 

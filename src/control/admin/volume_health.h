@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "control/heartbeat_monitor.h"
+#include "control/membership/heartbeat_monitor.h"
 
 namespace buddy {
 

@@ -3,7 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "control/cluster_state.h"
+#include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "control/recovery_planner.h"
+#include "control/recovery/recovery_planner.h"
 
 namespace buddy {
 

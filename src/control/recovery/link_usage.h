@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "control/cluster_state.h"
 #include "control/recovery/budget_allocator.h"
+#include "control/state/cluster_state.h"
 
 namespace buddy {
 

@@ -4,8 +4,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "control/recovery/recovery_planner.h"
 #include "control/recovery/recovery_reporter.h"
-#include "control/recovery_planner.h"
 
 namespace buddy {
 namespace {

@@ -7,8 +7,8 @@
 #include <set>
 #include <utility>
 
-#include "control/recovery_planner.h"
-#include "control/settings.h"
+#include "control/recovery/recovery_planner.h"
+#include "control/state/settings.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {

@@ -8,7 +8,7 @@
 #include "control/recovery/copy_sizes.h"
 #include "control/recovery/disk_availability.h"
 #include "control/recovery/fill_priority.h"
-#include "control/recovery_planner.h"
+#include "control/recovery/recovery_planner.h"
 
 namespace buddy {
 

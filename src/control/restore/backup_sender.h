@@ -4,7 +4,7 @@
 #include <string>
 
 #include "control/connection_table.h"
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
 
 namespace buddy {
 

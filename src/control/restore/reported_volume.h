@@ -12,7 +12,7 @@
 #include <optional>
 
 #include "common/result.h"
-#include "control/cluster_state.h"
+#include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {

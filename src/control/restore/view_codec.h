@@ -2,7 +2,7 @@
 
 // Converts between a volume's record and the views that its servers store.
 
-#include "control/cluster_state.h"
+#include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {

@@ -7,8 +7,8 @@
 #include <map>
 
 #include "control/admin/volume_creator.h"
+#include "control/membership/server_sessions.h"
 #include "control/restore/reported_volume.h"
-#include "control/server_sessions.h"
 
 namespace buddy {
 

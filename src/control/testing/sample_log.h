@@ -5,7 +5,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "common/check.h"
-#include "control/snapshot.h"
+#include "control/state/snapshot.h"
 
 namespace buddy::control_testing {
 

@@ -1,0 +1,1 @@
+add_component(admin buddy_config buddy_control)

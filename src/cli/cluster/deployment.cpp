@@ -1,0 +1,199 @@
+#include "cli/cluster/deployment.h"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include "daemon/daemon_config.h"
+#include "etcd/launcher/tls_files.h"
+#include "rpc/credentials.h"
+#include "runtime/file_system.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+class TomlWriter {
+ public:
+  void begin_table(std::string_view header) { text_ += fmt::format("\n{}\n", header); }
+
+  // Omits an empty value.
+  void add_string(std::string_view key, const std::string& value) {
+    if (!value.empty()) add_literal(key, quote_toml(value));
+  }
+
+  void add_addresses(std::string_view key,
+                     const std::vector<const ProcessSpecification*>& processes) {
+    std::vector<std::string> literals(processes.size());
+    std::ranges::transform(processes, literals.begin(),
+                           [](const auto* process) { return quote_toml(process->get_address()); });
+    add_literal(key, fmt::format("[{}]", fmt::join(literals, ", ")));
+  }
+
+  void add_literals(const std::map<std::string, std::string>& literals) {
+    for (const auto& [key, literal] : literals) add_literal(key, literal);
+  }
+
+  const std::string& get_text() const { return text_; }
+
+ private:
+  void add_literal(std::string_view key, std::string_view literal) {
+    text_ += fmt::format("{} = {}\n", key, literal);
+  }
+
+  std::string text_ = "# Generated from the topology file, and overwritten when that is applied.\n";
+};
+
+void add_cluster_table(TomlWriter& writer, const Topology& topology, const std::string& key_file) {
+  writer.begin_table("[cluster]");
+  writer.add_addresses("controllers", topology.get_processes(Role::kController));
+  writer.add_string("key_file", key_file);
+}
+
+void add_control_keys(TomlWriter& writer, const Topology& topology,
+                      const ProcessSpecification& process) {
+  writer.add_string("tls_directory", fmt::format("../{}", kTlsDirectory));
+  auto members = topology.get_processes(Role::kEtcd);
+  if (process.role == Role::kEtcd) {
+    for (const ProcessSpecification* member : members) {
+      writer.begin_table("[[etcd.member]]");
+      writer.add_string("name", member->name);
+      writer.add_string("client_address", member->get_address());
+      writer.add_string("peer_address", member->get_peer_address());
+    }
+    return;
+  }
+  std::stable_partition(members.begin(), members.end(),
+                        [&](const auto* member) { return member->zone == process.zone; });
+  writer.add_addresses("etcd_endpoints", members);
+  if (topology.settings.empty()) return;
+  writer.begin_table("[settings]");
+  writer.add_literals(topology.settings);
+}
+
+Result<> copy_credential(const fs::path& source, const fs::path& destination) {
+  return read_file(source).and_then(
+      [&](const std::string& content) { return replace_file(destination, content); });
+}
+
+Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
+                         const fs::path& credentials, const fs::path& host_directory) {
+  const bool is_client_only = roles == std::set{Role::kGateway};
+  std::vector<fs::path> files;
+  if (roles.contains(Role::kGateway)) files.emplace_back(kClientKeyFile);
+  if (!is_client_only) files.emplace_back(kClusterKeyFile);
+  if (roles.contains(Role::kEtcd)) {
+    const TlsFiles tls = get_tls_files(kTlsDirectory);
+    files.insert(files.end(), {tls.certificate_path, tls.key_path});
+  }
+  for (const fs::path& file : files) {
+    RETURN_IF_ERROR(copy_credential(credentials / file, host_directory / file));
+  }
+  return write_client_config(topology, host_directory / "cluster.toml",
+                             is_client_only ? kClientKeyFile : kClusterKeyFile);
+}
+
+}  // namespace
+
+Result<> create_credentials(const fs::path& directory) {
+  if (fs::exists(directory)) return {};
+  const fs::path partial = directory.string() + ".partial";
+  fs::remove_all(partial);
+  RETURN_IF_ERROR(create_private_directory(partial));
+  RETURN_IF_ERROR(create_private_directory(partial / kTlsDirectory));
+  const Credential credential = generate_cluster_credential();
+  RETURN_IF_ERROR(save_credential(partial / kClusterKeyFile, credential));
+  RETURN_IF_ERROR(save_credential(partial / kClientKeyFile, derive_client_credential(credential)));
+  RETURN_IF_ERROR(generate_tls_files(partial / kTlsDirectory));
+  fs::rename(partial, directory);
+  return sync_parent_directory(fs::absolute(directory));
+}
+
+fs::path get_config_path(const fs::path& config_directory, const ProcessSpecification& process) {
+  return config_directory / get_role_name(process.role) / (process.name + ".toml");
+}
+
+Result<> write_process_config(const Topology& topology, const ProcessSpecification& process,
+                              const fs::path& config_directory) {
+  const Role role = process.role;
+  TomlWriter writer;
+  if (role != Role::kEtcd) {
+    add_cluster_table(
+        writer, topology,
+        fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
+  }
+  if (role == Role::kGateway) writer.add_string("zone", process.zone);
+
+  writer.begin_table(fmt::format("[{}]", get_role_name(role)));
+  if (role != Role::kGateway) {
+    writer.add_string("name", process.name);
+    writer.add_string("data_directory", process.data_directory);
+  }
+  if (role == Role::kServer) {
+    writer.add_string("zone", process.zone);
+    writer.add_string("rack", process.rack);
+  }
+  if (role == Role::kServer || role == Role::kController) {
+    writer.add_string("address", process.get_address());
+  }
+  writer.add_string("metrics_address", process.get_metrics_address());
+  writer.add_string("dashboard_address", process.get_dashboard_address());
+  writer.add_literals(process.tuning);
+  if (role == Role::kEtcd || role == Role::kController) add_control_keys(writer, topology, process);
+  return replace_file(get_config_path(config_directory, process), writer.get_text());
+}
+
+Result<> write_client_config(const Topology& topology, const fs::path& path,
+                             const std::string& key_file) {
+  TomlWriter writer;
+  add_cluster_table(writer, topology, key_file);
+  return replace_file(path, writer.get_text());
+}
+
+Result<> write_prometheus_targets(const Topology& topology, const fs::path& path) {
+  auto groups = nlohmann::ordered_json::array();
+  for (const ProcessSpecification& process : topology.processes) {
+    if (process.role == Role::kEtcd) continue;
+    const bool is_wildcard = process.metrics_host == "0.0.0.0" || process.metrics_host == "::";
+    const std::string address = is_wildcard ? join_address(process.host, process.get_last_port())
+                                            : process.get_metrics_address();
+    groups.push_back({{"targets", {address}},
+                      {"labels",
+                       {{"instance", process.name},
+                        {"role", get_role_name(process.role)},
+                        {"process_zone", process.zone}}}});
+  }
+  return replace_file(path, groups.dump(2) + "\n");
+}
+
+Result<> write_deployment(const Topology& topology, const fs::path& output_directory) {
+  const fs::path credentials = output_directory / "credentials";
+  const fs::path hosts = output_directory / "hosts";
+  if (!fs::exists(credentials) &&
+      (fs::exists(hosts) || fs::exists(output_directory / "cluster.toml"))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has hosts/ or cluster.toml but no credentials/: restore the credentials, "
+                      "or use an empty directory for a new cluster",
+                      output_directory.string());
+  }
+  RETURN_IF_ERROR(create_private_directory(output_directory));
+  RETURN_IF_ERROR(create_credentials(credentials));
+  fs::remove_all(hosts);
+
+  std::map<std::string, std::set<Role>> roles_by_host;
+  for (const ProcessSpecification& process : topology.processes) {
+    roles_by_host[process.host].insert(process.role);
+    RETURN_IF_ERROR(write_process_config(topology, process, hosts / process.host));
+  }
+  for (const auto& [host, roles] : roles_by_host) {
+    RETURN_IF_ERROR(write_host_keys(topology, roles, credentials, hosts / host));
+  }
+  RETURN_IF_ERROR(write_prometheus_targets(topology, output_directory / "prometheus_targets.json"));
+  return write_client_config(topology, output_directory / "cluster.toml",
+                             fmt::format("credentials/{}", kClusterKeyFile));
+}
+
+}  // namespace buddy

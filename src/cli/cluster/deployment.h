@@ -1,0 +1,35 @@
+#pragma once
+
+// Generates credentials and configuration files from a topology. A configuration directory holds
+// the keys (cluster.key, client.key, tls/) and one ROLE/NAME.toml per process.
+
+#include <filesystem>
+#include <string>
+
+#include "cli/cluster/topology.h"
+#include "common/result.h"
+
+namespace buddy {
+
+inline constexpr const char* kClusterKeyFile = "cluster.key";
+inline constexpr const char* kClientKeyFile = "client.key";
+inline constexpr const char* kTlsDirectory = "tls";
+
+// Creates `directory` with all keys, atomically. Does nothing if it exists.
+Result<> create_credentials(const std::filesystem::path& directory);
+
+std::filesystem::path get_config_path(const std::filesystem::path& config_directory,
+                                      const ProcessSpecification& process);
+Result<> write_process_config(const Topology& topology, const ProcessSpecification& process,
+                              const std::filesystem::path& config_directory);
+// Writes a file for administrative commands and clients. `key_file` is relative to `path`.
+Result<> write_client_config(const Topology& topology, const std::filesystem::path& path,
+                             const std::string& key_file);
+// Lists every metrics endpoint for Prometheus's file-based discovery.
+Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);
+
+// Writes credentials/ unless it exists, then replaces cluster.toml, prometheus_targets.json and
+// hosts/HOST, a configuration directory with only the keys that the host's processes need.
+Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);
+
+}  // namespace buddy

@@ -1,0 +1,237 @@
+#include "cli/cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <set>
+
+#include "cli/cluster/deployment.h"
+#include "common/quantities.h"
+#include "daemon/background_process.h"
+#include "etcd/launcher/member_launcher.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kTopologyFile = "topology.toml";
+// A killed process exits only when its disk operations have finished.
+constexpr Duration kKillTimeout = 60s;
+constexpr Duration kGatewayStopTimeout = 2s;
+
+// Serializes the commands that change one cluster.
+Result<FileDescriptor> lock_directory(const fs::path& directory) {
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0) return make_file_error("lock", directory);
+  return lock;
+}
+
+// Stores `text` as the topology file only if it is valid.
+Result<Topology> validate_topology(const fs::path& path, const std::string& text) {
+  RETURN_IF_ERROR(replace_file(path, text, /*is_durable=*/true));
+  auto topology = load_topology(path);
+  if (!topology) fs::remove(path);
+  return topology;
+}
+
+std::string read_last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last_line = line;
+  }
+  return last_line;
+}
+
+}  // namespace
+
+Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
+  if (!fs::exists(directory / kTopologyFile)) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} is not a cluster directory: it has no {} (create one with `buddy cluster "
+                      "up`)",
+                      directory.string(), kTopologyFile);
+  }
+  auto topology = load_topology(directory / kTopologyFile);
+  RETURN_IF_ERROR(topology);
+  return LocalCluster(fs::canonical(directory), std::move(*topology));
+}
+
+Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
+                                                  const LocalTopologyOptions& options) {
+  RETURN_IF_ERROR(create_private_directory(directory));
+  auto lock = lock_directory(directory);
+  RETURN_IF_ERROR(lock);
+  const fs::path topology_path = directory / kTopologyFile;
+  const bool is_new = !fs::exists(topology_path);
+  if (is_new && (fs::exists(directory / "config") || fs::exists(directory / "cluster.toml"))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has config/ or cluster.toml but no {}: choose another directory",
+                      directory.string(), kTopologyFile);
+  }
+  auto text = is_new ? format_local_topology(options) : read_file(topology_path);
+  RETURN_IF_ERROR(text);
+  if (!is_new) {
+    auto added_text = load_topology(topology_path).and_then([&](const Topology& topology) {
+      return format_added_servers(topology, options);
+    });
+    RETURN_IF_ERROR(added_text);
+    *text += *added_text;
+  }
+  const fs::path staged_path = topology_path.string() + ".new";
+  auto topology = validate_topology(staged_path, *text);
+  RETURN_IF_ERROR(topology);
+
+  LocalCluster cluster(fs::canonical(directory), std::move(*topology));
+  for (const ProcessSpecification& process : cluster.topology_.processes) {
+    RETURN_IF_ERROR(create_private_directory(cluster.get_data_directory(process)));
+    if (!is_new || process.role != Role::kEtcd) continue;
+    RETURN_IF_ERROR(authorize_etcd_bootstrap(cluster.get_data_directory(process)));
+  }
+  fs::rename(staged_path, topology_path);
+  RETURN_IF_ERROR(cluster.write_shared_files());
+  return cluster;
+}
+
+Result<> LocalCluster::write_shared_files() const {
+  RETURN_IF_ERROR(create_credentials(get_config_directory()));
+  RETURN_IF_ERROR(write_prometheus_targets(topology_, directory_ / "prometheus_targets.json"));
+  return write_client_config(topology_, get_client_config_path(), "config/cluster.key");
+}
+
+LocalCluster::ProcessList LocalCluster::get_all_processes() const {
+  ProcessList processes;
+  for (const ProcessSpecification& process : topology_.processes) processes.push_back(&process);
+  return processes;
+}
+
+Result<LocalCluster::ProcessList> LocalCluster::find_processes(
+    const std::vector<std::string>& names) const {
+  ProcessList processes;
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    const auto process = std::ranges::find(topology_.processes, name, &ProcessSpecification::name);
+    if (process == topology_.processes.end()) {
+      return make_error(ErrorCode::kNotFound,
+                        "{} has no process named '{}' (`buddy cluster ps` lists them)",
+                        directory_.string(), name);
+    }
+    processes.push_back(&*process);
+  }
+  return processes;
+}
+
+std::optional<pid_t> LocalCluster::get_pid(const ProcessSpecification& process) const {
+  return find_running_process(get_lock_path(process));
+}
+
+fs::path LocalCluster::get_data_directory(const ProcessSpecification& process) const {
+  const fs::path config_path = get_config_path(get_config_directory(), process);
+  return (config_path.parent_path() / process.data_directory).lexically_normal();
+}
+
+fs::path LocalCluster::get_log_path(const ProcessSpecification& process) const {
+  return get_log_directory() / (process.name + ".log");
+}
+
+fs::path LocalCluster::get_lock_path(const ProcessSpecification& process) const {
+  return directory_ / "run" / (process.name + ".lock");
+}
+
+Result<LocalCluster::ProcessList> LocalCluster::start(
+    const ProcessList& processes, const std::vector<std::string>& extra_arguments) const {
+  auto lock = lock_directory(directory_);
+  RETURN_IF_ERROR(lock);
+  ProcessList stopped = processes;
+  std::erase_if(stopped, [&](const auto* process) { return get_pid(*process).has_value(); });
+  RETURN_IF_ERROR(stop(stopped, 0s));
+  RETURN_IF_ERROR(launch(stopped, extra_arguments));
+  RETURN_IF_ERROR(check_running(stopped));
+  return stopped;
+}
+
+Result<> LocalCluster::launch(const ProcessList& processes,
+                              const std::vector<std::string>& extra_arguments) const {
+  RETURN_IF_ERROR(create_private_directory(get_log_directory()));
+  RETURN_IF_ERROR(create_private_directory(directory_ / "run"));
+  std::vector<LaunchRequest> requests;
+  for (const ProcessSpecification* process : processes) {
+    RETURN_IF_ERROR(create_private_directory(get_data_directory(*process)));
+    RETURN_IF_ERROR(write_process_config(topology_, *process, get_config_directory()));
+    LaunchRequest& request = requests.emplace_back();
+    request.arguments = {get_role_name(process->role), "--config",
+                         get_config_path(get_config_directory(), *process)};
+    request.arguments.insert(request.arguments.end(), extra_arguments.begin(),
+                             extra_arguments.end());
+    request.lock_path = get_lock_path(*process);
+    request.log_path = get_log_path(*process);
+    // An etcd member may have to wait for the others.
+    request.is_readiness_reported = process->role != Role::kEtcd;
+    // The control plane would otherwise get the CPU share of one among thousands of servers.
+    request.is_prioritized = process->role == Role::kEtcd || process->role == Role::kController;
+    if (!topology_.network_namespace_directory.empty()) {
+      request.network_namespace_path =
+          fs::path(topology_.network_namespace_directory) / process->host;
+    }
+  }
+  return launch_processes(requests);
+}
+
+void LocalCluster::send_signal(const ProcessList& processes, int signal_number) const {
+  for (const ProcessSpecification* process : processes) {
+    if (const auto pid = find_lock_holder(get_lock_path(*process))) kill(*pid, signal_number);
+  }
+}
+
+bool LocalCluster::wait_for_exit(const ProcessList& processes, Duration timeout) const {
+  ProcessList remaining = processes;
+  return wait_until(
+      [&] {
+        std::erase_if(remaining, [&](const auto* process) {
+          return !find_lock_holder(get_lock_path(*process));
+        });
+        return remaining.empty();
+      },
+      timeout);
+}
+
+Result<> LocalCluster::stop(const ProcessList& processes, Duration timeout) const {
+  if (timeout > 0s) {
+    send_signal(processes, SIGTERM);
+    send_signal(processes, SIGCONT);
+    if (wait_for_exit(processes, timeout)) return {};
+  }
+  send_signal(processes, SIGKILL);
+  if (wait_for_exit(processes, kKillTimeout)) return {};
+  return make_error(ErrorCode::kTimeout, "a process of {} is still running {} after SIGKILL",
+                    directory_.string(), format_duration(kKillTimeout));
+}
+
+Result<> LocalCluster::stop_all() const {
+  auto lock = lock_directory(directory_);
+  RETURN_IF_ERROR(lock);
+  // The gateway answers its outstanding requests first. Everything acknowledged is durable, so the
+  // others are killed, control plane first: SIGTERM would make each server hand over its roles.
+  RETURN_IF_ERROR(stop(topology_.get_processes(Role::kGateway), kGatewayStopTimeout));
+  RETURN_IF_ERROR(stop(get_all_processes(), 0s));
+  fs::remove(get_socket_path());
+  return {};
+}
+
+Result<> LocalCluster::check_running(const ProcessList& processes) const {
+  for (const ProcessSpecification* process : processes) {
+    if (get_pid(*process)) continue;
+    wait_for_exit({process}, 1s);
+    const fs::path log_path = get_log_path(*process);
+    return make_error(ErrorCode::kFailedPrecondition, "{} has exited; {} ends with: {}",
+                      process->name, log_path.string(), read_last_line(log_path));
+  }
+  return {};
+}
+
+}  // namespace buddy

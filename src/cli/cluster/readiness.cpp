@@ -1,0 +1,87 @@
+#include "cli/cluster/readiness.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/admin_client.h"
+#include "cli/cluster/deployment.h"
+#include "common/quantities.h"
+#include "daemon/background_process.h"
+#include "etcd/client/etcd_api.h"
+#include "etcd/client/https.h"
+
+namespace buddy {
+namespace {
+
+using ProcessList = LocalCluster::ProcessList;
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMemberJoinTimeout = 10s;
+
+// A member serves once it answers a linearizable read.
+Result<> check_members_serve(const LocalCluster& cluster, const ProcessList& started) {
+  const TlsFiles tls = get_tls_files(cluster.get_config_directory() / kTlsDirectory);
+  const Json transaction = {{"success", Json::array({make_range_operation("readiness")})}};
+  for (const ProcessSpecification* process : started) {
+    if (process->role != Role::kEtcd) continue;
+    auto client = HttpsClient::create(tls, {process->get_address()});
+    RETURN_IF_ERROR(client);
+    if (!run_transaction(**client, transaction, {kProbeTimeout, kProbeTimeout})) {
+      return make_error(ErrorCode::kUnavailable, "{} does not serve", process->name);
+    }
+  }
+  return {};
+}
+
+Result<> check_servers_registered(AdminClient& client, const ProcessList& started) {
+  proto::AdminRequest request;
+  request.mutable_list_servers();
+  auto reply = client.call(request);
+  RETURN_IF_ERROR(reply);
+  std::map<std::string_view, const proto::ServerSummary*> summaries;
+  for (const auto& server : reply->server_list().servers()) summaries[server.name()] = &server;
+  for (const ProcessSpecification* process : started) {
+    if (process->role != Role::kServer) continue;
+    const proto::ServerSummary* server = summaries[process->name];
+    if (server != nullptr && server->mode() == proto::MODE_REMOVED) continue;
+    if (server == nullptr || server->state() == "down" ||
+        server->disk_count() < process->loop_count) {
+      return make_error(ErrorCode::kUnavailable, "{} has not registered", process->name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& started,
+                          Duration timeout) {
+  auto client = AdminClient::connect(cluster.get_client_config_path(), kProbeTimeout);
+  RETURN_IF_ERROR(client);
+  Result<> readiness;
+  const auto is_finished = [&] {
+    if (!cluster.check_running(started)) return true;
+    readiness = check_members_serve(cluster, started).and_then([&] {
+      return check_servers_registered(**client, started);
+    });
+    return readiness.has_value();
+  };
+  if (wait_until(is_finished, timeout)) return cluster.check_running(started);
+  return make_error(
+      ErrorCode::kTimeout, "the cluster is not ready after {}: {}; see the logs in {}",
+      format_duration(timeout), readiness.error().message, cluster.get_log_directory().string());
+}
+
+Result<> wait_for_etcd_members(const LocalCluster& cluster, const ProcessList& started) {
+  const ProcessList members = cluster.get_topology().get_processes(Role::kEtcd);
+  const size_t running_count = std::ranges::count_if(
+      members, [&](const auto* member) { return cluster.get_pid(*member).has_value(); });
+  if (2 * running_count > members.size()) {
+    wait_until(
+        [&] { return !cluster.check_running(started) || check_members_serve(cluster, started); },
+        kMemberJoinTimeout);
+  }
+  return cluster.check_running(started);
+}
+
+}  // namespace buddy

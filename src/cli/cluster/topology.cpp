@@ -1,0 +1,274 @@
+#include "cli/cluster/topology.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "admin/cluster_settings.h"
+#include "daemon/daemon_config.h"
+
+namespace buddy {
+namespace {
+
+struct RoleTraits {
+  const char* name;
+  uint32_t default_port;
+  uint32_t fixed_port_count;
+};
+
+const RoleTraits& get_traits(Role role) {
+  static constexpr std::array<RoleTraits, 4> kTraits = {
+      {{"etcd", 7020, 2}, {"controller", 7000, 3}, {"server", 7100, 1}, {"gateway", 7040, 1}}};
+  return kTraits.at(static_cast<size_t>(role));
+}
+
+constexpr uint32_t kMaxServersPerEntry = 1000;
+
+// The keys that the topology interprets itself. All others go to the daemon.
+const std::set<std::string_view> kTopologyKeys = {
+    "name",  "host", "zone",           "rack",         "port",
+    "count", "etcd", "data_directory", "metrics_host", "dashboard_host"};
+
+void read_shared_keys(ConfigTable& table, ProcessSpecification& process) {
+  table.read("data_directory", process.data_directory);
+  table.read("metrics_host", process.metrics_host);
+  table.read("dashboard_host", process.dashboard_host);
+}
+
+template <typename Config>
+Config validate_tuning(ConfigTable& table, Config config = {}) {
+  read_tuning(table, config);
+  return config;
+}
+
+// Applies [defaults.ROLE] or an entry to `process`.
+void read_role_keys(ConfigTable& table, ProcessSpecification& process) {
+  read_shared_keys(table, process);
+  if (process.role == Role::kServer) {
+    process.loop_count =
+        validate_tuning(table, ServerConfig{.loop_count = process.loop_count}).loop_count;
+  }
+  if (process.role == Role::kController) validate_tuning<ControllerConfig>(table);
+  if (process.role == Role::kGateway) validate_tuning<GatewayConfig>(table);
+  if (process.role == Role::kEtcd) validate_tuning<EtcdConfig>(table);
+  if (process.role == Role::kServer || process.role == Role::kController) {
+    std::string listen_host;
+    table.read("listen_host", listen_host);
+  }
+  for (auto& [key, literal] : table.get_literals()) {
+    if (!kTopologyKeys.contains(key)) process.tuning[key] = std::move(literal);
+  }
+}
+
+void read_location(ConfigTable& entry, ProcessSpecification& process) {
+  entry.require({"host"});
+  entry.read("host", process.host);
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view(".-_:").find(character) != std::string::npos;
+  };
+  if (!std::ranges::all_of(process.host, is_allowed) || process.host.find_first_of(".-") == 0 ||
+      std::ranges::count(process.host, ':') == 1) {
+    entry.reject("host", fmt::format("invalid host '{}': expected a host name or an IP address, "
+                                     "without a port",
+                                     process.host));
+  }
+  entry.read_name("zone", process.zone);
+  entry.read_name("rack", process.rack);
+}
+
+class TopologyReader {
+ public:
+  explicit TopologyReader(ConfigTable root) : root_(std::move(root)) {}
+
+  Result<Topology> read_topology() {
+    read_defaults();
+    for (ConfigTable& entry : root_.get_tables("controller")) read_controller(entry);
+    for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
+    for (ConfigTable& entry : root_.get_tables("gateway")) read_gateway(entry);
+    std::ranges::stable_sort(topology_.processes, {}, &ProcessSpecification::role);
+
+    ConfigTable settings = root_.get_table("settings");
+    read_settings(settings);
+    topology_.settings = settings.get_literals();
+    root_.read_path("network_namespace_directory", topology_.network_namespace_directory);
+    if (controller_count_ % 2 == 0) {
+      root_.reject("controller", fmt::format("found {} [[controller]] entries, expected an odd "
+                                             "number, normally 3",
+                                             controller_count_));
+    }
+    if (const size_t count = topology_.get_processes(Role::kServer).size(); count < 2) {
+      root_.reject("server", fmt::format("found {} servers, but a volume needs 2", count));
+    }
+    RETURN_IF_ERROR(root_.finish());
+    return std::move(topology_);
+  }
+
+ private:
+  struct HostState {
+    std::map<uint32_t, std::string> port_owners;
+    std::map<Role, uint32_t> next_ports;
+    std::map<Role, uint32_t> process_counts;
+    std::set<std::filesystem::path> data_directories;
+  };
+
+  void read_defaults() {
+    ConfigTable defaults = root_.get_table("defaults");
+    for (const Role role : {Role::kEtcd, Role::kController, Role::kServer, Role::kGateway}) {
+      ProcessSpecification& process = defaults_[role];
+      process.role = role;
+      if (role == Role::kGateway) process.tuning["listen"] = R"(["unix:/run/buddy/nbd.sock"])";
+      read_shared_keys(defaults, process);
+      ConfigTable table = defaults.get_table(get_role_name(role));
+      read_role_keys(table, process);
+    }
+  }
+
+  // A [[controller]] entry describes a controller and the etcd member beside it.
+  void read_controller(ConfigTable& entry) {
+    ++controller_count_;
+    ProcessSpecification controller = defaults_[Role::kController];
+    entry.require({"zone"});
+    read_location(entry, controller);
+    controller.name = fmt::format("controller-{}", controller_count_);
+    add_process(entry, controller);
+
+    ProcessSpecification member = defaults_[Role::kEtcd];
+    member.name = fmt::format("etcd-{}", controller_count_);
+    member.host = controller.host;
+    member.zone = controller.zone;
+    member.rack = controller.rack;
+    ConfigTable table = entry.get_table("etcd");
+    add_process(table, member);
+  }
+
+  void read_servers(ConfigTable& entry) {
+    ProcessSpecification server = defaults_[Role::kServer];
+    entry.require({"zone", "rack"});
+    read_location(entry, server);
+    uint32_t count = 1;
+    entry.read_count("count", count, 1, kMaxServersPerEntry);
+    if (count > 1 && entry.contains("name")) entry.reject("name", "not allowed with count above 1");
+    for (uint32_t index = 0; index < count; ++index) {
+      server.name = make_default_name(server, "");
+      add_process(entry, server, index);
+    }
+  }
+
+  void read_gateway(ConfigTable& entry) {
+    ProcessSpecification gateway = defaults_[Role::kGateway];
+    read_location(entry, gateway);
+    gateway.name = make_default_name(gateway, "gateway-");
+    add_process(entry, gateway);
+  }
+
+  std::string make_default_name(const ProcessSpecification& process, std::string_view prefix) {
+    return fmt::format("{}{}-{}", prefix, boost::replace_all_copy(process.host, ":", "_"),
+                       hosts_[process.host].process_counts[process.role] + 1);
+  }
+
+  void add_process(ConfigTable& entry, ProcessSpecification process, uint32_t index_in_entry = 0) {
+    HostState& host = hosts_[process.host];
+    const uint32_t number = ++host.process_counts[process.role];
+    read_role_keys(entry, process);
+    entry.read_name("name", process.name);
+    if (!names_.insert(process.name).second) {
+      entry.reject("name", fmt::format("two processes are named '{}'", process.name));
+    }
+    for (std::string* text :
+         {&process.data_directory, &process.metrics_host, &process.dashboard_host}) {
+      boost::replace_all(*text, "{name}", process.name);
+      boost::replace_all(*text, "{host}", process.host);
+      boost::replace_all(*text, "{number}", std::to_string(number));
+    }
+    if (!host.data_directories
+             .insert((std::filesystem::path(process.data_directory) / "").lexically_normal())
+             .second) {
+      entry.reject("data_directory",
+                   fmt::format("two processes on {} use '{}': include {{name}} or {{number}}",
+                               process.host, process.data_directory));
+    }
+    assign_ports(entry, process, index_in_entry);
+    topology_.processes.push_back(std::move(process));
+  }
+
+  void assign_ports(ConfigTable& entry, ProcessSpecification& process, uint32_t index_in_entry) {
+    HostState& host = hosts_[process.host];
+    uint32_t& next_port =
+        host.next_ports.try_emplace(process.role, get_traits(process.role).default_port)
+            .first->second;
+    if (index_in_entry == 0) entry.read_count("port", next_port, 1, kMaxPort);
+    process.first_port = next_port;
+    for (; next_port <= process.get_last_port(); ++next_port) {
+      const auto [owner, is_free] = host.port_owners.emplace(next_port, process.name);
+      if (!is_free) {
+        entry.reject("port", fmt::format("{} and {} both use port {} on {}", owner->second,
+                                         process.name, next_port, process.host));
+      }
+    }
+    if (process.get_last_port() > kMaxPort) {
+      entry.reject("port", fmt::format("{} needs ports up to {}, above {}", process.name,
+                                       process.get_last_port(), kMaxPort));
+    }
+  }
+
+  ConfigTable root_;
+  Topology topology_;
+  std::map<Role, ProcessSpecification> defaults_;
+  std::map<std::string, HostState> hosts_;
+  std::set<std::string> names_;
+  uint32_t controller_count_ = 0;
+};
+
+}  // namespace
+
+std::string get_role_name(Role role) {
+  return get_traits(role).name;
+}
+
+uint32_t ProcessSpecification::get_port_count() const {
+  return get_traits(role).fixed_port_count +
+         (role == Role::kServer ? loop_count * kPortsPerLoop : 0);
+}
+
+std::string ProcessSpecification::get_address() const {
+  return join_address(host, first_port);
+}
+
+std::string ProcessSpecification::get_peer_address() const {
+  return role == Role::kEtcd ? join_address(host, first_port + 1) : "";
+}
+
+std::string ProcessSpecification::get_metrics_address() const {
+  return role != Role::kEtcd ? join_address(metrics_host, get_last_port()) : "";
+}
+
+std::string ProcessSpecification::get_dashboard_address() const {
+  return role == Role::kController ? join_address(dashboard_host, first_port + 1) : "";
+}
+
+std::vector<uint32_t> ProcessSpecification::get_fill_ports() const {
+  std::vector<uint32_t> ports;
+  for (uint32_t index = 0; role == Role::kServer && index < loop_count; ++index) {
+    ports.push_back(first_port + index * kPortsPerLoop + 1);
+  }
+  return ports;
+}
+
+std::vector<const ProcessSpecification*> Topology::get_processes(Role role) const {
+  std::vector<const ProcessSpecification*> selected;
+  for (const auto& process : processes) {
+    if (process.role == role) selected.push_back(&process);
+  }
+  return selected;
+}
+
+Result<Topology> load_topology(const std::filesystem::path& path) {
+  auto root = ConfigTable::load_file(path);
+  RETURN_IF_ERROR(root);
+  return TopologyReader(std::move(*root)).read_topology();
+}
+
+}  // namespace buddy

@@ -1,0 +1,1 @@
+add_component(config buddy_client)

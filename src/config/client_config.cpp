@@ -1,0 +1,53 @@
+#include "config/client_config.h"
+
+namespace buddy {
+namespace {
+
+Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
+                                        AccessLevel required_access) {
+  auto root = ConfigTable::load_file(path);
+  RETURN_IF_ERROR(root);
+  ClientConfig config = read_client_config(*root, required_access);
+  root->ignore({"server", "controller", "gateway", "settings"});
+  RETURN_IF_ERROR(root->finish());
+  return config;
+}
+
+}  // namespace
+
+ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access) {
+  ClientConfig config;
+  ConfigTable table = root.get_table("cluster");
+  table.require({"controllers", "key_file"});
+  table.read_addresses("controllers", config.controller_addresses);
+  table.read_name("zone", config.zone);
+  std::string key_path;
+  table.read_path("key_file", key_path);
+
+  const auto credential = load_credential(key_path);
+  if (!credential) {
+    table.reject("key_file", credential.error().message);
+  } else if (credential->level < required_access) {
+    table.reject("key_file",
+                 fmt::format("{} is a client key, but this command needs cluster.key", key_path));
+  } else {
+    config.credential = *credential;
+  }
+  return config;
+}
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  return load_cluster_table(path, AccessLevel::kClient);
+}
+
+Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
+  return load_cluster_table(path, AccessLevel::kCluster);
+}
+
+Result<ClientOptions> load_client_options(const std::filesystem::path& path) {
+  return load_client_config(path).map([](const ClientConfig& config) {
+    return ClientOptions{config.controller_addresses, config.credential, config.zone};
+  });
+}
+
+}  // namespace buddy

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "common/result.h"
+#include "config/config_table.h"
+#include "rpc/credentials.h"
+
+namespace buddy {
+
+// How to reach a cluster: the [cluster] table, which every configuration file but etcd's has.
+struct ClientConfig {
+  std::vector<std::string> controller_addresses;
+  Credential credential;
+  std::string zone;  // Where a client runs. Optional.
+};
+
+// Also loads the key file, which must grant `required_access`.
+ClientConfig read_client_config(ConfigTable& root, AccessLevel required_access);
+
+// These read cluster.toml or a daemon's configuration file.
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// Fails unless the key is the cluster key.
+Result<ClientConfig> load_admin_config(const std::filesystem::path& path);
+Result<ClientOptions> load_client_options(const std::filesystem::path& path);
+
+}  // namespace buddy

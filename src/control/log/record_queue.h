@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "control/control_log.pb.h"
+#include "control/state/cluster_state.h"
+
+namespace buddy {
+
+// The leader's changes that are not yet durable, packed in order into as few records as possible.
+// Its producers bound it: each volume and disk has only a few entries in flight.
+class RecordQueue {
+ public:
+  struct QueuedRecord {
+    proto::LogRecord record;
+    size_t size_bytes = 0;
+    absl::btree_map<uint32_t, uint64_t> positions;
+    std::vector<std::function<void()>> callbacks;
+  };
+
+  // `on_added` runs whenever a record is begun.
+  explicit RecordQueue(std::function<void()> on_added) : on_added_(std::move(on_added)) {}
+
+  // Discards everything. The next record will get `next_index` in the log.
+  void reset(uint64_t next_index);
+
+  // Both return the log index of the record that holds the change.
+  uint64_t add_entry(proto::LogEntry entry);
+  uint64_t add_commit(VolumeId volume, Epoch epoch, const Disk& primary, const Disk& buddy,
+                      Sequence start_sequence);
+  // Records a durable store position, no later than the next change that is added.
+  void add_position(const Disk& disk, uint64_t position);
+  // Runs `callback` once every change added so far has been applied, unless the term ends first.
+  void call_when_applied(std::function<void()> callback);
+
+  size_t get_record_count() const { return records_.size(); }
+  // Returns an empty record if there is none.
+  QueuedRecord take_record();
+
+ private:
+  QueuedRecord& get_record_with_space(size_t size_bytes);
+
+  std::function<void()> on_added_;
+  std::deque<QueuedRecord> records_;
+  uint64_t next_index_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,317 @@
+#include "control/log/replicated_log.h"
+
+#include "common/check.h"
+#include "common/log.h"
+#include "control/recovery/recovery_planner.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kDamageRetryInterval = 1s;
+constexpr Duration kAppendTimeout = 5s;
+constexpr Duration kRepeatWindow = 30s;
+constexpr Duration kSnapshotSliceInterval = 2ms;
+constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(Runtime& runtime, const ControllerOptions& options,
+                             std::unique_ptr<DurableLog> log, std::unique_ptr<File> position_file,
+                             Handlers handlers)
+    : runtime_(runtime),
+      options_(options),
+      log_(std::move(log)),
+      handlers_(std::move(handlers)),
+      queue_([this] {
+        if (is_leader_ && !append_) timer_->start(0s);
+      }),
+      takeover_policy_(options.index, runtime.get_time()),
+      timer_(runtime.create_timer([this] { handle_timer(); })),
+      step_down_timer_(
+          runtime.create_timer([this] { step_down("a server saw a later position"); })),
+      snapshot_timer_(runtime.create_timer([this] { write_snapshot_slice(); })),
+      position_file_(runtime, std::move(position_file), [this] { read_records(); }) {}
+
+bool ReplicatedLog::is_leadership_confirmed() const {
+  return is_leader_ &&
+         add_drift_margin(runtime_.get_time() - confirmation_time_) < kLeadershipTimeout;
+}
+
+bool ReplicatedLog::check_position(const proto::LogPosition& position) {
+  if (contains_position(get_state(), position)) return true;
+  const proto::LogPosition& seen_position = position_file_.get_position();
+  if (contains_position(get_state(), seen_position) || is_later_position(position, seen_position)) {
+    position_file_.set_position(position);
+  }
+  if (!contains_seen_position()) step_down_timer_->start(0s);
+  return false;
+}
+
+void ReplicatedLog::take_snapshot(std::function<void(const std::string&)> callback) {
+  if (callback) snapshot_callbacks_.push_back(std::move(callback));
+  if (snapshot_writer_) return;
+  snapshot_writer_.emplace(get_state());
+  machine_.set_volume_observer(
+      [this](const Volume& volume) { snapshot_writer_->preserve_volume(volume); });
+  snapshot_timer_->start(0s);
+}
+
+void ReplicatedLog::handle_timer() {
+  if (append_) {
+    read_back_append();
+  } else if (is_leader_) {
+    begin_append(queue_.take_record(), get_state().term);
+  } else {
+    read_records();
+  }
+}
+
+template <typename Value>
+DurableLog::Callback<Value> ReplicatedLog::bind_callback(
+    std::function<void(Result<Value>)> callback) {
+  return [this, count = step_down_count_, callback = std::move(callback)](Result<Value> result) {
+    if (count == step_down_count_) callback(std::move(result));
+  };
+}
+
+// ---- Standby ----
+
+void ReplicatedLog::read_records() {
+  log_->read(get_state().log_index + 1,
+             bind_callback<LogPage>([this, start_time = runtime_.get_time()](const auto& page) {
+               if (page) return handle_page(*page, start_time);
+               timer_->start(kRetryInterval);
+             }));
+}
+
+void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
+  const ClusterState& state = get_state();
+  snapshot_index_ = page.snapshot_index;
+  if (page.records.empty() && page.snapshot_index > state.log_index) return read_snapshot();
+
+  Result<> result;
+  proto::LogRecord record;
+  for (const std::string& bytes : page.records) {
+    result = record.ParseFromString(bytes) ? apply_record(record)
+                                           : make_error(ErrorCode::kDamaged, "malformed record");
+    if (!result) break;
+    bytes_since_snapshot_ += bytes.size();
+    takeover_policy_.record_progress(runtime_.get_time(), !record.has_takeover());
+  }
+  if (result && page.head.last_index <= state.log_index &&
+      page.head != LogHead{state.term, state.log_index}) {
+    result = make_error(ErrorCode::kDamaged, "the log now ends at index {} of term {}",
+                        page.head.last_index, page.head.term);
+  }
+  if (!result) {
+    log_event(LogLevel::kError, "control_log_diverged", "index={} error=\"{}\"", state.log_index,
+              result.error().message);
+    replace_state({});
+    return timer_->start(kDamageRetryInterval);
+  }
+  if (state.log_index < page.head.last_index) {
+    return timer_->start(page.records.empty() ? kRetryInterval : 0s);
+  }
+  if (should_take_over(start_time)) return take_over();
+  timer_->start(kLogPollInterval);
+}
+
+void ReplicatedLog::read_snapshot() {
+  log_->read_snapshot(bind_callback<LogSnapshot>([this](const auto& snapshot) {
+    if (!snapshot) return timer_->start(kLogPollInterval);
+    Result<StateMachine> machine = load_snapshot(snapshot->data);
+    if (!machine) {
+      log_event(LogLevel::kError, "control_snapshot_unusable", "index={} error=\"{}\"",
+                snapshot->index, machine.error().message);
+      return timer_->start(kDamageRetryInterval);
+    }
+    replace_state(std::move(*machine));
+    timer_->start(0s);
+  }));
+}
+
+void ReplicatedLog::replace_state(StateMachine machine) {
+  machine_ = std::move(machine);
+  bytes_since_snapshot_ = 0;
+  takeover_policy_.record_progress(runtime_.get_time(), false);
+  handlers_.on_state_changed(nullptr);
+}
+
+Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
+  const Result<StateChanges> changes = machine_.apply_record(record);
+  if (!changes) return tl::unexpected(changes.error());
+  const ClusterState& state = get_state();
+  leader_disk_count_ = record.reachable_disk_count();
+  // Takeovers that are replayed from the past say nothing about the present.
+  if (record.has_takeover() && state.term > get_highest_seen_term()) {
+    takeover_policy_.record_contention(runtime_.get_time());
+    takeover_policy_.record_new_leader(runtime_.get_time(), state.volumes.size());
+    if (record.takeover().is_repeated()) takeover_policy_.record_return();
+  }
+  takeover_policy_.record_append(runtime_.get_time());
+  if (contains_position(state, position_file_.get_position())) {
+    position_file_.set_position(get_log_position(state));
+  }
+  // The next record is stored while the changes of this one are announced.
+  if (is_leader_ && queue_.get_record_count() > 0 && state.term > state.restored_term) {
+    begin_append(queue_.take_record(), state.term);
+  }
+  handlers_.on_state_changed(&*changes);
+  return {};
+}
+
+bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
+  const ClusterState& state = get_state();
+  const bool was_rolled_back = std::exchange(is_rolled_back_, !contains_seen_position());
+  if (is_rolled_back_) {
+    if (!was_rolled_back) {
+      log_event(LogLevel::kError, "control_log_rolled_back",
+                "term={} index={} seen_term={} seen_index={} action=\"restore a backup\"",
+                state.term, state.log_index, get_highest_seen_term(),
+                position_file_.get_position().index());
+    }
+    return false;
+  }
+  const MonotonicTime now = runtime_.get_time();
+  const bool has_no_other_leader =
+      state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
+  const uint32_t disk_count = handlers_.get_reachable_disk_count();
+  const auto evidence =
+      assess_fleet(leader_disk_count_, disk_count, handlers_.get_leaderless_disk_count());
+  return has_no_other_leader || takeover_policy_.is_leader_silent(read_start_time, now, evidence) ||
+         takeover_policy_.is_leader_isolated(leader_disk_count_, disk_count, now);
+}
+
+bool ReplicatedLog::contains_seen_position() const {
+  const bool is_awaiting_backup = options_.is_restore_mode && get_state().cluster_id == 0;
+  return is_awaiting_backup || contains_position(get_state(), position_file_.get_position());
+}
+
+void ReplicatedLog::take_over() {
+  const ClusterState& state = get_state();
+  log_event(LogLevel::kInfo, "takeover_started", "silence_ms={} disks={} leader_disks={}",
+            takeover_policy_.get_silence() / 1ms, handlers_.get_reachable_disk_count(),
+            leader_disk_count_);
+  RecordQueue::QueuedRecord queued;
+  queued.record.mutable_takeover()->set_leader_name(options_.name);
+  queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());
+  queued.record.mutable_takeover()->set_is_repeated(
+      append_count_ > 0 && runtime_.get_time() - confirmation_time_ < kRepeatWindow);
+  if (state.log_index == 0 && !options_.is_restore_mode) {
+    proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
+    cluster.set_cluster_id(runtime_.generate_random() | 1);
+    *cluster.mutable_settings() = options_.initial_settings;
+  } else if (state.cluster_id == 0) {
+    queued.record.add_entries()->mutable_clear_cluster();
+  }
+  success_time_ = runtime_.get_time();
+  begin_append(std::move(queued),
+               std::max({state.term, state.restored_term, get_highest_seen_term()}) + 1);
+}
+
+// ---- Leader ----
+
+void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term) {
+  const ClusterState& state = get_state();
+  queued.record.set_format_version(kLogFormatVersion);
+  queued.record.set_term(term);
+  queued.record.set_previous_nonce(get_log_position(state).term_nonce());
+  queued.record.set_reachable_disk_count(handlers_.get_reachable_disk_count());
+  std::string bytes = queued.record.SerializeAsString();
+  CHECK_LE(bytes.size(), kMaxLogRecordBytes);
+  append_ = {
+      std::move(queued), {state.term, state.log_index}, std::move(bytes), runtime_.get_time()};
+  send_append();
+}
+
+void ReplicatedLog::send_append() {
+  log_->append(append_->expected, append_->queued.record.term(), append_->bytes,
+               bind_callback<bool>([this](const Result<bool>& is_stored) {
+                 if (is_stored && *is_stored) return finish_append();
+                 // A failed comparison may be due to an earlier attempt that was applied late.
+                 read_back_append();
+               }));
+}
+
+void ReplicatedLog::read_back_append() {
+  if (runtime_.get_time() - success_time_ > kAppendTimeout) return step_down("appends time out");
+  log_->read(append_->expected.last_index + 1, bind_callback<LogPage>([this](const auto& page) {
+               if (!page) return timer_->start(kRetryInterval);
+               if (page->head == append_->expected) return send_append();
+               const bool is_stored = page->head.term == append_->queued.record.term() &&
+                                      page->records.size() == 1 &&
+                                      page->records[0] == append_->bytes;
+               if (is_stored) return finish_append();
+               if (!is_leader_) takeover_policy_.record_contention(runtime_.get_time());
+               step_down("the log has another head");
+             }));
+}
+
+void ReplicatedLog::finish_append() {
+  const ClusterState& state = get_state();
+  confirmation_time_ = append_->start_time;
+  success_time_ = runtime_.get_time();
+  bytes_since_snapshot_ += append_->bytes.size();
+  ++append_count_;
+  const RecordQueue::QueuedRecord stored = std::move(append_->queued);
+  append_.reset();
+  const Result<> result = apply_record(stored.record);
+  if (!result) fail_check(__FILE__, __LINE__, result.error().message);
+  for (const auto& callback : stored.callbacks) callback();
+  if (state.term <= state.restored_term) return step_down("the restored state needs a higher term");
+
+  if (!std::exchange(is_leader_, true)) {
+    queue_.reset(state.log_index + 1);
+    log_event(LogLevel::kInfo, "leadership_acquired", "term={} index={} volumes={}", state.term,
+              state.log_index, state.volumes.size());
+    handlers_.on_leadership_changed();
+  }
+  const bool is_snapshot_due =
+      state.log_index >= snapshot_index_ + options_.snapshot_interval_records ||
+      bytes_since_snapshot_ >= kSnapshotIntervalBytes;
+  if (is_snapshot_due && !is_storing_snapshot_ && state.cluster_id != 0) take_snapshot({});
+  if (append_) return;
+  const Duration idle_delay = confirmation_time_ + kLivenessInterval - runtime_.get_time();
+  timer_->start(queue_.get_record_count() > 0 ? 0s : std::max<Duration>(idle_delay, 0s));
+}
+
+void ReplicatedLog::step_down(std::string_view reason) {
+  ++step_down_count_;
+  append_.reset();
+  queue_.reset(0);
+  machine_.set_volume_observer({});
+  snapshot_writer_.reset();
+  snapshot_callbacks_.clear();
+  snapshot_timer_->stop();
+  step_down_timer_->stop();
+  takeover_policy_.record_progress(runtime_.get_time(), false);
+  timer_->start(0s);
+  if (!std::exchange(is_leader_, false)) return;
+  log_event(LogLevel::kWarning, "leadership_lost", "term={} reason=\"{}\"", get_state().term,
+            reason);
+  handlers_.on_leadership_changed();
+}
+
+void ReplicatedLog::write_snapshot_slice() {
+  std::optional<std::string> data = snapshot_writer_->write_slice();
+  if (!data) return snapshot_timer_->start(kSnapshotSliceInterval);
+  const uint64_t index = snapshot_writer_->get_log_index();
+  machine_.set_volume_observer({});
+  snapshot_writer_.reset();
+  for (const auto& callback : std::exchange(snapshot_callbacks_, {})) callback(*data);
+  if (std::exchange(is_storing_snapshot_, true)) return;
+
+  // After a failure, the next attempt follows a whole interval later.
+  snapshot_index_ = index;
+  bytes_since_snapshot_ = 0;
+  log_->write_snapshot({index, std::move(*data)}, [this, index](const Result<>& result) {
+    is_storing_snapshot_ = false;
+    if (result) return;
+    log_event(LogLevel::kWarning, "control_snapshot_failed", "index={} error=\"{}\"", index,
+              result.error().message);
+  });
+}
+
+}  // namespace buddy

@@ -1,0 +1,111 @@
+#pragma once
+
+// Keeps the state in step with the DurableLog, as a standby that tails it or as the leader that
+// appends to it.
+//
+// - The state holds durable records only, so a deposed leader continues as a standby at once.
+// - One log operation is in flight. An append of unknown outcome is resolved by reading it back.
+// - A takeover appends at the head that it has applied, so a leader knows the whole log.
+// - A controller never leads on a log that lacks a position that it or a server has seen.
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "control/controller.h"
+#include "control/log/position_file.h"
+#include "control/log/record_queue.h"
+#include "control/log/takeover_policy.h"
+#include "control/state/snapshot.h"
+
+namespace buddy {
+
+class ReplicatedLog {
+ public:
+  struct Handlers {
+    std::function<void()> on_leadership_changed;
+    // After each record. Null after the whole state was replaced, which only a standby does.
+    std::function<void(const StateChanges*)> on_state_changed;
+    std::function<uint32_t()> get_reachable_disk_count;
+    std::function<uint32_t()> get_leaderless_disk_count;
+  };
+
+  ReplicatedLog(Runtime& runtime, const ControllerOptions& options, std::unique_ptr<DurableLog> log,
+                std::unique_ptr<File> position_file, Handlers handlers);
+
+  const ClusterState& get_state() const { return machine_.get_state(); }
+  bool is_leader() const { return is_leader_; }
+  // Whether an append that began within kLeadershipTimeout has succeeded.
+  bool is_leadership_confirmed() const;
+  // Whether the log lacks a position that was seen, so that this controller refuses to lead.
+  bool is_rolled_back() const { return is_rolled_back_; }
+  uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
+  uint64_t get_append_count() const { return append_count_; }
+
+  // For the leader.
+  RecordQueue& get_queue() { return queue_; }
+  // Takes note of a position that a server has seen. If the log lacks it, returns false and steps
+  // down after this loop iteration.
+  bool check_position(const proto::LogPosition& position);
+  // Calls back with a snapshot of a recent state, unless the term ends first.
+  void take_snapshot(std::function<void(const std::string&)> callback);
+
+ private:
+  struct Append {
+    RecordQueue::QueuedRecord queued;
+    LogHead expected;
+    std::string bytes;
+    MonotonicTime start_time;
+  };
+
+  void handle_timer();
+  // Wraps a log callback so that it is dropped if this controller has stepped down since.
+  template <typename Value>
+  DurableLog::Callback<Value> bind_callback(std::function<void(Result<Value>)> callback);
+
+  void read_records();
+  void handle_page(const LogPage& page, MonotonicTime start_time);
+  void read_snapshot();
+  void replace_state(StateMachine machine);
+  Result<> apply_record(const proto::LogRecord& record);
+  bool should_take_over(MonotonicTime read_start_time);
+  bool contains_seen_position() const;
+  void take_over();
+
+  void begin_append(RecordQueue::QueuedRecord queued, uint64_t term);
+  void send_append();
+  void read_back_append();
+  void finish_append();
+  void step_down(std::string_view reason);
+  void write_snapshot_slice();
+
+  Runtime& runtime_;
+  const ControllerOptions& options_;
+  std::unique_ptr<DurableLog> log_;
+  Handlers handlers_;
+  StateMachine machine_;
+  RecordQueue queue_;
+  TakeoverPolicy takeover_policy_;
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> step_down_timer_;
+  std::unique_ptr<Timer> snapshot_timer_;
+  PositionFile position_file_;
+
+  bool is_leader_ = false;
+  bool is_rolled_back_ = false;
+  uint64_t step_down_count_ = 0;
+  uint32_t leader_disk_count_ = 0;
+  std::optional<Append> append_;
+  uint64_t append_count_ = 0;
+  // When the last successful append began and ended.
+  MonotonicTime confirmation_time_{};
+  MonotonicTime success_time_{};
+
+  std::optional<SnapshotWriter> snapshot_writer_;
+  std::vector<std::function<void(const std::string&)>> snapshot_callbacks_;
+  uint64_t snapshot_index_ = 0;
+  uint64_t bytes_since_snapshot_ = 0;
+  bool is_storing_snapshot_ = false;
+};
+
+}  // namespace buddy

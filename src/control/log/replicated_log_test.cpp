@@ -1,0 +1,243 @@
+#include <gtest/gtest.h>
+
+#include "control/state/snapshot.h"
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+class ReplicatedLogTest : public testing::Test, public FakeCluster {
+ protected:
+  void restart_controllers() {
+    for (uint32_t index = 0; index < controllers.size(); ++index) start_controller_at(index);
+  }
+};
+
+// Everything that the volumes and the disks consist of, derived fields included.
+std::string describe_state(const ClusterState& state) {
+  std::string text = encode_cluster(state).DebugString();
+  for (const proto::LogEntry& entry : encode_fleet(state)) text += entry.DebugString();
+  for (const auto& [id, volume] : state.volumes) text += encode_volume(state, volume).DebugString();
+  for (const Disk* disk : state.disks_by_index) {
+    text +=
+        fmt::format("{} {} {}\n", disk->volumes.size(), disk->reserved_bytes, disk->primary_count);
+  }
+  return text;
+}
+
+TEST_F(ReplicatedLogTest, StandbyTakesOverAndKnowsLiveServers) {
+  const uint64_t term = get_state().term;
+  world.get_network().isolate_host(*controller_hosts[get_leader()]);
+  log.set_reachable(*controller_hosts[get_leader()], false);
+  const uint32_t old_leader = get_leader();
+  ASSERT_TRUE(world.run_until([&] { return get_state().term > term; }, 750ms));
+  EXPECT_EQ(call("get_status <>").status().fleet().up_server_count(), 6U);
+  wait_until([&] { return !controllers[old_leader]->is_leader(); });
+}
+
+TEST_F(ReplicatedLogTest, StandbyReplacesLeaderThatServersCannotReach) {
+  const uint32_t old_leader = get_leader();
+  for (FakeServer& server : servers) {
+    world.get_network().partition_hosts(server.host, *controller_hosts[old_leader]);
+  }
+  wait_until([&] { return find_leader().value_or(old_leader) != old_leader; }, 4s);
+  const uint64_t term = get_state().term;
+  world.run_for(20s);
+  EXPECT_EQ(get_state().term, term);
+}
+
+// Three quarters of the calls fail, so a leader sometimes steps down by chance, and the result of a
+// single run depends on the random sequence.
+TEST(SlowLogTest, CausesFewTakeovers) {
+  constexpr uint64_t kRunCount = 20;
+  uint64_t term_sum = 0;
+  for (uint64_t run = 0; run < kRunCount; ++run) {
+    FakeCluster cluster;
+    cluster.world.run_for(37ms * run);
+    cluster.log.set_conditions({.minimum_latency = 200ms, .maximum_latency = 700ms});
+    cluster.world.run_for(120s);
+    term_sum += cluster.log.get_state().head.term;
+  }
+  EXPECT_LE(term_sum, 5 * kRunCount);
+}
+
+TEST_F(ReplicatedLogTest, TakeoversEndWhenEveryNewLeaderStallsAtFirst) {
+  for (bool has_changed = true; has_changed;) {
+    const uint64_t term = get_state().term;
+    ASSERT_LT(term, 20U);
+    SimulatedHost& host = *controller_hosts[get_leader()];
+    host.pause();
+    world.schedule(4s, [&host] { host.resume(); });
+    const auto has_new_leader = [&] { return find_leader() && get_state().term > term; };
+    has_changed = world.run_until(has_new_leader, 10s);
+  }
+}
+
+TEST_F(ReplicatedLogTest, AppendsOfUnknownOutcomeApplyOnce) {
+  log.set_conditions({.error_probability = 0.2});
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(create_volumes(fmt::format("v{}-", index), 2).error_message(), "");
+  }
+  log.set_conditions({});
+  world.run_for(3s);
+  EXPECT_EQ(get_state().volumes.size(), 40U);
+  for (const auto& controller : controllers) {
+    EXPECT_EQ(describe_state(controller->get_state()), describe_state(get_state()));
+  }
+}
+
+TEST_F(ReplicatedLogTest, SnapshotTakenDuringChangesRebuildsSameState) {
+  options.snapshot_interval_records = 3;
+  restart_controllers();
+  ASSERT_EQ(create_volumes("v", 2500).error_message(), "");
+  // Each resize changes a volume that a running snapshot reaches last.
+  for (uint64_t size_gib = 2; size_gib < 12; ++size_gib) {
+    call("resize_volume <name: 'v2499' size_bytes: {}>", size_gib * kGiB);
+    call("delete_volume <name: 'v{}'>", 2400 + size_gib);
+  }
+  const std::string expected = describe_state(get_state());
+  ASSERT_GT(log.get_state().snapshot.index, 0U);
+  restart_controllers();
+  wait_until([&] { return find_leader().has_value(); });
+  EXPECT_EQ(describe_state(get_state()), expected);
+}
+
+TEST_F(ReplicatedLogTest, SnapshotHoldsStateAsOfItsStart) {
+  ASSERT_EQ(create_volumes("v", 2).error_message(), "");
+  StateMachine machine = load_snapshot(call("read_backup <>").backup_chunk().data()).value();
+  const std::string expected = describe_state(machine.get_state());
+  SnapshotWriter writer(machine.get_state());
+  machine.set_volume_observer([&](const Volume& volume) { writer.preserve_volume(volume); });
+  ASSERT_TRUE(machine.apply_snapshot_record(parse_message<proto::LogRecord>(
+      "format_version: 1 entries <delete_volume: 1> entries <lose_disk: {}> "
+      "entries <put_volume <id: 3 buddy: 1>>",
+      get_volume("v1").buddy)));
+  const std::string data = writer.write_slice().value_or("");
+  EXPECT_EQ(describe_state(load_snapshot(data).value().get_state()), expected);
+  for (size_t offset = 0; offset < data.size(); offset += 7) {
+    std::string damaged = data;
+    damaged[offset] ^= 1;
+    EXPECT_FALSE(load_snapshot(damaged)) << offset;
+    EXPECT_FALSE(load_snapshot(data.substr(0, offset))) << offset;
+  }
+}
+
+TEST_F(ReplicatedLogTest, RestartedControllersRefuseRolledBackLog) {
+  const SimulatedLog::State old_state = log.get_state();
+  create_volumes("v", 1);
+  world.run_for(2s);
+  for (FakeServer& server : servers) server.stop();
+  log.restore_state(old_state);
+  restart_controllers();
+  EXPECT_FALSE(world.run_until([&] { return find_leader().has_value(); }, 10s));
+}
+
+TEST_F(ReplicatedLogTest, RestartedControllersRefuseLongerForkOfSameTerm) {
+  for (FakeServer& server : servers) server.stop();
+  const SimulatedLog::State common_state = log.get_state();
+  const auto extend_log = [&](const std::string& position_path, Duration duration) {
+    for (auto& controller : controllers) controller.reset();
+    world.run_for(2s);
+    log.restore_state(common_state);
+    options.position_path = position_path;
+    restart_controllers();
+    world.run_for(duration);
+    return log.get_state().head;
+  };
+  const LogHead seen_head = extend_log("position", 3s);
+  const LogHead forked_head = extend_log("empty", 10s);
+  ASSERT_GT(seen_head.term, common_state.head.term);
+  ASSERT_EQ(forked_head.term, seen_head.term);
+  ASSERT_GT(forked_head.last_index, seen_head.last_index);
+
+  options.position_path = "position";
+  restart_controllers();
+  EXPECT_FALSE(world.run_until([&] { return find_leader().has_value(); }, 10s));
+}
+
+TEST_F(ReplicatedLogTest, ServersExposeRolledBackLogToControllersWithEmptyDisks) {
+  const SimulatedLog::State old_state = log.get_state();
+  create_volumes("v", 1);
+  world.run_for(10ms);
+  log.restore_state(old_state);
+  options.position_path = "empty";
+  restart_controllers();
+  world.run_for(10s);
+  EXPECT_FALSE(find_leader().has_value());
+}
+
+class RestoreTest : public testing::Test, public SingleVolumeCluster {
+ protected:
+  void restore_backup() {
+    world.run_for(10ms);
+    log.restore_state({});
+    options.is_restore_mode = true;
+    for (uint32_t index = 0; index < controllers.size(); ++index) start_controller_at(index);
+    proto::AdminRequest request;
+    *request.mutable_restore_backup() = backup_;
+    ASSERT_EQ(call(request).error_message(), "");
+    world.run_for(2s);
+  }
+
+  // Reports the copy, with the server's last view if `has_view`.
+  void report_copy(FakeServer& server, uint64_t volume, uint64_t promise, bool has_view) {
+    proto::CopyReport report;
+    if (has_view) report.set_stored_view(server.views.at(volume).SerializeAsString());
+    send(server, "copy_reports <volume: {} promise: {} last_sequence: 950 {}>", volume, promise,
+         report.ShortDebugString());
+  }
+
+  proto::BackupChunk backup_ = call("read_backup <>").backup_chunk();
+};
+
+TEST_F(RestoreTest, ConfirmsUnchangedVolumeAndContinuesAboveEveryTerm) {
+  replace_leader();
+  const uint64_t term = get_state().term;
+  restore_backup();
+  EXPECT_GT(get_state().term, term);
+  report_copy(primary, 1, to_integer(get_volume().epoch), false);
+  EXPECT_EQ(request_grant(primary).epoch(), 0U);
+  report_copy(buddy, 1, to_integer(get_volume().epoch), false);
+  EXPECT_GT(get_term(Epoch{request_grant(primary).epoch()}), term);
+}
+
+TEST_F(RestoreTest, DoesNotPromoteMemberThatWasReplacedAfterBackup) {
+  const uint64_t old_epoch = to_integer(get_volume().epoch);
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t new_epoch = to_integer(get_volume().epoch);
+  restore_backup();
+  buddy.start();
+  world.run_for(100ms);
+  report_copy(buddy, 1, old_epoch, true);
+  report_copy(primary, 1, new_epoch, true);
+  EXPECT_EQ(request_grant(buddy).epoch(), 0U);
+
+  report_copy(new_buddy, 1, new_epoch, false);
+  EXPECT_EQ(get_volume().epoch, Epoch{new_epoch});
+  EXPECT_TRUE(get_volume().is_complete(primary.get_disk()));
+  EXPECT_FALSE(get_volume().is_complete(new_buddy.get_disk()));
+  report_copy(buddy, 1, old_epoch, true);
+  EXPECT_EQ(buddy.received.releases_size(), 0);
+}
+
+TEST_F(RestoreTest, AdoptsVolumeCreatedAfterBackup) {
+  create_volumes("late", 1);
+  const Volume late = get_volume("late0");
+  restore_backup();
+  for (const DiskId disk : {late.primary, late.buddy}) {
+    report_copy(get_server(disk), 2, to_integer(late.epoch), true);
+    EXPECT_EQ(get_server(disk).received.releases_size(), 0);
+  }
+  EXPECT_EQ(get_volume("late0").size_bytes, kGiB);
+  create_volumes("new", 1);
+  EXPECT_GT(get_volume("new0").id, VolumeId{1000});
+}
+
+TEST_F(RestoreTest, RefusesLogThatHoldsCluster) {
+  proto::AdminRequest request;
+  *request.mutable_restore_backup() = backup_;
+  EXPECT_EQ(ErrorCode{call(request).error_code()}, ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing

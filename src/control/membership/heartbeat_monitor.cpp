@@ -1,0 +1,143 @@
+#include "control/membership/heartbeat_monitor.h"
+
+#include "common/log.h"
+#include "rpc/server_condition.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kResponsiveTimeout = kHeartbeatInterval * 9 / 4;
+constexpr Duration kProbationDuration = 9s;
+constexpr size_t kMaxLossTimeCount = 8;
+
+}  // namespace
+
+HeartbeatMonitor::HeartbeatMonitor(Runtime& runtime, const ClusterState& state,
+                                   const ConnectionTable& connections,
+                                   std::function<void(DiskId)> on_changed)
+    : runtime_(runtime),
+      state_(state),
+      connections_(connections),
+      on_changed_(std::move(on_changed)),
+      check_time_(runtime.get_time()),
+      timer_(runtime.create_timer([this] { check_timeouts(); })) {
+  timer_->start(kCheckInterval);
+}
+
+void HeartbeatMonitor::handle_state_change(const StateChanges* changes) {
+  for (size_t index = state_.disks.size(); index < entries_.size(); ++index) {
+    set_reachable(entries_[index], false);
+  }
+  entries_.resize(state_.disks.size());
+  if (changes == nullptr) {
+    for (const Disk* disk : state_.disks_by_index) update_entry(*disk);
+  } else {
+    for (const DiskId id : changes->disks) update_entry(*state_.disks.find(id));
+  }
+}
+
+void HeartbeatMonitor::update_entry(const Disk& disk) {
+  Entry& entry = entries_[disk.index];
+  if (entry.id != disk.id || entry.incarnation != disk.incarnation || disk.is_lost) {
+    set_reachable(entry, false);
+    entry.connection = {};
+    entry.last_earlier_connection = connections_.get_last_id();
+  }
+  if (entry.id != disk.id) {
+    entry = {.status = {.change_time = runtime_.get_time()},
+             .id = disk.id,
+             .last_earlier_connection = entry.last_earlier_connection};
+  }
+  entry.incarnation = disk.incarnation;
+}
+
+void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
+                                        const proto::Heartbeat& heartbeat) {
+  const Disk* disk = state_.disks.find(DiskId{heartbeat.disk()});
+  if (disk == nullptr || disk->is_lost || disk->incarnation != heartbeat.incarnation()) return;
+  Entry& entry = entries_[disk->index];
+  if (connection < entry.connection) return;
+  if (std::exchange(entry.connection, connection) != connection) {
+    disk_indexes_[connection] = disk->index;
+  }
+  entry.receive_time = runtime_.get_time();
+  entry.heartbeat_sent_time = heartbeat.sent_time();
+  entry.position = std::max(entry.position, heartbeat.durable_position());
+  entry.status.used_bytes = heartbeat.used_bytes();
+  entry.status.rate_lease_number = heartbeat.rate_lease_number();
+  entry.status.is_lagging = heartbeat.is_disk_lagging();
+  if (is_slow_or_hung(heartbeat.condition())) {
+    entry.status.probation_end = entry.receive_time + kProbationDuration;
+  }
+  if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
+    on_changed_(disk->id);
+  }
+  set_lacks_leader(entry, heartbeat.lacks_leader());
+  set_reachable(entry, true);
+}
+
+void HeartbeatMonitor::handle_closed_connection(ConnectionId connection) {
+  const auto node = disk_indexes_.extract(connection);
+  if (!node || node.mapped() >= entries_.size()) return;
+  Entry& entry = entries_[node.mapped()];
+  if (entry.connection == connection) set_reachable(entry, false);
+}
+
+bool HeartbeatMonitor::is_alive(const Disk& disk) const {
+  const DiskStatus& status = get_status(disk);
+  return status.is_reachable && status.condition != proto::CONDITION_FAILED_DISK;
+}
+
+bool HeartbeatMonitor::is_responsive(const Disk& disk) const {
+  return is_alive(disk) &&
+         runtime_.get_time() - entries_[disk.index].receive_time < kResponsiveTimeout;
+}
+
+void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
+  DiskStatus& status = entry.status;
+  if (std::exchange(status.is_reachable, is_reachable) == is_reachable) return;
+  const MonotonicTime now = runtime_.get_time();
+  const Duration previous_duration = now - std::exchange(status.change_time, now);
+  reachable_count_ += is_reachable ? 1 : -1;
+  if (!is_reachable) set_lacks_leader(entry, false);
+  // A heal delivers the old connection's last heartbeats and then its close, which is no new loss.
+  if (!is_reachable && (status.loss_times.empty() || previous_duration >= kHeartbeatInterval)) {
+    if (status.loss_times.size() == kMaxLossTimeCount) {
+      status.loss_times.erase(status.loss_times.begin());
+    }
+    status.loss_times.push_back(status.change_time);
+  }
+  on_changed_(entry.id);
+}
+
+void HeartbeatMonitor::set_lacks_leader(Entry& entry, bool lacks_leader) {
+  if (std::exchange(entry.lacks_leader, lacks_leader) == lacks_leader) return;
+  leaderless_count_ += lacks_leader ? 1 : -1;
+}
+
+void HeartbeatMonitor::check_timeouts() {
+  const MonotonicTime now = runtime_.get_time();
+  // Time in which this process did not run is no evidence against a server.
+  const Duration delay = std::max<Duration>(now - check_time_ - kCheckInterval, 0s);
+  check_time_ = now;
+  for (Entry& entry : entries_) {
+    if (!entry.status.is_reachable) continue;
+    entry.receive_time = std::min(entry.receive_time + delay, now);
+    if (now - entry.receive_time > kFailureTimeout) set_reachable(entry, false);
+  }
+  if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();
+  timer_->start(kCheckInterval);
+}
+
+// A standby that hears under half of the disks is probably partitioned itself. Those losses must
+// not double the disks' hold-down if it leads later.
+void HeartbeatMonitor::expire_current_losses() {
+  for (Entry& entry : entries_) {
+    if (entry.status.is_reachable || entry.status.loss_times.empty()) continue;
+    entry.status.loss_times.back() = MonotonicTime::min();
+  }
+}
+
+}  // namespace buddy

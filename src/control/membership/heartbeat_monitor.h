@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <boost/unordered/unordered_map.hpp>
+
+#include "control/connection_table.h"
+#include "control/recovery/recovery_planner.h"
+#include "control/state/state_machine.h"
+
+namespace buddy {
+
+// Tracks every disk's heartbeats, on the leader and on standbys. Only the heartbeats of a disk's
+// recorded incarnation count.
+class HeartbeatMonitor {
+ public:
+  struct Entry {
+    DiskStatus status;
+    DiskId id{};
+    uint64_t incarnation = 0;
+    // Connections through this one may belong to a process older than `incarnation`.
+    ConnectionId last_earlier_connection{};
+    ConnectionId connection{};
+    MonotonicTime receive_time{};
+    int64_t heartbeat_sent_time = 0;
+    bool lacks_leader = false;
+    // The highest durable store position heard of, recorded or not.
+    uint64_t position = 0;
+  };
+
+  // `on_changed` reports changes of is_reachable and condition.
+  HeartbeatMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
+                   std::function<void(DiskId)> on_changed);
+
+  // `changes` is null if the whole state was replaced.
+  void handle_state_change(const StateChanges* changes);
+  void handle_heartbeat(ConnectionId connection, const proto::Heartbeat& heartbeat);
+  void handle_closed_connection(ConnectionId connection);
+  void set_leadership(bool is_leader) { is_leader_ = is_leader; }
+
+  Entry& get_entry(const Disk& disk) { return entries_[disk.index]; }
+  const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
+  uint32_t get_reachable_count() const { return reachable_count_; }
+  // The reachable disks that report no session with a leader.
+  uint32_t get_leaderless_count() const { return leaderless_count_; }
+
+  // Reachable, and able to hold a role.
+  bool is_alive(const Disk& disk) const;
+  // Alive, and has missed at most one heartbeat. When a peer reports a failure after
+  // kFailureTimeout, this is already false for a dead server.
+  bool is_responsive(const Disk& disk) const;
+
+ private:
+  void update_entry(const Disk& disk);
+  void set_reachable(Entry& entry, bool is_reachable);
+  void set_lacks_leader(Entry& entry, bool lacks_leader);
+  void check_timeouts();
+  void expire_current_losses();
+
+  Runtime& runtime_;
+  const ClusterState& state_;
+  const ConnectionTable& connections_;
+  std::function<void(DiskId)> on_changed_;
+  std::vector<Entry> entries_;  // By Disk::index.
+  boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
+  uint32_t reachable_count_ = 0;
+  uint32_t leaderless_count_ = 0;
+  bool is_leader_ = false;
+  MonotonicTime check_time_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,263 @@
+#include "control/membership/registrar.h"
+
+#include "common/log.h"
+#include "control/membership/last_copy_check.h"
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+// The registration stays pending without a reply, and is reconsidered at the next heartbeat.
+auto make_deferral() {
+  return make_error(ErrorCode::kUnavailable, "a change of this server is in flight");
+}
+
+}  // namespace
+
+Registrar::Registrar(LeaderContext& context, ServerSessions& sessions,
+                     std::function<void(const Disk&)> on_session_changed)
+    : context_(context), sessions_(sessions), on_session_changed_(std::move(on_session_changed)) {}
+
+void Registrar::handle_registration(ConnectionId connection, const proto::ServerMessage& message) {
+  WaitingRegistration& waiting = waiting_registrations_[connection];
+  if (waiting.is_queued) return;
+  proto::ServerMessage copy;
+  *copy.mutable_registration() = message.registration();
+  *copy.mutable_heartbeat() = message.heartbeat();
+  waiting.message = copy;
+
+  const ClusterState& state = context_.state;
+  const proto::Register& registration = copy.registration();
+  const Result<> result = [&]() -> Result<> {
+    RETURN_IF_ERROR(validate_server(registration.description()));
+    if (copy.heartbeat().disk() == 0 || copy.heartbeat().incarnation() == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "the disk or the incarnation is 0");
+    }
+    if (registration.cluster_id() != 0 && registration.cluster_id() != state.cluster_id) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the disk belongs to cluster {:016x}, but this is cluster {:016x}",
+                        registration.cluster_id(), state.cluster_id);
+    }
+    if (!context_.log.check_position(registration.seen_position())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the control log, at term {} index {}, lacks term {} index {} that this "
+                        "server has seen",
+                        state.term, state.log_index, registration.seen_position().term(),
+                        registration.seen_position().index());
+    }
+    const Disk* disk = state.disks.find(DiskId{copy.heartbeat().disk()});
+    return disk != nullptr ? register_known_disk(connection, copy, *disk)
+                           : register_new_disk(connection, copy);
+  }();
+  if (result || is_retryable(result.error().code)) return;
+  waiting_registrations_.erase(connection);
+  log_event(LogLevel::kWarning, "registration_refused", "server={} reason=\"{}\"",
+            quote_text(registration.description().name()), result.error().message);
+  send_reply(connection, proto::REGISTRATION_REFUSED, result.error().message);
+}
+
+void Registrar::retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat) {
+  const auto entry = waiting_registrations_.find(connection);
+  if (entry == waiting_registrations_.end() || entry->second.is_queued) return;
+  *entry->second.message.mutable_heartbeat() = heartbeat;
+  handle_registration(connection, entry->second.message);
+}
+
+void Registrar::handle_closed_connection(ConnectionId connection) {
+  waiting_registrations_.erase(connection);
+  if (const Disk* disk = sessions_.find_disk(connection)) {
+    sessions_.close_session(*disk);
+    on_session_changed_(*disk);
+  }
+}
+
+Result<> Registrar::register_known_disk(ConnectionId connection,
+                                        const proto::ServerMessage& message, const Disk& disk) {
+  const proto::Heartbeat& heartbeat = message.heartbeat();
+  const proto::ServerDescription& description = message.registration().description();
+  const HeartbeatMonitor::Entry& entry = context_.monitor.get_entry(disk);
+  if (disk.is_lost) {
+    waiting_registrations_.erase(connection);
+    send_reply(connection, proto::REGISTRATION_DISK_RETIRED, "the disk is recorded as lost");
+    return {};
+  }
+  if (context_.has_pending_change(disk)) return make_deferral();
+  if (description.name() != disk.server->name || description.loop_index() != disk.loop_index) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "disk {:016x} belongs to loop {} of server {}", disk.id, disk.loop_index,
+                      disk.server->name);
+  }
+  if (heartbeat.incarnation() == disk.incarnation) {
+    if (connection >= entry.connection) {
+      accept_process(connection, heartbeat, message.registration().is_first());
+    }
+    return {};
+  }
+  // A restore records incarnation 0, which any running process may claim.
+  if (!message.registration().is_first() && disk.incarnation != 0) {
+    return make_error(ErrorCode::kFenced, "a later process has registered disk {:016x}", disk.id);
+  }
+  if (connection <= entry.last_earlier_connection && disk.incarnation != 0) {
+    // This may be a delayed message of a dead process, whose low position would retire a good disk.
+    context_.connections.close(connection, "it predates the disk's recorded process");
+    return {};
+  }
+  if (entry.status.is_reachable) return make_deferral();
+  RETURN_IF_ERROR(check_server(description, /*is_new_disk=*/false));
+
+  const uint64_t recorded_position = std::max(disk.position, entry.position);
+  if (heartbeat.durable_position() < recorded_position) {
+    waiting_registrations_[connection].is_queued = true;
+    retire_disk(disk, connection,
+                fmt::format("the disk is old: its position is {}, but {} was recorded",
+                            heartbeat.durable_position(), recorded_position));
+  } else {
+    record_process(connection, message);
+  }
+  return {};
+}
+
+Result<> Registrar::register_new_disk(ConnectionId connection,
+                                      const proto::ServerMessage& message) {
+  const proto::ServerDescription& description = message.registration().description();
+  RETURN_IF_ERROR(check_server(description, /*is_new_disk=*/true));
+  const auto server = context_.state.servers.find(description.name());
+  if (server != context_.state.servers.end()) {
+    for (const DiskId id : server->second.disks) {
+      const Disk& old_disk = context_.get_disk(id);
+      if (old_disk.loop_index != description.loop_index()) continue;
+      if (context_.monitor.get_status(old_disk).is_reachable) {
+        return make_error(ErrorCode::kAlreadyExists, "server name {} is in use by the server at {}",
+                          description.name(), old_disk.address);
+      }
+      if (connection <= context_.monitor.get_entry(old_disk).last_earlier_connection) {
+        context_.connections.close(connection, "it predates the server's recorded process");
+        return {};
+      }
+      // An empty data directory may only mean that a file system was not mounted.
+      RETURN_IF_ERROR(check_no_last_copy(
+          context_, server->second, {&id, 1},
+          "start it with its previous disk, or force its removal to discard them"));
+      retire_disk(old_disk, {}, "a new disk has registered under its name");
+    }
+    if (server->second.mode == proto::MODE_REMOVED) {
+      set_server_mode(server->second, proto::MODE_ACTIVE, {});
+    }
+  }
+  record_process(connection, message);
+  return {};
+}
+
+Result<> Registrar::check_server(const proto::ServerDescription& description, bool is_new_disk) {
+  if (has_pending_change(description.name()) ||
+      queued_loops_.contains({description.name(), description.loop_index()})) {
+    return make_deferral();
+  }
+  const auto entry = context_.state.servers.find(description.name());
+  if (entry == context_.state.servers.end()) return {};
+  const ServerRecord& server = entry->second;
+  if (server.mode == proto::MODE_REMOVED && !(server.is_replaceable && is_new_disk)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "server {} has been removed; set it active to admit it again", server.name);
+  }
+  return {};
+}
+
+void Registrar::record_process(ConnectionId connection, const proto::ServerMessage& message) {
+  const proto::Heartbeat& heartbeat = message.heartbeat();
+  const proto::ServerDescription& description = message.registration().description();
+  const bool is_first = message.registration().is_first();
+  proto::LogEntry entry;
+  proto::DiskEntry& disk_entry = *entry.mutable_put_disk();
+  disk_entry.set_disk(heartbeat.disk());
+  *disk_entry.mutable_description() = description;
+  disk_entry.mutable_description()->DiscardUnknownFields();
+  disk_entry.set_incarnation(heartbeat.incarnation());
+  disk_entry.set_position(heartbeat.durable_position());
+  if (is_first) disk_entry.set_start_epoch(to_integer(context_.allocate_epoch()));
+  const uint64_t log_index = context_.queue.add_entry(std::move(entry));
+  if (const Disk* disk = context_.state.disks.find(DiskId{heartbeat.disk()})) {
+    fence_disk(*disk, log_index);
+  }
+
+  log_event(LogLevel::kInfo, "server_registered", "server={} loop={} disk={:016x} zone={}",
+            description.name(), description.loop_index(), heartbeat.disk(), description.zone());
+  waiting_registrations_[connection].is_queued = true;
+  const auto loop = queued_loops_.emplace(description.name(), description.loop_index()).first;
+  context_.queue.call_when_applied([this, connection, heartbeat, is_first, loop] {
+    queued_loops_.erase(loop);
+    const auto waiting = waiting_registrations_.find(connection);
+    if (waiting == waiting_registrations_.end()) return;
+    waiting->second.is_queued = false;
+    const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
+    if (disk.is_lost || context_.has_pending_change(disk)) return;
+    accept_process(connection, heartbeat, is_first);
+  });
+}
+
+void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat,
+                               bool is_first) {
+  const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
+  context_.monitor.handle_heartbeat(connection, heartbeat);
+  // This also ends the session of another disk that used the same connection.
+  handle_closed_connection(connection);
+  sessions_.open_session(disk, connection, is_first);
+  on_session_changed_(disk);
+}
+
+void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {
+  log_event(LogLevel::kWarning, "disk_retired", "server={} disk={:016x} copies={} reason=\"{}\"",
+            disk.server->name, disk.id, disk.volumes.size(), reason);
+  proto::LogEntry entry;
+  entry.set_lose_disk(to_integer(disk.id));
+  fence_disk(disk, context_.queue.add_entry(std::move(entry)));
+  context_.queue.call_when_applied([this, connection, reason] {
+    waiting_registrations_.erase(connection);
+    send_reply(connection, proto::REGISTRATION_DISK_RETIRED, reason);
+  });
+}
+
+void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mode,
+                                proto::LogEntry entry) {
+  entry.mutable_set_server_mode()->set_name(server.name);
+  entry.mutable_set_server_mode()->set_mode(mode);
+  entry.mutable_set_server_mode()->set_is_replaceable(
+      std::ranges::none_of(server.disks, [this](DiskId id) {
+        return context_.monitor.get_status(context_.get_disk(id)).is_reachable;
+      }));
+  const uint64_t log_index = context_.queue.add_entry(std::move(entry));
+  hold_server(server.name);
+  if (mode != proto::MODE_REMOVED) return;
+  for (const DiskId id : server.disks) {
+    const Disk& disk = context_.get_disk(id);
+    context_.queue.call_when_applied([this, connection = sessions_.get_connection(disk)] {
+      send_reply(connection, proto::REGISTRATION_DISK_RETIRED, "the server has been removed");
+    });
+    fence_disk(disk, log_index);
+  }
+}
+
+void Registrar::fence_disk(const Disk& disk, uint64_t log_index) {
+  DiskActivity& activity = context_.get_activity(disk);
+  ++activity.generation;
+  activity.pending_index = log_index;
+  sessions_.close_session(disk);
+  on_session_changed_(disk);
+}
+
+void Registrar::hold_server(const std::string& name) {
+  ++pending_counts_[name];
+  context_.queue.call_when_applied([this, name] {
+    if (--pending_counts_[name] == 0) pending_counts_.erase(name);
+  });
+}
+
+void Registrar::send_reply(ConnectionId connection, proto::RegistrationOutcome outcome,
+                           const std::string& text) {
+  proto::ControllerMessage message;
+  message.mutable_register_reply()->set_outcome(outcome);
+  message.mutable_register_reply()->set_message(text);
+  context_.connections.send_message(connection, FrameType::kControllerMessage, message);
+}
+
+}  // namespace buddy

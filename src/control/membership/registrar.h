@@ -1,0 +1,65 @@
+#pragma once
+
+// Admits disks, and retires old, replaced and removed ones.
+//
+// A new process is recorded in the log before it is accepted. From the moment that its record is
+// queued, its predecessor has no session, and the grants and fills that name the disk are void.
+// Commits that were queued earlier are applied first, and their positions already count.
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "control/membership/server_sessions.h"
+
+namespace buddy {
+
+class Registrar {
+ public:
+  // `on_session_changed` runs when a disk's session has been opened, replaced or closed.
+  Registrar(LeaderContext& context, ServerSessions& sessions,
+            std::function<void(const Disk&)> on_session_changed);
+
+  // `message` has a registration and a heartbeat.
+  void handle_registration(ConnectionId connection, const proto::ServerMessage& message);
+  // Reconsiders a registration that waits for its predecessor to fall silent.
+  void retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat);
+  void handle_closed_connection(ConnectionId connection);
+
+  // Queues a change of mode. MODE_REMOVED retires the server's disks. `entry` has no change yet.
+  void set_server_mode(const ServerRecord& server, proto::ServerMode mode, proto::LogEntry entry);
+  bool has_pending_change(const std::string& server_name) const {
+    return pending_counts_.contains(server_name);
+  }
+
+ private:
+  Result<> register_known_disk(ConnectionId connection, const proto::ServerMessage& message,
+                               const Disk& disk);
+  Result<> register_new_disk(ConnectionId connection, const proto::ServerMessage& message);
+  Result<> check_server(const proto::ServerDescription& description, bool is_new_disk);
+  void record_process(ConnectionId connection, const proto::ServerMessage& message);
+  void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
+  void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
+  // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
+  void fence_disk(const Disk& disk, uint64_t log_index);
+  // Defers the server's registrations until everything queued has been applied.
+  void hold_server(const std::string& name);
+  void send_reply(ConnectionId connection, proto::RegistrationOutcome outcome,
+                  const std::string& text);
+
+  LeaderContext& context_;
+  ServerSessions& sessions_;
+  std::function<void(const Disk&)> on_session_changed_;
+  // Registrations that have not been accepted, and whether each is in the log queue.
+  struct WaitingRegistration {
+    proto::ServerMessage message;
+    bool is_queued = false;
+  };
+  std::map<ConnectionId, WaitingRegistration> waiting_registrations_;
+  std::map<std::string, int> pending_counts_;
+  // The (name, loop_index) pairs whose new process is in the log queue.
+  std::set<std::pair<std::string, uint32_t>> queued_loops_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,182 @@
+#include "control/membership/server_sessions.h"
+
+#include "control/restore/view_codec.h"
+
+namespace buddy {
+namespace {
+
+// Keeps a message far below the frame limit.
+constexpr int kMaxViewsPerMessage = 10'000;
+constexpr size_t kPacedViewCount = 1000;
+constexpr Duration kPacedViewInterval = 10ms;
+// While views are deferred in such numbers, a failover is under way, and the paced views wait.
+constexpr size_t kMassFailoverViewCount = 100;
+constexpr Duration kMassFailoverCheckInterval = 200ms;
+constexpr size_t kMaxPostponementCount = 15;
+// In a large cluster, the paced views wait until the failovers after a takeover have committed.
+constexpr Duration kPacedViewDelayPerVolume = 10us;
+constexpr Duration kMaxPacedViewDelay = 1500ms;
+
+}  // namespace
+
+ServerSessions::ServerSessions(LeaderContext& context)
+    : context_(context),
+      flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
+      view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
+
+ServerSessions::~ServerSessions() {
+  for (const auto& [connection, disk] : disks_by_connection_) {
+    context_.monitor.get_entry(*disk).status.has_session = false;
+  }
+}
+
+void ServerSessions::open_session(const Disk& disk, ConnectionId connection, bool is_urgent) {
+  close_session(disk);
+  sessions_.resize(context_.state.disks.size());
+  Session& session = *(sessions_[disk.index] = std::make_unique<Session>());
+  session.connection = connection;
+  disks_by_connection_[connection] = &disk;
+  context_.monitor.get_entry(disk).status.has_session = true;
+  get_outbox(disk).mutable_register_reply()->set_cluster_id(context_.state.cluster_id);
+  if (is_urgent) {
+    send_membership_views(disk);
+    return;
+  }
+  session.needs_views = true;
+  view_queue_.push_back(&disk);
+  if (view_timer_->is_started()) return;
+  const auto volume_count = static_cast<int64_t>(context_.state.volumes.size());
+  view_timer_->start(std::min(kPacedViewDelayPerVolume * volume_count, kMaxPacedViewDelay));
+}
+
+void ServerSessions::close_session(const Disk& disk) {
+  if (!has_session(disk)) return;
+  disks_by_connection_.erase(get_connection(disk));
+  sessions_[disk.index].reset();
+  context_.monitor.get_entry(disk).status.has_session = false;
+}
+
+ConnectionId ServerSessions::get_connection(const Disk& disk) const {
+  const bool exists = disk.index < sessions_.size() && sessions_[disk.index] != nullptr;
+  return exists ? sessions_[disk.index]->connection : ConnectionId{};
+}
+
+const Disk* ServerSessions::find_disk(ConnectionId connection) const {
+  const Disk* const* disk = disks_by_connection_.find(connection);
+  return disk == nullptr ? nullptr : *disk;
+}
+
+proto::ControllerMessage& ServerSessions::get_outbox(const Disk& disk) {
+  Session& session = *sessions_[disk.index];
+  if (session.outbox == nullptr) {
+    session.outbox = arena_.create_message<proto::ControllerMessage>();
+    if (pending_indexes_.empty()) flush_timer_->start(0s);
+    pending_indexes_.push_back(disk.index);
+  }
+  return *session.outbox;
+}
+
+proto::ControllerMessage& ServerSessions::get_outbox_after_orders(const Disk& disk) {
+  if (!get_outbox(disk).fill_orders().empty()) flush_outbox(*sessions_[disk.index]);
+  return get_outbox(disk);
+}
+
+void ServerSessions::add_address(const Disk& recipient, DiskId named_disk) {
+  sessions_[recipient.index]->addresses.add_address(context_.get_disk(named_disk),
+                                                    get_outbox(recipient));
+}
+
+void ServerSessions::announce_address(const Disk& disk) {
+  for (const auto& [connection, recipient] : disks_by_connection_) {
+    AddressTracker& addresses = sessions_[recipient->index]->addresses;
+    if (addresses.contains(disk)) addresses.add_address(disk, get_outbox(*recipient), true);
+  }
+}
+
+void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume* volume) {
+  if (!has_session(recipient) || (volume != nullptr && volume->is_unconfirmed)) return;
+  if (get_outbox(recipient).views_size() >= kMaxViewsPerMessage)
+    flush_outbox(*sessions_[recipient.index]);
+  proto::VolumeView& view = *get_outbox(recipient).add_views();
+  view.set_volume(to_integer(id));
+  if (volume == nullptr) return;
+
+  view.set_epoch(to_integer(volume->epoch));
+  view.set_primary(to_integer(volume->primary));
+  view.set_buddy(to_integer(volume->buddy));
+  view.set_is_primary_complete(volume->is_complete(volume->primary));
+  view.set_is_buddy_complete(volume->is_complete(volume->buddy));
+  view.set_size_bytes(volume->size_bytes);
+  view.set_is_partner_lost(volume->is_member(recipient.id) &&
+                           volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
+  encode_restore_fields(*volume, view);
+  add_address(recipient, volume->primary);
+  add_address(recipient, volume->buddy);
+  for (const Copy& copy : volume->copies) {
+    if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
+    view.add_retained(to_integer(copy.disk));
+    add_address(recipient, copy.disk);
+  }
+}
+
+void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {
+  if (!has_session(recipient)) return;
+  ++deferred_view_count_;
+  Session& session = *sessions_[recipient.index];
+  if (session.needs_views) return;
+  if (session.deferred_volumes.empty()) view_queue_.push_back(&recipient);
+  session.deferred_volumes.push_back(id);
+  if (!view_timer_->is_started()) view_timer_->start(kPacedViewInterval);
+}
+
+void ServerSessions::flush_outboxes() {
+  for (const uint32_t index : std::exchange(pending_indexes_, {})) {
+    Session* session = sessions_[index].get();
+    if (session != nullptr && session->outbox != nullptr) flush_outbox(*session);
+  }
+  arena_.release_messages();
+}
+
+void ServerSessions::flush_outbox(Session& session) {
+  *session.outbox->mutable_position() = get_log_position(context_.state);
+  context_.connections.send_message(session.connection, FrameType::kControllerMessage,
+                                    *std::exchange(session.outbox, nullptr));
+}
+
+size_t ServerSessions::send_membership_views(const Disk& disk) {
+  for (const VolumeId id : disk.volumes) {
+    const Volume* volume = context_.state.volumes.find(id);
+    if (volume->is_member(disk.id)) send_view(disk, id, volume);
+  }
+  return disk.volumes.size();
+}
+
+size_t ServerSessions::send_deferred_views(const Disk& disk) {
+  const std::vector<VolumeId> ids = std::exchange(sessions_[disk.index]->deferred_volumes, {});
+  for (const VolumeId id : ids) {
+    if (const Volume* volume = context_.state.volumes.find(id)) send_view(disk, id, volume);
+  }
+  return ids.size();
+}
+
+void ServerSessions::send_paced_views() {
+  if (std::exchange(deferred_view_count_, 0) >= kMassFailoverViewCount &&
+      postponement_count_++ < kMaxPostponementCount) {
+    return view_timer_->start(kMassFailoverCheckInterval);
+  }
+  for (size_t view_count = 0; view_count < kPacedViewCount && !view_queue_.empty();) {
+    const Disk& disk = *view_queue_.front();
+    view_queue_.pop_front();
+    if (!has_session(disk)) continue;
+    view_count += std::exchange(sessions_[disk.index]->needs_views, false)
+                      ? send_membership_views(disk)
+                      : send_deferred_views(disk);
+  }
+  if (view_queue_.empty()) {
+    postponement_count_ = 0;
+  } else {
+    view_timer_->start(kPacedViewInterval);
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,246 @@
+#include "control/placement/placement.h"
+
+#include "rpc/server_condition.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kSampleCount = 32;
+// A lost disk is replaced as slowly as the partner that shares most with it can send. So for a new
+// volume, the bytes that a partner shares with the first member add to its load with this weight.
+constexpr uint64_t kSharedBytesWeight = 4;
+constexpr Duration kSharedBytesRefreshInterval = 1min;
+// For a copy, partners whose loads differ by fewer copies are chosen at random. Always taking the
+// least loaded locks the disks into fixed pairs.
+constexpr uint64_t kNoiseCopyCount = 3;
+
+// Penalties. Each outweighs the sum of those before it.
+constexpr int kLacksSpaceForFullCopy = 1;
+constexpr int kInZoneOfAbsentMember = 2;
+constexpr int kInSameZone = 4;
+constexpr int kInSameRack = 8;
+constexpr int kIsNotActive = 16;
+constexpr int kIsOnProbation = 32;
+constexpr int kIsLagging = 64;
+// The event loops of a server fail together, although not all may have noticed yet.
+constexpr int kOnFailingServer = 128;
+// When the whole fleet is saturated, no scan would find a disk without these.
+constexpr int kLoadPenalties = kIsOnProbation + kIsLagging + kOnFailingServer;
+
+int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
+  return (first.zone_index == second.zone_index ? kInSameZone : 0) +
+         (first.rack_index == second.rack_index ? kInSameRack : 0);
+}
+
+// Spreads a storm's volumes evenly, although none of their copies is recorded yet.
+double hash_copy(VolumeId volume, DiskId disk) {
+  const uint64_t hash = to_integer(volume) * 0x9e3779b97f4a7c15 ^ to_integer(disk);
+  return static_cast<double>((hash ^ hash >> 32) * 0xbf58476d1ce4e5b9 >> 40);
+}
+
+uint64_t get_percentage(uint64_t value, uint32_t percent) {
+  return value * percent / 100;
+}
+
+}  // namespace
+
+uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
+                                  const DiskStatus& status) {
+  const uint64_t limit_bytes = get_percentage(
+      disk.capacity_bytes, 100 - settings.space_floor_percent() - settings.space_reserve_percent());
+  return subtract_saturating(limit_bytes, std::max(disk.reserved_bytes, status.used_bytes));
+}
+
+const std::vector<DiskId>& Placement::get_partners(const Disk& disk) {
+  if (disk.index >= partners_.size()) partners_ = build_partner_graph(context_.state);
+  return partners_[disk.index];
+}
+
+bool Placement::is_usable(const Disk& disk) {
+  const DiskStatus& status = context_.monitor.get_status(disk);
+  return status.is_reachable && status.condition == proto::CONDITION_HEALTHY &&
+         !context_.has_pending_change(disk);
+}
+
+bool Placement::is_on_probation(const Disk& disk) const {
+  return context_.runtime.get_time() < context_.monitor.get_status(disk).probation_end;
+}
+
+uint64_t Placement::get_reservable_bytes(const Disk& disk) {
+  return subtract_saturating(
+      compute_reservable_bytes(context_.state.settings, disk, context_.monitor.get_status(disk)),
+      context_.get_activity(disk).pending_reserved_bytes);
+}
+
+void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {
+  context_.get_activity(disk).pending_reserved_bytes += size_bytes;
+  context_.queue.call_when_applied([this, &disk, size_bytes] {
+    context_.get_activity(disk).pending_reserved_bytes -= size_bytes;
+  });
+}
+
+template <typename Scorer>
+void Placement::consider_disk(const Disk& disk, const Scorer& get_score, Choice& best) {
+  if (!is_usable(disk)) return;
+  const std::optional<Score> score = get_score(disk);
+  if (score && (best.disk == nullptr || *score < best.score)) best = {&disk, *score};
+}
+
+template <typename Scorer>
+void Placement::search_fleet(const Scorer& get_score, int good_penalty, Choice& best) {
+  const std::vector<const Disk*>& disks = context_.state.disks_by_index;
+  if (disks.size() > 2 * kSampleCount) {
+    for (size_t count = 0; count < kSampleCount; ++count) {
+      consider_disk(*disks[context_.runtime.generate_random() % disks.size()], get_score, best);
+    }
+    if (best.disk != nullptr && (best.score.first & ~kLoadPenalties) <= good_penalty) return;
+  }
+  for (const Disk* disk : disks) consider_disk(*disk, get_score, best);
+}
+
+template <typename Scorer>
+const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_score,
+                                      int good_penalty) {
+  // In a single zone, no search can find a better separation.
+  if (context_.state.zone_names.size() == 1) good_penalty += kInSameZone + kInSameRack;
+  Choice best;
+  for (const DiskId id : get_partners(member))
+    consider_disk(context_.get_disk(id), get_score, best);
+  if (best.disk == nullptr || best.score.first > good_penalty) {
+    // Any result of the sample will do: a zone outage must not cause a fleet scan per volume.
+    search_fleet(get_score, good_penalty + kInSameZone, best);
+  }
+  return best.disk;
+}
+
+std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes) {
+  if (disk.server->mode != proto::MODE_ACTIVE || is_on_probation(disk) ||
+      get_reservable_bytes(disk) < size_bytes) {
+    return std::nullopt;
+  }
+  const uint64_t reserved_bytes =
+      disk.reserved_bytes + context_.get_activity(disk).pending_reserved_bytes + size_bytes;
+  return static_cast<double>(reserved_bytes) / static_cast<double>(disk.capacity_bytes);
+}
+
+const Disk* Placement::choose_reserved_partner(
+    const Disk& member, uint64_t size_bytes, const Volume* volume,
+    const std::function<uint64_t(const Disk&)>& get_bias_bytes) {
+  const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
+    if (disk.server == member.server) return std::nullopt;
+    if (volume != nullptr && volume->find_copy(disk.id) != nullptr) return std::nullopt;
+    const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
+    if (!load) return std::nullopt;
+    return Score{get_separation_penalty(*disk.server, *member.server),
+                 *load + static_cast<double>(get_bias_bytes(disk)) /
+                             static_cast<double>(disk.capacity_bytes)};
+  };
+  const Disk* partner = choose_partner(member, get_score, 0);
+  if (partner == nullptr || partner->server->zone_index != member.server->zone_index ||
+      context_.state.zone_names.size() == 1) {
+    return partner;
+  }
+  // A whole copy stays for long, so it is worth a full search for another zone.
+  Choice best;
+  search_fleet(get_score, 0, best);
+  return best.disk;
+}
+
+void Placement::refresh_shared_bytes() {
+  const MonotonicTime now = context_.runtime.get_time();
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + kSharedBytesRefreshInterval;
+  shared_bytes_.clear();
+  context_.state.volumes.visit_values([this](const Volume& volume) {
+    shared_bytes_[std::minmax(volume.primary, volume.buddy)] += volume.size_bytes;
+  });
+}
+
+std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
+                                                       std::string_view preferred_zone) {
+  const auto is_preferred = [&](const Disk& disk) { return disk.server->zone == preferred_zone; };
+  Choice first;
+  search_fleet(
+      [&](const Disk& disk) -> std::optional<Score> {
+        const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
+        if (!load) return std::nullopt;
+        return Score{preferred_zone.empty() || is_preferred(disk) ? 0 : 1, *load};
+      },
+      0, first);
+  if (first.disk == nullptr) return std::nullopt;
+  refresh_shared_bytes();
+  const auto get_bias_bytes = [&](const Disk& disk) {
+    const auto entry = shared_bytes_.find(std::minmax(first.disk->id, disk.id));
+    return entry == shared_bytes_.end() ? 0 : kSharedBytesWeight * entry->second;
+  };
+  Pair pair{first.disk, choose_reserved_partner(*first.disk, size_bytes, nullptr, get_bias_bytes)};
+  if (pair.buddy == nullptr) return std::nullopt;
+  shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += size_bytes;
+
+  const auto get_primary_rank = [&](const Disk& disk) {
+    const uint64_t count = disk.primary_count + context_.get_activity(disk).pending_primary_count;
+    return std::pair(!is_preferred(disk),
+                     static_cast<double>(count) / static_cast<double>(disk.capacity_bytes));
+  };
+  if (get_primary_rank(*pair.buddy) < get_primary_rank(*pair.primary)) {
+    std::swap(pair.primary, pair.buddy);
+  }
+  ++context_.get_activity(*pair.primary).pending_primary_count;
+  context_.get_activity(*pair.primary).pending_reserved_bytes += size_bytes;
+  context_.get_activity(*pair.buddy).pending_reserved_bytes += size_bytes;
+  return pair;
+}
+
+void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
+  --context_.get_activity(*pair.primary).pending_primary_count;
+  context_.get_activity(*pair.primary).pending_reserved_bytes -= size_bytes;
+  context_.get_activity(*pair.buddy).pending_reserved_bytes -= size_bytes;
+}
+
+const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member) {
+  return choose_reserved_partner(remaining_member, volume.size_bytes, &volume, [&](const Disk&) {
+    return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
+  });
+}
+
+bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
+  return server.disks.size() > 1 && std::ranges::any_of(server.disks, [&](DiskId id) {
+           const Disk& disk = context_.get_disk(id);
+           return is_slow_or_hung(context_.monitor.get_status(disk).condition) ||
+                  (!disk.is_lost && !is_allowed(disk));
+         });
+}
+
+const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& proposer,
+                                          const DiskFilter& is_allowed) {
+  const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
+  const uint32_t floor_percent = context_.state.settings.space_floor_percent();
+  const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
+    const ServerRecord& server = *disk.server;
+    if (&server == proposer.server || volume.find_copy(disk.id) != nullptr) return std::nullopt;
+    const uint64_t limit_bytes = get_percentage(disk.capacity_bytes, 100 - floor_percent);
+    if (context_.monitor.get_status(disk).used_bytes >= limit_bytes || !is_allowed(disk)) {
+      return std::nullopt;
+    }
+    const bool is_failing =
+        (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
+    const int penalty =
+        get_separation_penalty(server, *proposer.server) +
+        (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
+        (is_failing ? kOnFailingServer : 0) + (is_on_probation(disk) ? kIsOnProbation : 0) +
+        (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
+        (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
+        (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
+    return Score{penalty, hash_copy(volume.id, disk.id)};
+  };
+  // The usual result is a partner without a penalty, and a higher hash rules out most others.
+  Choice best;
+  for (const DiskId id : get_partners(proposer)) {
+    if (best.disk != nullptr && Score{0, hash_copy(volume.id, id)} >= best.score) continue;
+    consider_disk(context_.get_disk(id), get_score, best);
+  }
+  if (best.disk != nullptr && best.score.first == 0) return best.disk;
+  return choose_partner(proposer, get_score, kInZoneOfAbsentMember + kLacksSpaceForFullCopy);
+}
+
+}  // namespace buddy

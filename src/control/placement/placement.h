@@ -1,0 +1,89 @@
+#pragma once
+
+// Chooses disks for new volumes, empty buddies and full copies, and accounts for their space.
+//
+// Two members are never on one server. Beyond that, the preferences in order are: different zones,
+// a warm link, different racks, balance. A preference that cannot be met never blocks a choice.
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "control/leader_context.h"
+#include "control/placement/partner_graph.h"
+
+namespace buddy {
+
+// What new volumes and full copies may still reserve on `disk`, above the floor and the reserve.
+uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
+                                  const DiskStatus& status);
+
+class Placement {
+ public:
+  struct Pair {
+    const Disk* primary = nullptr;
+    const Disk* buddy = nullptr;
+  };
+  using DiskFilter = std::function<bool(const Disk&)>;
+
+  explicit Placement(LeaderContext& context) : context_(context) {}
+
+  // Call it when a disk or the settings have changed.
+  void invalidate_partners() { partners_.clear(); }
+  const std::vector<DiskId>& get_partners(const Disk& disk);
+
+  // Registered, reachable and healthy.
+  bool is_usable(const Disk& disk);
+  // See DiskStatus::probation_end.
+  bool is_on_probation(const Disk& disk) const;
+  // compute_reservable_bytes, less the reservations that are still queued.
+  uint64_t get_reservable_bytes(const Disk& disk);
+  // Counts `size_bytes` on `disk` until the changes queued so far have been applied.
+  void hold_space(const Disk& disk, uint64_t size_bytes);
+
+  // Counts the choice in the disks' pending reservations, which the caller undoes with
+  // release_pair once the volume has been applied or abandoned.
+  std::optional<Pair> reserve_pair(uint64_t size_bytes, std::string_view preferred_zone);
+  void release_pair(const Pair& pair, uint64_t size_bytes);
+
+  // Both return null if no disk qualifies, and never a disk that has a copy of `volume`.
+  const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member);
+  const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
+                                 const DiskFilter& is_allowed);
+
+ private:
+  // Lower is better. The first element is a penalty, and the second a load.
+  using Score = std::pair<int, double>;
+  struct Choice {
+    const Disk* disk = nullptr;
+    Score score;
+  };
+
+  template <typename Scorer>
+  void consider_disk(const Disk& disk, const Scorer& get_score, Choice& best);
+  // Searches a sample of the fleet, then all of it unless the penalty is at most `good_penalty`.
+  template <typename Scorer>
+  void search_fleet(const Scorer& get_score, int good_penalty, Choice& best);
+  // Searches the partners of `member`, then the fleet unless one has a penalty of `good_penalty`
+  // or less.
+  template <typename Scorer>
+  const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
+  // Whether one of several event loops is hung, or is rejected by `is_allowed`.
+  bool has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const;
+  std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes);
+  // `get_bias_bytes` adds to a disk's load.
+  const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,
+                                      const std::function<uint64_t(const Disk&)>& get_bias_bytes);
+  void refresh_shared_bytes();
+
+  LeaderContext& context_;
+  PartnerGraph partners_;
+  // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
+  boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;
+  MonotonicTime next_refresh_time_ = MonotonicTime::min();
+};
+
+}  // namespace buddy

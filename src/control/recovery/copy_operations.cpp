@@ -1,0 +1,299 @@
+#include "control/recovery/copy_operations.h"
+
+#include "common/log.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxFillRangeCount = 64;
+constexpr Duration kRecheckInterval = 2s;
+
+proto::CopyChange make_copy_change(VolumeId volume, const Disk& disk) {
+  proto::CopyChange change;
+  change.set_volume(to_integer(volume));
+  change.set_disk(disk.index);
+  return change;
+}
+
+}  // namespace
+
+CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
+                               Placement& placement, Reconfigurator& reconfigurator,
+                               const RouteService& routes)
+    : context_(context),
+      sessions_(sessions),
+      placement_(placement),
+      reconfigurator_(reconfigurator),
+      routes_(routes),
+      event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
+      recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {}
+
+void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  for (const proto::FillResult& result : message.fill_results()) handle_fill_result(sender, result);
+  for (const proto::FillReport& report : message.fill_reports()) handle_fill_report(sender, report);
+  for (const proto::CopyReport& report : message.copy_reports()) {
+    if (sender.volumes.contains(VolumeId{report.volume()})) {
+      planner_->on_copy_report(sender.id, report);
+    } else {
+      release_unrecorded_copy(VolumeId{report.volume()}, sender);
+    }
+  }
+}
+
+void CopyOperations::handle_session_change(const Disk& disk) {
+  // A target's result may have been lost with its session, so its fills are ordered again too.
+  while (true) {
+    const auto entry = fills_by_disk_.lower_bound({disk.id, {}});
+    if (entry == fills_by_disk_.end() || entry->first != disk.id) return;
+    end_fill(FillKey(entry->second), FillOutcome::kVoided);
+  }
+}
+
+void CopyOperations::handle_deleted_volume(VolumeId volume, std::span<const DiskId> former_disks) {
+  for (const FillKey& key : find_fills(volume, {})) end_fill(key, FillOutcome::kVoided);
+  context_.erase_activity(volume);
+  for (const DiskId disk : former_disks) {
+    send_release(volume, context_.get_disk(disk), context_.allocate_epoch());
+  }
+}
+
+const DiskStatus& CopyOperations::get_disk_status(DiskId disk) const {
+  return context_.monitor.get_status(context_.get_disk(disk));
+}
+
+bool CopyOperations::is_volume_busy(VolumeId id) const {
+  const Volume* volume = context_.state.volumes.find(id);
+  return volume == nullptr || volume->is_unconfirmed || context_.has_pending_change(id) ||
+         context_.find_outstanding_grant(id) != nullptr;
+}
+
+std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
+  const std::string_view client_zone = routes_.get_client_zone(volume.id);
+  return client_zone.empty() ? volume.preferred_zone : client_zone;
+}
+
+uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {
+  return placement_.get_reservable_bytes(context_.get_disk(disk));
+}
+
+const std::vector<DiskId>& CopyOperations::get_partners(DiskId disk) const {
+  return placement_.get_partners(context_.get_disk(disk));
+}
+
+DiskId CopyOperations::choose_copy_target(const Volume& volume, DiskId remaining_member) {
+  const Disk* target = placement_.choose_copy_target(volume, context_.get_disk(remaining_member));
+  return target == nullptr ? DiskId{} : target->id;
+}
+
+bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
+  const Disk& disk = context_.get_disk(disk_id);
+  if (is_volume_busy(id) || disk.is_lost) return false;
+  const Volume& volume = *context_.state.volumes.find(id);
+  const Copy* copy = volume.find_copy(disk_id);
+  const uint64_t size_bytes = copy != nullptr && copy->is_reserved ? 0 : volume.size_bytes;
+  if (placement_.get_reservable_bytes(disk) < size_bytes) return false;
+  proto::LogEntry entry;
+  *entry.mutable_reserve_copy() = make_copy_change(id, disk);
+  context_.add_volume_entry(id, std::move(entry));
+  placement_.hold_space(disk, size_bytes);
+  return true;
+}
+
+bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
+  if (is_volume_busy(id)) return false;
+  const Volume& volume = *context_.state.volumes.find(id);
+  const auto is_changing = [this](const Copy& copy) {
+    return context_.has_pending_change(context_.get_disk(copy.disk));
+  };
+  if (!context_.state.is_releasable(volume, disk_id) ||
+      std::ranges::any_of(volume.copies, is_changing)) {
+    return false;
+  }
+  context_.get_activity(id).grant.reset();
+  for (const FillKey& key : find_fills(id, disk_id)) end_fill(key, FillOutcome::kVoided);
+
+  const Disk& disk = context_.get_disk(disk_id);
+  proto::LogEntry entry;
+  *entry.mutable_release_copy() = make_copy_change(id, disk);
+  context_.add_volume_entry(id, std::move(entry));
+  releasing_copies_.emplace(id, disk_id);
+  context_.queue.call_when_applied([this, id, &disk, number = context_.allocate_epoch()] {
+    releasing_copies_.erase({id, disk.id});
+    send_release(id, disk, number);
+  });
+  return true;
+}
+
+Epoch CopyOperations::start_fill(const FillPlan& plan) {
+  const Volume* volume = context_.state.volumes.find(plan.volume);
+  if (volume == nullptr || volume->is_unconfirmed || plan.source == plan.target) return {};
+  for (const DiskId disk : {plan.source, plan.target}) {
+    if (volume->find_copy(disk) == nullptr || releasing_copies_.contains({plan.volume, disk}) ||
+        context_.has_pending_change(context_.get_disk(disk))) {
+      return {};
+    }
+  }
+  Fill fill{&context_.get_disk(plan.source), &context_.get_disk(plan.target)};
+  const auto ranges = plan.ranges.get_ranges();
+  for (const SequenceRange& range : ranges.first(std::min(ranges.size(), kMaxFillRangeCount))) {
+    fill.ranges.add(range);
+  }
+  if (ranges.empty() || ranges.back().through > volume->start_sequence ||
+      !volume->find_copy(plan.source)->coverage.contains(fill.ranges) ||
+      !sessions_.has_session(*fill.source)) {
+    return {};
+  }
+
+  for (const FillKey& key : find_fills(plan.volume, plan.target)) {
+    if (fills_.at(key).target == fill.target) erase_fill(key);
+  }
+  const FillKey key{plan.volume, context_.allocate_epoch()};
+  send_fill_order(*volume, key.second, fill, plan);
+  fills_by_disk_.insert({{plan.source, key}, {plan.target, key}});
+  fills_.emplace(key, std::move(fill));
+  return key.second;
+}
+
+void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const Fill& fill,
+                                     const FillPlan& plan) {
+  proto::FillOrder& order = *sessions_.get_outbox(*fill.source).add_fill_orders();
+  order.set_volume(to_integer(volume.id));
+  order.set_number(to_integer(number));
+  order.set_target(to_integer(plan.target));
+  encode_ranges(fill.ranges, *order.mutable_ranges());
+  order.set_keep_through(volume.is_member(plan.source)
+                             ? fill.ranges.get_ranges().back().through
+                             : volume.find_copy(plan.source)->keep_through);
+  order.set_is_full_copy(plan.is_full_copy);
+  order.set_priority(plan.priority);
+  sessions_.add_address(*fill.source, plan.target);
+  for (const Copy& copy : volume.copies) {
+    if (copy.disk == plan.source || copy.coverage.intersect(fill.ranges).empty()) continue;
+    order.add_repair_sources(to_integer(copy.disk));
+    sessions_.add_address(*fill.source, copy.disk);
+  }
+}
+
+void CopyOperations::cancel_fill(VolumeId volume, Epoch number) {
+  if (fills_.contains({volume, number})) erase_fill({volume, number});
+}
+
+bool CopyOperations::send_directive(VolumeId volume, DiskId proposer, DiskId candidate) {
+  return !is_volume_busy(volume) &&
+         reconfigurator_.send_directive(*context_.state.volumes.find(volume),
+                                        context_.get_disk(proposer), context_.get_disk(candidate));
+}
+
+Epoch CopyOperations::send_rate_lease(DiskId source_id, proto::RateLease lease) {
+  const Disk& source = context_.get_disk(source_id);
+  if (!sessions_.has_session(source) || !context_.log.is_leadership_confirmed()) return {};
+  const Epoch number = context_.allocate_epoch();
+  lease.set_number(to_integer(number));
+  lease.set_heartbeat_time(context_.monitor.get_entry(source).heartbeat_sent_time);
+  for (const proto::FlowRate& flow : lease.flows()) {
+    sessions_.add_address(source, DiskId{flow.target()});
+  }
+  *sessions_.get_outbox(source).mutable_rate_lease() = std::move(lease);
+  return number;
+}
+
+void CopyOperations::handle_fill_result(const Disk& sender, const proto::FillResult& result) {
+  const FillKey key{VolumeId{result.volume()}, Epoch{result.number()}};
+  const auto fill = fills_.find(key);
+  if (fill == fills_.end() || fill->second.target != &sender) return;
+  planner_->on_fill_progress(key.first, key.second, result.received_bytes());
+  proto::LogEntry entry;
+  *entry.mutable_add_coverage() = make_copy_change(key.first, sender);
+  encode_ranges(fill->second.ranges, *entry.mutable_add_coverage()->mutable_ranges());
+  context_.add_position(sender, result.durable_position());
+  context_.add_volume_entry(key.first, std::move(entry));
+  erase_fill(key);
+  context_.queue.call_when_applied(
+      [this, key] { planner_->on_fill_ended(key.first, key.second, FillOutcome::kRecorded); });
+}
+
+void CopyOperations::handle_fill_report(const Disk& sender, const proto::FillReport& report) {
+  const FillKey key{VolumeId{report.volume()}, Epoch{report.number()}};
+  const auto fill = fills_.find(key);
+  if (fill == fills_.end() || fill->second.source != &sender) return;
+  if (report.has_failed()) return end_fill(key, FillOutcome::kFailed);
+  planner_->on_fill_progress(key.first, key.second, report.sent_bytes());
+}
+
+std::vector<CopyOperations::FillKey> CopyOperations::find_fills(VolumeId volume,
+                                                                DiskId disk) const {
+  std::vector<FillKey> keys;
+  for (auto entry = fills_.lower_bound({volume, Epoch{}});
+       entry != fills_.end() && entry->first.first == volume; ++entry) {
+    const Fill& fill = entry->second;
+    if (disk == DiskId{} || fill.source->id == disk || fill.target->id == disk) {
+      keys.push_back(entry->first);
+    }
+  }
+  return keys;
+}
+
+void CopyOperations::erase_fill(const FillKey& key) {
+  const auto node = fills_.extract(key);
+  const Fill& fill = node.mapped();
+  fills_by_disk_.erase({fill.source->id, key});
+  fills_by_disk_.erase({fill.target->id, key});
+  if (!sessions_.has_session(*fill.source)) return;
+  proto::FillCancellation& cancellation =
+      *sessions_.get_outbox_after_orders(*fill.source).add_fill_cancellations();
+  cancellation.set_volume(to_integer(key.first));
+  cancellation.set_number(to_integer(key.second));
+}
+
+void CopyOperations::end_fill(const FillKey& key, FillOutcome outcome) {
+  erase_fill(key);
+  ended_fills_.push_back({key, outcome});
+  event_timer_->start(0s);
+}
+
+void CopyOperations::report_ended_fills() {
+  for (const auto& [key, outcome] : std::exchange(ended_fills_, {})) {
+    planner_->on_fill_ended(key.first, key.second, outcome);
+  }
+}
+
+void CopyOperations::send_release(VolumeId volume, const Disk& disk, Epoch number) {
+  if (!sessions_.has_session(disk)) return;
+  context_.counts.set_release_count(context_.counts.release_count() + 1);
+  log_event(LogLevel::kDebug, "copy_released", "volume={} server={} number={}", volume,
+            disk.server->name, number);
+  proto::Release& release = *sessions_.get_outbox_after_orders(disk).add_releases();
+  release.set_volume(to_integer(volume));
+  release.set_number(to_integer(number));
+}
+
+void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
+  const ClusterState& state = context_.state;
+  const Volume* volume = state.volumes.find(id);
+  if (disk.volumes.contains(id)) return;
+  if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
+  // After a restore, an unrecorded copy may be the second copy of a member's gap.
+  if (volume != nullptr && state.restored_term != 0 &&
+      !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy))) {
+    return;
+  }
+  const IssuedGrant* outstanding_grant = context_.find_outstanding_grant(id);
+  if (context_.has_pending_change(id) ||
+      (outstanding_grant != nullptr && outstanding_grant->candidate == &disk)) {
+    unrecorded_copies_.emplace(id, disk.id);
+    if (!recheck_timer_->is_started()) recheck_timer_->start(kRecheckInterval);
+    return;
+  }
+  const IssuedGrant* grant = context_.find_valid_grant(id);
+  if (grant != nullptr && grant->candidate == &disk) context_.get_activity(id).grant.reset();
+  send_release(id, disk, context_.allocate_epoch());
+}
+
+void CopyOperations::recheck_unrecorded_copies() {
+  for (const auto& [volume, disk] : std::exchange(unrecorded_copies_, {})) {
+    release_unrecorded_copy(volume, context_.get_disk(disk));
+  }
+}
+
+}  // namespace buddy

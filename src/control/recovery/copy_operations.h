@@ -1,0 +1,95 @@
+#pragma once
+
+// Numbers, fences and records fills and releases for the recovery planner, and releases copies that
+// have no record.
+//
+// A fill result counts only while its fill is in this term's table. Releasing either copy, and the
+// restart or loss of either disk, removes it from there first.
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "control/failover/reconfigurator.h"
+#include "control/recovery/recovery_planner.h"
+#include "control/routing/route_service.h"
+
+namespace buddy {
+
+class CopyOperations final : public RecoveryContext {
+ public:
+  CopyOperations(LeaderContext& context, ServerSessions& sessions, Placement& placement,
+                 Reconfigurator& reconfigurator, const RouteService& routes);
+
+  // Call it before any other method.
+  void set_planner(RecoveryPlanner& planner) { planner_ = &planner; }
+
+  // Handles the fill results, the fill reports and the copy reports of `message`.
+  void handle_message(const Disk& sender, const proto::ServerMessage& message);
+  void handle_session_change(const Disk& disk);
+  // `former_disks` held its copies.
+  void handle_deleted_volume(VolumeId volume, std::span<const DiskId> former_disks);
+
+  Runtime& get_runtime() override { return context_.runtime; }
+  const ClusterState& get_state() const override { return context_.state; }
+  const DiskStatus& get_disk_status(DiskId disk) const override;
+  bool is_volume_busy(VolumeId volume) const override;
+  std::string_view get_preferred_zone(const Volume& volume) const override;
+  uint64_t get_reservable_bytes(DiskId disk) const override;
+  const std::vector<DiskId>& get_partners(DiskId disk) const override;
+  DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;
+  bool reserve_copy(VolumeId volume, DiskId disk) override;
+  bool release_copy(VolumeId volume, DiskId disk) override;
+  Epoch start_fill(const FillPlan& plan) override;
+  void cancel_fill(VolumeId volume, Epoch number) override;
+  bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
+  Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
+
+ private:
+  using CopyKey = std::pair<VolumeId, DiskId>;
+  using FillKey = std::pair<VolumeId, Epoch>;
+
+  struct Fill {
+    const Disk* source = nullptr;
+    const Disk* target = nullptr;
+    SequenceRanges ranges;
+  };
+
+  struct EndedFill {
+    FillKey key;
+    FillOutcome outcome;
+  };
+
+  void handle_fill_result(const Disk& sender, const proto::FillResult& result);
+  void handle_fill_report(const Disk& sender, const proto::FillReport& report);
+  void send_fill_order(const Volume& volume, Epoch number, const Fill& fill, const FillPlan& plan);
+  // The volume's fills that name `disk`, or all of them if it is 0.
+  std::vector<FillKey> find_fills(VolumeId volume, DiskId disk) const;
+  // Removes the fill from the table and cancels its order.
+  void erase_fill(const FillKey& key);
+  void end_fill(const FillKey& key, FillOutcome outcome);
+  void report_ended_fills();
+
+  void send_release(VolumeId volume, const Disk& disk, Epoch number);
+  void release_unrecorded_copy(VolumeId volume, const Disk& disk);
+  void recheck_unrecorded_copies();
+
+  LeaderContext& context_;
+  ServerSessions& sessions_;
+  Placement& placement_;
+  Reconfigurator& reconfigurator_;
+  const RouteService& routes_;
+  RecoveryPlanner* planner_ = nullptr;
+
+  std::map<FillKey, Fill> fills_;
+  std::set<std::pair<DiskId, FillKey>> fills_by_disk_;
+  std::set<CopyKey> releasing_copies_;
+  std::vector<EndedFill> ended_fills_;
+  // Reported copies without a record that a grant or a queued change may still record.
+  std::set<CopyKey> unrecorded_copies_;
+  std::unique_ptr<Timer> event_timer_;
+  std::unique_ptr<Timer> recheck_timer_;
+};
+
+}  // namespace buddy

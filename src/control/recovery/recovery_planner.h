@@ -1,0 +1,148 @@
+#pragma once
+
+// The boundary between the controller core and recovery. The core owns safety: it numbers and
+// fences every operation, writes the log, and declines whatever the protocol forbids. The planner
+// owns policy: what to fill, release or move, when, and how fast.
+//
+// A planner lives for one term of leadership and has no durable state. It starts when the whole log
+// has been applied, with no fill, directive or lease outstanding under its term, and must discover
+// existing work by scanning the volumes in slices. The core is then busy resuming service, so a
+// planner keeps each event handler O(1) and each timer callback to a few milliseconds.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/metrics.h"
+#include "control/state/cluster_state.h"
+#include "rpc/admin.pb.h"
+#include "rpc/control.pb.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// What heartbeats say about a disk. Standbys track it too, so it is valid from a term's start.
+struct DiskStatus {
+  // Heard within kFailureTimeout, over a connection that is still open, and not lost.
+  bool is_reachable = false;
+  // When is_reachable last changed, or this process first learned of the disk.
+  MonotonicTime change_time{};
+  // When it last became unreachable, at most 8 times, in that order. MonotonicTime::min() stands
+  // for a loss that does not count as flapping.
+  std::vector<MonotonicTime> loss_times;
+  proto::ServerCondition condition = proto::CONDITION_HEALTHY;
+  bool is_lagging = false;
+  // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
+  MonotonicTime probation_end = MonotonicTime::min();
+  uint64_t used_bytes = 0;
+  uint64_t rate_lease_number = 0;
+  // Registered with this leader. Fill orders, directives and leases need that.
+  bool has_session = false;
+};
+
+struct FillPlan {
+  VolumeId volume{};
+  DiskId source{};
+  // A member, a retained copy, or a disk after reserve_copy.
+  DiskId target{};
+  // Covered by the source, and ending at or below the volume's start_sequence. Only the first 64
+  // ranges are ordered.
+  SequenceRanges ranges;
+  bool is_full_copy = false;
+  uint32_t priority = 0;
+};
+
+enum class FillOutcome {
+  kRecorded,  // The target's new coverage is in the state.
+  kFailed,    // The source dropped the order.
+  // The source's session ended, either disk restarted, was lost or released, or the volume was
+  // deleted.
+  kVoided,
+};
+
+// Implemented by the core. No call invokes the planner before it returns.
+class RecoveryContext {
+ public:
+  virtual ~RecoveryContext() = default;
+
+  virtual Runtime& get_runtime() = 0;
+  virtual const ClusterState& get_state() const = 0;
+  // Any disk of the state.
+  virtual const DiskStatus& get_disk_status(DiskId disk) const = 0;
+  // A record of the volume is in flight or a recent grant is outstanding, or it is unconfirmed.
+  // reserve_copy, release_copy and send_directive then decline; try again later.
+  virtual bool is_volume_busy(VolumeId volume) const = 0;
+  // Where the primary should be: the client's zone if it is known, else the one given at creation.
+  virtual std::string_view get_preferred_zone(const Volume& volume) const = 0;
+
+  // What full copies and new volumes may still reserve there, above the floor and the reserve.
+  virtual uint64_t get_reservable_bytes(DiskId disk) const = 0;
+  // The warm links of `disk`. The relation is symmetric.
+  virtual const std::vector<DiskId>& get_partners(DiskId disk) const = 0;
+  // The best disk for a new whole copy that will pair with `remaining_member`: usable, with space,
+  // without a copy of the volume, a partner and in another zone where possible. 0 if there is none.
+  virtual DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) = 0;
+
+  // Durably reserves the volume's size on `disk`, adding a copy without coverage if it has none.
+  // The space counts at once, and on_volume_changed follows. False if busy or out of space.
+  virtual bool reserve_copy(VolumeId volume, DiskId disk) = 0;
+  // Durably clears the copy's record, voids the fills and the grant that name it, then sends the
+  // Release. False if busy or not ClusterState::is_releasable. The disk need not be reachable: the
+  // core releases every reported copy that has no record.
+  virtual bool release_copy(VolumeId volume, DiskId disk) = 0;
+
+  // Numbers and sends a FillOrder, completing keep_through and repair_sources. It
+  // replaces, without an event, a running fill of the same volume and target. Returns 0 if the plan
+  // is invalid, the source has no session, or either copy is being released. The core records the
+  // result. A fill survives reconfigurations.
+  virtual Epoch start_fill(const FillPlan& plan) = 0;
+  // No event follows, except on_volume_changed if the result was already in flight.
+  virtual void cancel_fill(VolumeId volume, Epoch number) = 0;
+
+  // Asks the member `proposer` to become primary with `candidate`, which may be the other member
+  // (to raise start_sequence or swap roles), a retained copy or any other disk. The core repeats
+  // the directive each second, and forgets it after 5 s or when the epoch changes. False if busy,
+  // the proposer has no session, or the volume's token bucket is empty.
+  virtual bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) = 0;
+
+  // Sets the lease's number and heartbeat_time, sends it, and returns the number; 0 if the source
+  // has no session. The lease ends within add_drift_margin(duration) of this call. The core sends
+  // leases only while it is certain to have been leader within kLeadershipTimeout, and otherwise
+  // also returns 0.
+  virtual Epoch send_rate_lease(DiskId source, proto::RateLease lease) = 0;
+};
+
+// A deposed leader sends no rate lease later than this after its successor's planner has started.
+inline constexpr Duration kLeadershipTimeout = 1s;
+
+// Implemented in control/recovery. Events arrive after the state has changed. A handler should only
+// note the work and start a timer.
+class RecoveryPlanner {
+ public:
+  virtual ~RecoveryPlanner() = default;
+
+  // Any change to the volume's record, including creation and deletion.
+  virtual void on_volume_changed(VolumeId volume) = 0;
+  // Any change to is_reachable, condition, has_session, the disk's record or its server's mode. For
+  // a lost disk, on_volume_changed is also called for each volume that had a copy there.
+  virtual void on_disk_changed(DiskId disk) = 0;
+  virtual void on_settings_changed() = 0;
+  virtual void on_fill_ended(VolumeId volume, Epoch number, FillOutcome outcome) = 0;
+  // Progress of a running fill: block data sent under this number.
+  virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
+  // For copies that have a record.
+  virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
+
+  // For a volume that is not healthy: sets waiting_for, seconds_to_heal and the fill progress.
+  virtual void describe_volume(const Volume& volume, proto::VolumeDescription& description) = 0;
+  // Sets RecopyStatus from running_fill_count on, and may add warnings.
+  virtual void describe_recovery(proto::ClusterStatus& status) = 0;
+  // Sets the three lists of use.
+  virtual void describe_budget_use(proto::BudgetStatus& budget) = 0;
+  virtual void collect_metrics(MetricList& metrics) const = 0;
+};
+
+std::unique_ptr<RecoveryPlanner> create_recovery_planner(RecoveryContext& context);
+
+}  // namespace buddy

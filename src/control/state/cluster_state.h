@@ -1,0 +1,194 @@
+#pragma once
+
+// The controller's durable state: the result of applying a prefix of the control log. It never
+// holds a change that is not durable, and only StateMachine modifies it.
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <boost/container/small_vector.hpp>
+
+#include "common/identifiers.h"
+#include "common/sequence_ranges.h"
+#include "control/control_log.pb.h"
+#include "control/state/indexed_map.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy {
+
+// One disk's copy of a volume. A lost disk has no copies.
+struct Copy {
+  DiskId disk{};
+  // A member's ends at kMaxSequence. Empty for a pre-copy target before its first fill.
+  SequenceRanges coverage;
+  // For a former member, the start_sequence of the configuration that replaced it. Otherwise 0.
+  Sequence keep_through = 0;
+  // The volume's whole size counts in Disk::reserved_bytes. True once the copy has been complete or
+  // admitted as a full copy; false for a buddy that joined empty.
+  bool is_reserved = false;
+};
+
+struct Volume {
+  VolumeId id{};
+  // 0 until the planned pair has committed its first configuration.
+  Epoch epoch{};
+  // A member's disk may be lost, and then has no entry in `copies`.
+  DiskId primary{};
+  DiskId buddy{};
+  Sequence start_sequence = 0;
+  uint64_t size_bytes = 0;
+  // Members and non-members, oldest first.
+  boost::container::small_vector<Copy, 3> copies;
+
+  std::string name;
+  std::string preferred_zone;
+  uint64_t max_operations_per_second = 0;
+  uint64_t max_bytes_per_second = 0;
+  uint64_t creation_request_id = 0;
+  // Restored from a backup, and the servers' reports have not yet confirmed the configuration. The
+  // volume gets no grant, fill or release.
+  bool is_unconfirmed = false;
+
+  bool has_started() const { return epoch != Epoch{}; }
+  bool is_member(DiskId disk) const { return disk == primary || disk == buddy; }
+  DiskId get_other_member(DiskId member) const { return member == primary ? buddy : primary; }
+
+  const Copy* find_copy(DiskId disk) const {
+    const auto copy = std::ranges::find(copies, disk, &Copy::disk);
+    return copy == copies.end() ? nullptr : &*copy;
+  }
+
+  bool is_complete(DiskId disk) const {
+    const Copy* copy = find_copy(disk);
+    return copy != nullptr && copy->coverage.is_complete();
+  }
+};
+
+// The unit of administration, budgets and placement separation. Entries are never erased.
+struct ServerRecord {
+  std::string name;
+  std::string zone;
+  std::string rack;
+  proto::ServerMode mode = proto::MODE_ACTIVE;
+  // In MODE_REMOVED: the server was absent at its removal, so a new disk may take over the name.
+  bool is_replaceable = false;
+  // Without lost ones.
+  std::vector<DiskId> disks;
+
+  // Dense indexes from 0, valid in this ClusterState only. A rack is a (zone, rack) pair.
+  uint32_t index = 0;
+  uint32_t zone_index = 0;
+  uint32_t rack_index = 0;
+};
+
+// One event loop of a server. Entries are never erased, so that a lost disk stays lost.
+struct Disk {
+  DiskId id{};
+  // Dense from 0, in order of registration. Log records name disks by it.
+  uint32_t index = 0;
+  const ServerRecord* server = nullptr;
+  uint32_t loop_index = 0;
+  std::string address;
+  std::string fill_address;
+  uint64_t capacity_bytes = 0;
+  // The process that was last accepted, and the highest durable store position recorded.
+  uint64_t incarnation = 0;
+  uint64_t position = 0;
+  // Drawn from the epoch counter when that process was accepted. Lower epochs predate it.
+  Epoch start_epoch{};
+  bool is_lost = false;
+
+  // Derived from the volumes.
+  absl::btree_set<VolumeId> volumes;  // Those with a copy here.
+  uint64_t reserved_bytes = 0;
+  uint64_t primary_count = 0;
+};
+
+struct TermRecord {
+  // Random, to tell apart forked histories that reuse a term.
+  uint64_t nonce = 0;
+  uint64_t first_index = 0;
+};
+
+struct ClusterState {
+  // 0 until the first leader has created the cluster.
+  uint64_t cluster_id = 0;
+  // The last applied record, and the leader that wrote it.
+  uint64_t log_index = 0;
+  uint64_t term = 0;
+  std::string leader_name;
+  std::map<uint64_t, TermRecord> recent_terms;
+  // Positions in terms through this one belong to the history before a restore.
+  uint64_t restored_term = 0;
+  // The volume identifiers that the history before a restore may have assigned after its backup.
+  SequenceRanges unrecorded_volume_ids;
+
+  proto::ClusterSettings settings;  // Every field is present.
+  uint64_t replay_bytes = 0;
+  uint64_t full_copy_bytes = 0;
+  uint64_t repaired_block_count = 0;
+
+  IndexedMap<VolumeId, Volume> volumes;
+  std::map<std::string, VolumeId, std::less<>> volume_ids;
+  VolumeId last_volume_id{};
+
+  IndexedMap<DiskId, Disk> disks;
+  std::vector<const Disk*> disks_by_index;
+  std::map<std::string, ServerRecord, std::less<>> servers;
+  // By zone_index and rack_index. A rack's name is "zone/rack".
+  std::vector<std::string> zone_names;
+  std::vector<std::string> rack_names;
+
+  // The latest administrative changes, oldest first.
+  std::deque<proto::RecordedRequest> recent_requests;
+  // The highest ticket_number that has left recent_requests.
+  uint64_t expired_ticket_number = 0;
+
+  bool is_same_server(DiskId first, DiskId second) const {
+    return disks.find(first)->server == disks.find(second)->server;
+  }
+
+  // The sequences that two servers cover without the copy on `ignored_disk`. The event loops of one
+  // server share a device, so their copies count as one.
+  SequenceRanges get_redundant_coverage(const Volume& volume, DiskId ignored_disk = {}) const {
+    SequenceRanges covered_twice;
+    for (const Copy& first : volume.copies) {
+      for (const Copy& second : volume.copies) {
+        if (first.disk < second.disk && first.disk != ignored_disk && second.disk != ignored_disk &&
+            !is_same_server(first.disk, second.disk)) {
+          covered_twice.add(first.coverage.intersect(second.coverage));
+        }
+      }
+    }
+    return covered_twice;
+  }
+
+  // Whether `disk` is a non-member whose every covered sequence stays on two servers without it.
+  bool is_releasable(const Volume& volume, DiskId disk) const {
+    const Copy* copy = volume.find_copy(disk);
+    return !volume.is_member(disk) &&
+           (copy == nullptr || get_redundant_coverage(volume, disk).contains(copy->coverage));
+  }
+
+  // False also for an identifier that this history has not assigned.
+  bool is_deleted(VolumeId id) const {
+    return id <= last_volume_id && volumes.find(id) == nullptr &&
+           !unrecorded_volume_ids.contains(to_integer(id));
+  }
+};
+
+// Whether the copies that `is_included` accepts together cover the volume's whole history.
+template <typename Predicate>
+bool is_history_covered(const Volume& volume, Predicate is_included) {
+  SequenceRanges coverage;
+  for (const Copy& copy : volume.copies) {
+    if (is_included(copy)) coverage.add(copy.coverage);
+  }
+  return coverage.is_complete();
+}
+
+}  // namespace buddy

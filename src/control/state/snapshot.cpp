@@ -1,0 +1,179 @@
+#include "control/state/snapshot.h"
+
+#include "common/buffer.h"
+#include "common/checksum.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+namespace {
+
+constexpr int kVolumesPerSlice = 1000;
+
+void append_record(std::string& data, const std::string& record) {
+  const SnapshotRecordHeader header{.size_bytes = static_cast<uint32_t>(record.size()),
+                                    .checksum = compute_checksum(std::as_bytes(std::span(record)))};
+  data.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  data.append(record);
+}
+
+proto::HistoryEntry encode_history(const ClusterState& state) {
+  proto::HistoryEntry entry;
+  entry.set_log_index(state.log_index);
+  entry.set_leader_name(state.leader_name);
+  for (const auto& [term, record] : state.recent_terms) {
+    proto::TermEntry* term_entry = entry.add_terms();
+    term_entry->set_term(term);
+    term_entry->set_nonce(record.nonce);
+    term_entry->set_first_index(record.first_index);
+  }
+  for (const auto& request : state.recent_requests) *entry.add_recent_requests() = request;
+  entry.set_expired_ticket_number(state.expired_ticket_number);
+  return entry;
+}
+
+}  // namespace
+
+proto::DiskEntry encode_disk(const Disk& disk) {
+  proto::DiskEntry entry;
+  entry.set_disk(to_integer(disk.id));
+  entry.set_incarnation(disk.incarnation);
+  entry.set_position(disk.position);
+  entry.set_start_epoch(to_integer(disk.start_epoch));
+  proto::ServerDescription& description = *entry.mutable_description();
+  description.set_name(disk.server->name);
+  description.set_zone(disk.server->zone);
+  description.set_rack(disk.server->rack);
+  description.set_loop_index(disk.loop_index);
+  description.set_address(disk.address);
+  description.set_fill_address(disk.fill_address);
+  description.set_capacity_bytes(disk.capacity_bytes);
+  return entry;
+}
+
+proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume) {
+  proto::VolumeEntry entry;
+  entry.set_id(to_integer(volume.id));
+  entry.set_creation_request_id(volume.creation_request_id);
+  entry.set_epoch(to_integer(volume.epoch));
+  entry.set_primary(state.disks.find(volume.primary)->index);
+  entry.set_buddy(state.disks.find(volume.buddy)->index);
+  entry.set_start_sequence(volume.start_sequence);
+  entry.set_has_no_copies(volume.copies.empty());
+  entry.set_is_unconfirmed(volume.is_unconfirmed);
+  proto::VolumeSpecification& specification = *entry.mutable_specification();
+  specification.set_name(volume.name);
+  specification.set_size_bytes(volume.size_bytes);
+  specification.set_preferred_zone(volume.preferred_zone);
+  specification.mutable_limits()->set_max_operations_per_second(volume.max_operations_per_second);
+  specification.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
+
+  const auto& copies = volume.copies;
+  if (copies.size() == 2 && copies[0].disk == volume.primary &&
+      volume.is_complete(volume.primary) && volume.is_complete(volume.buddy)) {
+    return entry;
+  }
+  for (const Copy& copy : copies) {
+    proto::CopyEntry* copy_entry = entry.add_copies();
+    copy_entry->set_disk(state.disks.find(copy.disk)->index);
+    encode_ranges(copy.coverage, *copy_entry->mutable_coverage());
+    copy_entry->set_keep_through(copy.keep_through);
+    copy_entry->set_is_reserved(copy.is_reserved);
+  }
+  return entry;
+}
+
+proto::ClusterEntry encode_cluster(const ClusterState& state) {
+  proto::ClusterEntry entry;
+  entry.set_cluster_id(state.cluster_id);
+  *entry.mutable_settings() = state.settings;
+  entry.set_last_volume_id(to_integer(state.last_volume_id));
+  entry.set_restored_term(state.restored_term);
+  encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
+  return entry;
+}
+
+std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
+  std::vector<proto::LogEntry> entries;
+  for (const Disk* disk : state.disks_by_index) {
+    *entries.emplace_back().mutable_put_disk() = encode_disk(*disk);
+    if (disk->is_lost) entries.emplace_back().set_lose_disk(to_integer(disk->id));
+  }
+  for (const auto& [name, server] : state.servers) {
+    if (server.mode == proto::MODE_ACTIVE) continue;
+    proto::ServerModeEntry& entry = *entries.emplace_back().mutable_set_server_mode();
+    entry.set_name(name);
+    entry.set_mode(server.mode);
+    entry.set_is_replaceable(server.is_replaceable);
+  }
+  proto::CounterEntry& counters = *entries.emplace_back().mutable_add_counters();
+  counters.set_replay_bytes(state.replay_bytes);
+  counters.set_full_copy_bytes(state.full_copy_bytes);
+  counters.set_repaired_block_count(state.repaired_block_count);
+  return entries;
+}
+
+SnapshotWriter::SnapshotWriter(const ClusterState& state)
+    : state_(state),
+      log_index_(state.log_index),
+      last_volume_id_(state.last_volume_id),
+      unrecorded_ids_(state.unrecorded_volume_ids) {
+  *record_.add_entries()->mutable_put_history() = encode_history(state);
+  *record_.add_entries()->mutable_put_cluster() = encode_cluster(state);
+  for (proto::LogEntry& entry : encode_fleet(state)) *record_.add_entries() = std::move(entry);
+  flush_record();
+}
+
+void SnapshotWriter::preserve_volume(const Volume& volume) {
+  if (volume.id <= cursor_ || volume.id > last_volume_id_) return;
+  if (!preserved_volumes_.insert(volume.id).second) return;
+  add_volume(volume);
+}
+
+void SnapshotWriter::add_volume(const Volume& volume) {
+  if (unrecorded_ids_.contains(to_integer(volume.id))) return;
+  *record_.add_entries()->mutable_put_volume() = encode_volume(state_, volume);
+}
+
+std::optional<std::string> SnapshotWriter::write_slice() {
+  auto entry = state_.volumes.upper_bound(cursor_);
+  const auto is_finished = [&] {
+    return entry == state_.volumes.end() || entry->first > last_volume_id_;
+  };
+  for (int count = 0; count < kVolumesPerSlice && !is_finished(); ++count, ++entry) {
+    cursor_ = entry->first;
+    if (preserved_volumes_.erase(cursor_) == 0) add_volume(entry->second);
+  }
+  flush_record();
+  if (!is_finished()) return std::nullopt;
+  append_record(data_, {});
+  return std::move(data_);
+}
+
+void SnapshotWriter::flush_record() {
+  record_.set_format_version(kLogFormatVersion);
+  append_record(data_, record_.SerializeAsString());
+  record_.Clear();
+}
+
+Result<StateMachine> load_snapshot(std::string_view data) {
+  StateMachine machine;
+  proto::LogRecord record;
+  ByteSpan bytes = std::as_bytes(std::span(data));
+  while (true) {
+    const size_t offset_bytes = data.size() - bytes.size();
+    SnapshotRecordHeader header;
+    if (!consume_struct(bytes, header) || header.magic != SnapshotRecordHeader{}.magic ||
+        header.size_bytes > bytes.size() ||
+        header.checksum != compute_checksum(bytes.first(header.size_bytes)) ||
+        !record.ParseFromArray(bytes.data(), static_cast<int>(header.size_bytes))) {
+      return make_error(ErrorCode::kDamaged,
+                        "the snapshot is damaged or truncated at byte {} of {}", offset_bytes,
+                        data.size());
+    }
+    if (header.size_bytes == 0) return machine;
+    RETURN_IF_ERROR(machine.apply_snapshot_record(record));
+    bytes = bytes.subspan(header.size_bytes);
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,417 @@
+#include "control/state/state_machine.h"
+
+#include <utility>
+
+#include "control/state/prefetch.h"
+#include "control/state/settings.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxRecentTermCount = 1024;
+constexpr size_t kMaxRecentRequestCount = 4096;
+
+uint32_t intern_name(std::vector<std::string>& names, const std::string& name) {
+  const auto index = static_cast<size_t>(std::ranges::find(names, name) - names.begin());
+  if (index == names.size()) names.push_back(name);
+  return static_cast<uint32_t>(index);
+}
+
+void add_recent_request(ClusterState& state, const proto::RecordedRequest& request) {
+  auto& requests = state.recent_requests;
+  requests.push_back(request);
+  if (requests.size() <= kMaxRecentRequestCount) return;
+  state.expired_ticket_number =
+      std::max(state.expired_ticket_number, requests.front().ticket_number());
+  requests.pop_front();
+}
+
+auto make_disk_index_error(uint64_t volume) {
+  return make_error(ErrorCode::kDamaged, "an entry for volume {} names an unknown disk", volume);
+}
+
+}  // namespace
+
+proto::LogPosition get_log_position(const ClusterState& state) {
+  proto::LogPosition position;
+  position.set_term(state.term);
+  position.set_index(state.log_index);
+  if (!state.recent_terms.empty())
+    position.set_term_nonce(state.recent_terms.rbegin()->second.nonce);
+  return position;
+}
+
+bool contains_position(const ClusterState& state, const proto::LogPosition& position) {
+  if (position.term() <= state.restored_term) return true;
+  const auto& terms = state.recent_terms;
+  if (terms.size() >= kMaxRecentTermCount && position.term() < terms.begin()->first) return true;
+  const auto term = terms.find(position.term());
+  if (term == terms.end() || term->second.nonce != position.term_nonce()) return false;
+  const auto next_term = std::next(term);
+  return position.index() <=
+         (next_term == terms.end() ? state.log_index : next_term->second.first_index - 1);
+}
+
+Result<StateChanges> StateMachine::apply_record(const proto::LogRecord& record) {
+  const bool is_term_valid =
+      record.has_takeover() ? record.term() > state_.term : record.term() == state_.term;
+  if (!is_term_valid || record.previous_nonce() != get_log_position(state_).term_nonce()) {
+    return make_error(ErrorCode::kDamaged, "record {} of term {} does not continue term {}",
+                      state_.log_index + 1, record.term(), state_.term);
+  }
+  ++state_.log_index;
+  if (record.has_takeover()) {
+    state_.term = record.term();
+    state_.leader_name = record.takeover().leader_name();
+    auto& terms = state_.recent_terms;
+    terms[record.term()] = {record.takeover().nonce(), state_.log_index};
+    if (terms.size() > kMaxRecentTermCount) terms.erase(terms.begin());
+  }
+  RETURN_IF_ERROR(apply_entries(record));
+  return std::exchange(changes_, {});
+}
+
+Result<> StateMachine::apply_snapshot_record(const proto::LogRecord& record) {
+  RETURN_IF_ERROR(apply_entries(record));
+  changes_ = {};
+  return {};
+}
+
+Result<> StateMachine::apply_entries(const proto::LogRecord& record) {
+  if (record.format_version() != kLogFormatVersion) {
+    return make_error(ErrorCode::kDamaged, "a control record has format version {}, expected {}",
+                      record.format_version(), kLogFormatVersion);
+  }
+  for (const proto::LogEntry& entry : record.entries()) {
+    RETURN_IF_ERROR(apply_entry(entry));
+    if (entry.request().id() != 0) add_recent_request(state_, entry.request());
+  }
+  const int position_count = std::min(record.positions_size(), record.position_disks_size());
+  for (int index = 0; index < position_count; ++index) {
+    Disk* disk = find_disk(record.position_disks(index));
+    if (disk != nullptr) disk->position = std::max(disk->position, record.positions(index));
+  }
+  return {};
+}
+
+Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
+  using Entry = proto::LogEntry;
+  switch (entry.change_case()) {
+    case Entry::kCommit:
+      return apply_commits(entry.commit());
+    case Entry::kAddCoverage:
+      return apply_copy_change(entry.change_case(), entry.add_coverage());
+    case Entry::kReleaseCopy:
+      return apply_copy_change(entry.change_case(), entry.release_copy());
+    case Entry::kReserveCopy:
+      return apply_copy_change(entry.change_case(), entry.reserve_copy());
+    case Entry::kPutVolume:
+      return put_volume(entry.put_volume());
+    case Entry::kChangeVolume:
+      change_volume(entry.change_volume());
+      break;
+    case Entry::kDeleteVolume:
+      delete_volume(VolumeId{entry.delete_volume()});
+      break;
+    case Entry::kPutDisk:
+      put_disk(entry.put_disk());
+      break;
+    case Entry::kLoseDisk:
+      lose_disk(DiskId{entry.lose_disk()});
+      break;
+    case Entry::kSetServerMode:
+      set_server_mode(entry.set_server_mode());
+      break;
+    case Entry::kChangeSettings:
+      state_.settings.MergeFrom(entry.change_settings());
+      changes_.are_settings_changed = true;
+      break;
+    case Entry::kAddCounters:
+      state_.replay_bytes += entry.add_counters().replay_bytes();
+      state_.full_copy_bytes += entry.add_counters().full_copy_bytes();
+      state_.repaired_block_count += entry.add_counters().repaired_block_count();
+      break;
+    case Entry::kPutCluster:
+      put_cluster(entry.put_cluster());
+      break;
+    case Entry::kPutHistory:
+      put_history(entry.put_history());
+      break;
+    case Entry::kClearCluster:
+      clear_cluster();
+      break;
+    case Entry::CHANGE_NOT_SET:
+      return make_error(ErrorCode::kDamaged, "record {} has an entry of an unknown kind",
+                        state_.log_index);
+  }
+  return {};
+}
+
+Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
+  const int count = batch.volumes_size();
+  if (batch.epoch_counters_size() != count || batch.primaries_size() != count ||
+      batch.buddies_size() != count || batch.start_sequences_size() != count) {
+    return make_error(ErrorCode::kDamaged, "a batch of {} commits has unequal arrays", count);
+  }
+  for (int index = 0; index < count; ++index) {
+    prefetch_group(index, count, [&](int next_index) {
+      prefetch_object(state_.volumes.find(VolumeId{batch.volumes(next_index)}));
+    });
+    Disk* primary = find_disk(batch.primaries(index));
+    Disk* buddy = find_disk(batch.buddies(index));
+    if (primary == nullptr || buddy == nullptr) return make_disk_index_error(batch.volumes(index));
+    if (Volume* volume = begin_change(VolumeId{batch.volumes(index)}, true)) {
+      commit_configuration(*volume, make_epoch(state_.term, batch.epoch_counters(index)), *primary,
+                           *buddy, batch.start_sequences(index));
+    }
+  }
+  return {};
+}
+
+void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& primary, Disk& buddy,
+                                        Sequence start_sequence) {
+  const DiskId replaced = volume.get_other_member(primary.id);
+  if (replaced != buddy.id && volume.find_copy(replaced) != nullptr) {
+    changes_.volumes.back().former_disks.push_back(replaced);
+    if (volume.has_started()) {
+      Copy& copy = *std::ranges::find(volume.copies, replaced, &Copy::disk);
+      copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
+      copy.keep_through = start_sequence;
+    } else {
+      erase_copy(volume, replaced);
+    }
+  }
+  changes_.volumes.back().is_buddy_empty =
+      volume.has_started() && volume.find_copy(buddy.id) == nullptr;
+  if (!buddy.is_lost) get_or_add_copy(volume, buddy).keep_through = 0;
+  add_coverage(volume, buddy, {{start_sequence, kMaxSequence}});
+  set_primary(volume, primary.id);
+  volume.buddy = buddy.id;
+  volume.epoch = epoch;
+  volume.start_sequence = start_sequence;
+}
+
+Result<> StateMachine::apply_copy_change(proto::LogEntry::ChangeCase kind,
+                                         const proto::CopyChange& change) {
+  Disk* disk = find_disk(change.disk());
+  if (disk == nullptr) return make_disk_index_error(change.volume());
+  Volume* volume = begin_change(VolumeId{change.volume()}, false);
+  if (volume == nullptr || disk->is_lost) return {};
+  if (kind == proto::LogEntry::kAddCoverage) {
+    add_coverage(*volume, *disk, decode_ranges(change.ranges()));
+  } else if (kind == proto::LogEntry::kReleaseCopy) {
+    erase_copy(*volume, disk->id);
+  } else {
+    reserve_copy(*volume, get_or_add_copy(*volume, *disk), *disk);
+  }
+  return {};
+}
+
+Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
+  Disk* primary = find_disk(entry.primary());
+  Disk* buddy = find_disk(entry.buddy());
+  if (primary == nullptr || buddy == nullptr) return make_disk_index_error(entry.id());
+  const VolumeId id{entry.id()};
+  if (id == VolumeId{}) return make_error(ErrorCode::kDamaged, "a volume entry has the id 0");
+  if (state_.volumes.find(id) != nullptr) {
+    delete_volume(id);
+  } else {
+    changes_.volumes.push_back({.id = id, .is_route_changed = true});
+  }
+
+  const proto::VolumeSpecification& specification = entry.specification();
+  Volume& volume = state_.volumes[id];
+  volume.id = id;
+  volume.epoch = Epoch{entry.epoch()};
+  set_primary(volume, primary->id);
+  volume.buddy = buddy->id;
+  volume.start_sequence = entry.start_sequence();
+  volume.size_bytes = specification.size_bytes();
+  volume.name = specification.name();
+  volume.preferred_zone = specification.preferred_zone();
+  volume.max_operations_per_second = specification.limits().max_operations_per_second();
+  volume.max_bytes_per_second = specification.limits().max_bytes_per_second();
+  volume.creation_request_id = entry.creation_request_id();
+  volume.is_unconfirmed = entry.is_unconfirmed();
+  state_.volume_ids[volume.name] = id;
+  state_.last_volume_id = std::max(state_.last_volume_id, id);
+  if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
+    ids = ids.subtract({{entry.id() - 1, entry.id()}});
+  }
+
+  if (entry.copies().empty() && !entry.has_no_copies()) {
+    add_coverage(volume, *primary, SequenceRanges::make_complete());
+    add_coverage(volume, *buddy, SequenceRanges::make_complete());
+  }
+  for (const proto::CopyEntry& copy_entry : entry.copies()) {
+    Disk* disk = find_disk(copy_entry.disk());
+    if (disk == nullptr) return make_disk_index_error(entry.id());
+    if (disk->is_lost) continue;
+    Copy& copy = get_or_add_copy(volume, *disk);
+    copy.coverage = decode_ranges(copy_entry.coverage());
+    copy.keep_through = copy_entry.keep_through();
+    if (copy_entry.is_reserved()) reserve_copy(volume, copy, *disk);
+  }
+  return {};
+}
+
+void StateMachine::change_volume(const proto::VolumeChange& change) {
+  Volume* volume = begin_change(VolumeId{change.volume()}, true);
+  if (volume == nullptr) return;
+  const uint64_t size_bytes = std::max(volume->size_bytes, change.size_bytes());
+  for (const Copy& copy : volume->copies) {
+    if (copy.is_reserved) state_.disks[copy.disk].reserved_bytes += size_bytes - volume->size_bytes;
+  }
+  volume->size_bytes = size_bytes;
+  if (change.has_max_operations_per_second()) {
+    volume->max_operations_per_second = change.max_operations_per_second();
+  }
+  if (change.has_max_bytes_per_second()) {
+    volume->max_bytes_per_second = change.max_bytes_per_second();
+  }
+}
+
+void StateMachine::delete_volume(VolumeId id) {
+  Volume* volume = begin_change(id, true);
+  if (volume == nullptr) return;
+  while (!volume->copies.empty()) {
+    changes_.volumes.back().former_disks.push_back(volume->copies.back().disk);
+    erase_copy(*volume, volume->copies.back().disk);
+  }
+  set_primary(*volume, DiskId{});
+  state_.volume_ids.erase(volume->name);
+  state_.volumes.erase(id);
+}
+
+void StateMachine::put_disk(const proto::DiskEntry& entry) {
+  const proto::ServerDescription& description = entry.description();
+  const auto [server_entry, is_new_server] = state_.servers.try_emplace(description.name());
+  ServerRecord& server = server_entry->second;
+  if (is_new_server) server.index = static_cast<uint32_t>(state_.servers.size() - 1);
+  server.name = description.name();
+  server.zone = description.zone();
+  server.rack = description.rack();
+  server.zone_index = intern_name(state_.zone_names, server.zone);
+  server.rack_index = intern_name(state_.rack_names, server.zone + "/" + server.rack);
+
+  Disk& disk = state_.disks[DiskId{entry.disk()}];
+  if (disk.server == nullptr) {
+    disk.id = DiskId{entry.disk()};
+    disk.index = static_cast<uint32_t>(state_.disks_by_index.size());
+    disk.server = &server;
+    disk.loop_index = description.loop_index();
+    state_.disks_by_index.push_back(&disk);
+    server.disks.push_back(disk.id);
+  } else if (disk.address != description.address() ||
+             disk.fill_address != description.fill_address()) {
+    changes_.readdressed_disks.push_back(disk.id);
+  }
+  disk.address = description.address();
+  disk.fill_address = description.fill_address();
+  disk.capacity_bytes = description.capacity_bytes();
+  disk.incarnation = entry.incarnation();
+  disk.position = std::max(disk.position, entry.position());
+  disk.start_epoch = Epoch{entry.start_epoch()};
+  changes_.disks.push_back(disk.id);
+}
+
+void StateMachine::lose_disk(DiskId id) {
+  Disk* disk = state_.disks.find(id);
+  if (disk == nullptr || disk->is_lost) return;
+  disk->is_lost = true;
+  while (!disk->volumes.empty()) erase_copy(*begin_change(*disk->volumes.begin(), false), id);
+  std::erase(state_.servers[disk->server->name].disks, id);
+  changes_.disks.push_back(id);
+}
+
+void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {
+  const auto server_entry = state_.servers.find(entry.name());
+  if (server_entry == state_.servers.end()) return;
+  ServerRecord& server = server_entry->second;
+  server.mode = entry.mode();
+  server.is_replaceable = entry.is_replaceable();
+  while (server.mode == proto::MODE_REMOVED && !server.disks.empty())
+    lose_disk(server.disks.back());
+  changes_.disks.insert(changes_.disks.end(), server.disks.begin(), server.disks.end());
+}
+
+void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
+  state_.cluster_id = entry.cluster_id();
+  state_.settings = make_default_settings();
+  state_.settings.MergeFrom(entry.settings());
+  state_.last_volume_id = std::max(state_.last_volume_id, VolumeId{entry.last_volume_id()});
+  state_.restored_term = entry.restored_term();
+  state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
+  changes_.are_settings_changed = true;
+}
+
+void StateMachine::put_history(const proto::HistoryEntry& entry) {
+  state_.log_index = entry.log_index();
+  state_.leader_name = entry.leader_name();
+  for (const proto::TermEntry& term : entry.terms()) {
+    state_.recent_terms[term.term()] = {term.nonce(), term.first_index()};
+    state_.term = std::max(state_.term, term.term());
+  }
+  state_.recent_requests.assign(entry.recent_requests().begin(), entry.recent_requests().end());
+  state_.expired_ticket_number = entry.expired_ticket_number();
+}
+
+void StateMachine::clear_cluster() {
+  ClusterState cleared;
+  cleared.log_index = state_.log_index;
+  cleared.term = state_.term;
+  cleared.leader_name = state_.leader_name;
+  cleared.recent_terms = state_.recent_terms;
+  state_ = std::move(cleared);
+  changes_ = {};
+}
+
+Volume* StateMachine::begin_change(VolumeId id, bool is_route_changed) {
+  Volume* volume = state_.volumes.find(id);
+  if (volume == nullptr) return nullptr;
+  if (volume_observer_) volume_observer_(*volume);
+  changes_.volumes.push_back({.id = id, .is_route_changed = is_route_changed});
+  return volume;
+}
+
+Disk* StateMachine::find_disk(uint32_t index) {
+  if (index >= state_.disks_by_index.size()) return nullptr;
+  return state_.disks.find(state_.disks_by_index[index]->id);
+}
+
+Copy& StateMachine::get_or_add_copy(Volume& volume, Disk& disk) {
+  const auto copy = std::ranges::find(volume.copies, disk.id, &Copy::disk);
+  if (copy != volume.copies.end()) return *copy;
+  disk.volumes.insert(volume.id);
+  return volume.copies.emplace_back(Copy{.disk = disk.id});
+}
+
+void StateMachine::reserve_copy(const Volume& volume, Copy& copy, Disk& disk) {
+  if (!std::exchange(copy.is_reserved, true)) disk.reserved_bytes += volume.size_bytes;
+}
+
+void StateMachine::add_coverage(Volume& volume, Disk& disk, const SequenceRanges& ranges) {
+  if (disk.is_lost) return;
+  Copy& copy = get_or_add_copy(volume, disk);
+  copy.coverage.add(ranges);
+  if (copy.coverage.is_complete()) reserve_copy(volume, copy, disk);
+}
+
+void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
+  const auto copy = std::ranges::find(volume.copies, disk_id, &Copy::disk);
+  if (copy == volume.copies.end()) return;
+  Disk& disk = state_.disks[disk_id];
+  if (copy->is_reserved) disk.reserved_bytes -= volume.size_bytes;
+  disk.volumes.erase(volume.id);
+  volume.copies.erase(copy);
+}
+
+void StateMachine::set_primary(Volume& volume, DiskId primary) {
+  if (volume.primary == primary) return;
+  if (Disk* disk = state_.disks.find(volume.primary)) --disk->primary_count;
+  if (Disk* disk = state_.disks.find(primary)) ++disk->primary_count;
+  volume.primary = primary;
+}
+
+}  // namespace buddy

@@ -1,0 +1,29 @@
+#include "daemon/daemon_loop.h"
+#include "daemon/daemons.h"
+#include "daemon/dashboard/dashboard.h"
+#include "daemon/prefaulted_heap.h"
+#include "runtime/file_system.h"
+
+namespace buddy {
+
+Result<> run_controller(const ControllerConfig& config) {
+  RETURN_IF_ERROR(create_private_directory(config.data_directory));
+  auto loop = create_daemon_loop(config);
+  RETURN_IF_ERROR(loop);
+  auto log = create_etcd_log(**loop, config.etcd);
+  RETURN_IF_ERROR(log);
+  auto controller = start_controller(**loop, config.options, std::move(*log));
+  RETURN_IF_ERROR(controller);
+  PrefaultedHeap heap(**loop, [&] { return (*controller)->get_state().volumes.size(); });
+  Result<std::unique_ptr<Listener>> dashboard;
+  if (!config.dashboard_address.empty()) {
+    const auto query = std::bind_front(&Controller::query, controller->get());
+    dashboard =
+        start_http_server(**loop, config.dashboard_address, make_dashboard_routes(**loop, query));
+  }
+  RETURN_IF_ERROR(dashboard);
+  // Every decision is in the log, so there is nothing to hand over.
+  return run_daemon_loop(**loop, config, make_collector(**controller), [&] { (*loop)->stop(); });
+}
+
+}  // namespace buddy

@@ -1,0 +1,276 @@
+#include "daemon/daemon_config.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/cluster_settings.h"
+#include "common/quantities.h"
+#include "runtime/file_system.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kMinLoopCapacityBytes = 16 * kMiB;
+constexpr uint64_t kMinCacheBytes = 4 * kMiB;
+// The share of the file system that a server uses unless `capacity` is set.
+constexpr uint64_t kDefaultCapacityPercent = 90;
+
+template <typename Value>
+void read_choice(ConfigTable& table, const std::string& key, Value& value,
+                 const std::vector<std::pair<std::string, Value>>& choices) {
+  table.read_scalar(key, [&](const std::string& text) -> Result<> {
+    std::string expected_names;
+    for (const auto& [name, choice] : choices) {
+      if (name == text) {
+        value = choice;
+        return {};
+      }
+      if (!expected_names.empty()) expected_names += name == choices.back().first ? " or " : ", ";
+      expected_names += name;
+    }
+    return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected {}", text,
+                      expected_names);
+  });
+}
+
+void read_size_at_least(ConfigTable& table, const std::string& key, uint64_t& size_bytes,
+                        uint64_t minimum_bytes) {
+  table.read_size(key, size_bytes);
+  if (size_bytes >= minimum_bytes) return;
+  table.reject(key, fmt::format("{} is below the minimum of {}", format_size(size_bytes),
+                                format_size(minimum_bytes)));
+}
+
+void read_log_level(ConfigTable& table, LogLevel& level) {
+  read_choice(table, "log_level", level,
+              {{"debug", LogLevel::kDebug},
+               {"info", LogLevel::kInfo},
+               {"warning", LogLevel::kWarning},
+               {"error", LogLevel::kError}});
+}
+
+HostAndPort split_address(const std::string& address) {
+  return parse_host_and_port(address).value_or(HostAndPort{});
+}
+
+// A host name may resolve to a loopback address on its own machine, so it selects all interfaces.
+std::string read_listen_host(ConfigTable& table, const std::string& address) {
+  std::string host = split_address(address).host;
+  if (has_host_name(address) && host != "localhost") host = "0.0.0.0";
+  table.read("listen_host", host);
+  return host;
+}
+
+TlsFiles read_tls_files(ConfigTable& table) {
+  std::string directory;
+  table.require({"tls_directory"});
+  table.read_path("tls_directory", directory);
+  return get_tls_files(directory);
+}
+
+std::filesystem::path get_store_path(const ServerConfig& config, uint32_t loop_index) {
+  return std::filesystem::path(config.data_directory) / fmt::format("loop-{}.store", loop_index);
+}
+
+// `read_keys` receives the root table and the role's table.
+template <typename Config, typename ReadKeys>
+Result<Config> load_config(const std::filesystem::path& path, const std::string& role,
+                           ReadKeys read_keys) {
+  auto root = ConfigTable::load_file(path);
+  RETURN_IF_ERROR(root);
+  if (!root->contains(role)) {
+    return make_error(ErrorCode::kInvalidArgument, "{0}: no [{1}] table, which `buddy {1}` needs",
+                      path.string(), role);
+  }
+  Config config;
+  ConfigTable table = root->get_table(role);
+  read_tuning(table, config);
+  read_keys(*root, table, config);
+  RETURN_IF_ERROR(root->finish());
+  return config;
+}
+
+}  // namespace
+
+void read_tuning(ConfigTable& table, ServerConfig& config) {
+  read_log_level(table, config.log_level);
+  table.read_count("loops", config.loop_count, 1, kMaxLoopCount);
+  table.read_size("capacity", config.capacity_bytes);
+  read_size_at_least(table, "cache", config.cache_bytes, kMinCacheBytes);
+  if (table.contains("capacity") &&
+      config.capacity_bytes < kMinLoopCapacityBytes * config.loop_count) {
+    table.reject("capacity", fmt::format("{} is below the minimum of {} per loop",
+                                         format_size(config.capacity_bytes),
+                                         format_size(kMinLoopCapacityBytes)));
+  }
+}
+
+void read_tuning(ConfigTable& table, ControllerConfig& config) {
+  read_log_level(table, config.log_level);
+  auto record_count = static_cast<uint32_t>(config.options.snapshot_interval_records);
+  table.read_count("snapshot_interval_records", record_count, 10, 1'000'000);
+  config.options.snapshot_interval_records = record_count;
+}
+
+void read_tuning(ConfigTable& table, GatewayConfig& config) {
+  GatewayOptions& options = config.options;
+  read_log_level(table, config.log_level);
+  table.read_addresses("listen", options.listen_addresses, /*is_unix_allowed=*/true);
+  table.read_duration("io_timeout", options.client.io_timeout);
+  if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
+  table.read("socket_group_access", config.is_group_access_enabled);
+  table.read("force_attach", options.is_attach_forced);
+  read_choice(table, "multi_connection", options.multi_connection_policy,
+              {{"local", MultiConnectionPolicy::kLocal},
+               {"always", MultiConnectionPolicy::kAlways},
+               {"never", MultiConnectionPolicy::kNever}});
+  auto connection_count = static_cast<uint32_t>(options.max_connection_count);
+  table.read_count("max_connections", connection_count, 1, 1'000'000);
+  options.max_connection_count = connection_count;
+  read_size_at_least(table, "connection_buffer", options.max_connection_buffer_bytes,
+                     kMaxNbdPayloadBytes);
+  read_size_at_least(table, "total_buffer", options.max_total_buffer_bytes, kMinTotalBufferBytes);
+  table.read_duration("shutdown_timeout", options.shutdown_timeout);
+}
+
+void read_tuning(ConfigTable& table, EtcdConfig& config) {
+  read_log_level(table, config.log_level);
+  // An etcd beside this executable, as in a bundle, takes precedence over PATH.
+  const auto bundled_path = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "etcd";
+  if (std::filesystem::is_regular_file(bundled_path)) config.options.etcd_program = bundled_path;
+  table.read_path("program", config.options.etcd_program);
+}
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
+  const auto read_keys = [](ConfigTable& root, ConfigTable& table, ServerConfig& config) {
+    table.require({"name", "zone", "rack", "address", "data_directory"});
+    table.read_name("name", config.name);
+    table.read_name("zone", config.zone);
+    table.read_name("rack", config.rack);
+    table.read_address("address", config.address);
+    if (split_address(config.address).port + config.loop_count * kPortsPerLoop - 1 > kMaxPort) {
+      table.reject("address",
+                   fmt::format("loops = {} needs {} consecutive ports, which end above {}",
+                               config.loop_count, config.loop_count * kPortsPerLoop, kMaxPort));
+    }
+    const std::string host = split_address(config.address).host;
+    if (host == "0.0.0.0" || host == "::") {
+      table.reject("address", fmt::format("other machines cannot connect to {}: give this server's "
+                                          "own host, and set listen_host for all interfaces",
+                                          host));
+    }
+    config.listen_host = read_listen_host(table, config.address);
+    table.read_address("metrics_address", config.metrics_address);
+    table.read_path("data_directory", config.data_directory);
+    config.cluster = read_client_config(root, AccessLevel::kCluster);
+  };
+  return load_config<ServerConfig>(path, "server", read_keys);
+}
+
+Result<ControllerConfig> load_controller_config(const std::filesystem::path& path) {
+  const auto read_keys = [](ConfigTable& root, ConfigTable& table, ControllerConfig& config) {
+    ControllerOptions& options = config.options;
+    table.require({"name", "address", "data_directory", "etcd_endpoints"});
+    table.read_name("name", options.name);
+    std::string address;
+    table.read_address("address", address);
+    options.listen_address =
+        join_address(read_listen_host(table, address), split_address(address).port);
+    table.read_address("metrics_address", config.metrics_address);
+    table.read_address("dashboard_address", config.dashboard_address);
+    table.read_path("data_directory", config.data_directory);
+    options.position_path = config.data_directory + "/log_position";
+    table.read_addresses("etcd_endpoints", config.etcd.endpoints);
+    config.etcd.tls = read_tls_files(table);
+
+    const ClientConfig cluster = read_client_config(root, AccessLevel::kCluster);
+    const auto& addresses = cluster.controller_addresses;
+    options.credential = cluster.credential;
+    options.index = std::ranges::find(addresses, address) - addresses.begin();
+    if (options.index == addresses.size()) {
+      table.reject("address", fmt::format("'{}' is not listed in cluster.controllers", address));
+    }
+    ConfigTable settings = root.get_table("settings");
+    options.initial_settings = read_settings(settings);
+  };
+  return load_config<ControllerConfig>(path, "controller", read_keys);
+}
+
+Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
+  const auto read_keys = [](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
+    table.read_address("metrics_address", config.metrics_address);
+    const ClientConfig cluster = read_client_config(root, AccessLevel::kClient);
+    config.options.client.controller_addresses = cluster.controller_addresses;
+    config.options.client.credential = cluster.credential;
+    config.options.client.zone = cluster.zone;
+  };
+  return load_config<GatewayConfig>(path, "gateway", read_keys);
+}
+
+Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path) {
+  const auto read_keys = [](ConfigTable& /*root*/, ConfigTable& table, EtcdConfig& config) {
+    EtcdMemberOptions& options = config.options;
+    table.require({"name", "data_directory", "member"});
+    table.read_name("name", options.name);
+    table.read_path("data_directory", options.data_directory);
+    table.read_address("peer_listen_address", options.peer_listen_address);
+    table.read_address("client_listen_address", options.client_listen_address);
+    options.tls = read_tls_files(table);
+    for (ConfigTable& entry : table.get_tables("member")) {
+      EtcdMember& member = options.members.emplace_back();
+      entry.require({"name", "peer_address", "client_address"});
+      entry.read_name("name", member.name);
+      entry.read_address("peer_address", member.peer_address);
+      entry.read_address("client_address", member.client_address);
+    }
+    if (std::ranges::count(options.members, options.name, &EtcdMember::name) != 1) {
+      table.reject("name", fmt::format("'{}' must name exactly one [[etcd.member]]", options.name));
+    }
+  };
+  return load_config<EtcdConfig>(path, "etcd", read_keys);
+}
+
+Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& config) {
+  RETURN_IF_ERROR(create_private_directory(config.data_directory));
+  for (uint32_t index = kMaxLoopCount - 1; index >= config.loop_count; --index) {
+    if (!std::filesystem::exists(get_store_path(config, index))) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "loops = {} would leave {} unused: set loops to at least {}, or drain server "
+                      "{} and empty its data directory",
+                      config.loop_count, get_store_path(config, index).string(), index + 1,
+                      config.name);
+  }
+  const uint64_t capacity_bytes =
+      config.capacity_bytes != 0
+          ? config.capacity_bytes
+          : std::filesystem::space(config.data_directory).capacity / 100 * kDefaultCapacityPercent;
+  const HostAndPort address = split_address(config.address);
+
+  std::vector<ServerOptions> loops;
+  for (uint32_t index = 0; index < config.loop_count; ++index) {
+    const uint32_t port = address.port + index * kPortsPerLoop;
+    loops.push_back({.name = config.name,
+                     .loop_index = index,
+                     .loop_count = config.loop_count,
+                     .zone = config.zone,
+                     .rack = config.rack,
+                     .address = join_address(address.host, port),
+                     .listen_address = join_address(config.listen_host, port),
+                     .fill_address = join_address(address.host, port + 1),
+                     .fill_listen_address = join_address(config.listen_host, port + 1),
+                     .controller_addresses = config.cluster.controller_addresses,
+                     .credential = config.cluster.credential,
+                     .store_path = get_store_path(config, index),
+                     .capacity_bytes = capacity_bytes / config.loop_count / kMiB * kMiB,
+                     .cache_bytes = config.cache_bytes});
+  }
+  return loops;
+}
+
+std::string join_address(const std::string& host, uint32_t port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+}  // namespace buddy

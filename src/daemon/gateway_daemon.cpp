@@ -1,0 +1,51 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include "daemon/daemon_loop.h"
+#include "daemon/daemons.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+// Creates the directory of each Unix socket. A path that is too long for sockaddr_un is rewritten
+// to start from a descriptor of that directory, which must stay open.
+Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string>& addresses) {
+  std::vector<FileDescriptor> directories;
+  for (std::string& address : addresses) {
+    const std::filesystem::path path = get_unix_path(address).value_or("");
+    if (path.empty()) continue;
+    RETURN_IF_ERROR(create_private_directory(path.parent_path()));
+    if (path.native().size() < sizeof(sockaddr_un::sun_path)) continue;
+    const FileDescriptor& directory =
+        directories.emplace_back(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    if (!directory.is_open()) return make_file_error("open", path.parent_path());
+    address = fmt::format("unix:/proc/self/fd/{}/{}", directory.get(), path.filename().string());
+  }
+  return directories;
+}
+
+}  // namespace
+
+Result<> run_gateway(const GatewayConfig& config) {
+  GatewayOptions options = config.options;
+  auto socket_directories = prepare_socket_paths(options.listen_addresses);
+  RETURN_IF_ERROR(socket_directories);
+  auto loop = create_daemon_loop(config);
+  RETURN_IF_ERROR(loop);
+  auto gateway = start_gateway(**loop, options);
+  RETURN_IF_ERROR(gateway);
+  for (const std::string& address : options.listen_addresses) {
+    const auto path = get_unix_path(address);
+    if (path && config.is_group_access_enabled && chmod(path->c_str(), 0660) != 0) {
+      return make_file_error("change the mode of", *path);
+    }
+  }
+  return run_daemon_loop(**loop, config, make_collector(**gateway),
+                         [&] { (*gateway)->shut_down([&] { (*loop)->stop(); }); });
+}
+
+}  // namespace buddy

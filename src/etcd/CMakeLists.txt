@@ -1,0 +1,1 @@
+add_component(etcd buddy_control OpenSSL::SSL)

@@ -1,0 +1,91 @@
+#include "etcd/client/etcd_api.h"
+
+#include <algorithm>
+
+#include <openssl/evp.h>
+
+namespace buddy {
+namespace {
+
+std::string encode_base64(std::string_view bytes) {
+  std::string text(4 * divide_rounding_up(bytes.size(), 3), '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(bytes.data()),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+std::string decode_base64(const std::string& text) {
+  std::string bytes(text.size(), '\0');
+  const int padded_size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                                          reinterpret_cast<const unsigned char*>(text.data()),
+                                          static_cast<int>(text.size()));
+  const int size = padded_size - text.ends_with("=") - text.ends_with("==");
+  if (size < 0) throw std::invalid_argument("invalid base64");
+  bytes.resize(size);
+  return bytes;
+}
+
+Json make_key_range(std::string_view key, std::string_view end_key) {
+  return {{"key", encode_base64(key)}, {"range_end", encode_base64(end_key)}};
+}
+
+// Throws if the response is malformed.
+TransactionResult parse_transaction(Json& response, const Json& transaction) {
+  TransactionResult result{
+      .has_succeeded = response.value("succeeded", false),
+      .revision = std::stoull(response.at("header").at("revision").get<std::string>())};
+  result.ranges.resize(transaction.at(result.has_succeeded ? "success" : "failure").size());
+  for (size_t index = 0; index < result.ranges.size(); ++index) {
+    for (const Json& entry : response.at("responses").at(index)["response_range"]["kvs"]) {
+      result.ranges[index].push_back(
+          {decode_base64(entry.at("key")), decode_base64(entry.value("value", ""))});
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Json make_range_operation(std::string_view key, std::string_view end_key) {
+  return {{"request_range", make_key_range(key, end_key)}};
+}
+
+Json make_put_operation(std::string_view key, std::string_view value) {
+  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+}
+
+Json make_delete_operation(std::string_view key, std::string_view end_key) {
+  return {{"request_delete_range", make_key_range(key, end_key)}};
+}
+
+Json make_comparison(std::string_view key, std::string_view value) {
+  if (value.empty()) return {{"key", encode_base64(key)}, {"target", "VERSION"}, {"version", "0"}};
+  return {{"key", encode_base64(key)}, {"target", "VALUE"}, {"value", encode_base64(value)}};
+}
+
+Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Json& request,
+                       CallTiming timing) {
+  const Result<HttpsResponse> response =
+      client.send_request({"/v3/" + method, request.dump(), timing.timeout, timing.hedge_interval});
+  if (!response) return make_error(response.error().code, "etcd: {}", response.error().message);
+  Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (!body.is_object()) {
+    return make_error(ErrorCode::kProtocolViolation, "etcd's answer to {} is not JSON", method);
+  }
+  return body;
+}
+
+Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
+                                          CallTiming timing) {
+  Result<Json> response = call_etcd(client, "kv/txn", transaction, timing);
+  if (!response) return tl::unexpected(response.error());
+  try {
+    return parse_transaction(*response, transaction);
+  } catch (const std::exception& error) {
+    return make_error(ErrorCode::kProtocolViolation, "malformed answer from etcd: {}",
+                      error.what());
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,49 @@
+#pragma once
+
+// The JSON form of etcd's v3 API. Keys and values are base64, 64-bit integers are strings, and
+// false or empty fields are omitted.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "etcd/client/https.h"
+
+namespace buddy {
+
+using Json = nlohmann::json;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+// The operations of a transaction. An empty `end_key` selects `key` alone.
+Json make_range_operation(std::string_view key, std::string_view end_key = {});
+Json make_put_operation(std::string_view key, std::string_view value);
+Json make_delete_operation(std::string_view key, std::string_view end_key);
+
+// Holds if `key` has `value`; for an empty `value`, if `key` does not exist.
+Json make_comparison(std::string_view key, std::string_view value);
+
+struct TransactionResult {
+  bool has_succeeded = false;
+  uint64_t revision = 0;
+  // For each operation of the branch that ran; empty except for ranges.
+  std::vector<std::vector<KeyValue>> ranges;
+};
+
+struct CallTiming {
+  Duration timeout;
+  Duration hedge_interval;
+};
+
+// The call may be applied several times.
+Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Json& request,
+                       CallTiming timing);
+Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
+                                          CallTiming timing);
+
+}  // namespace buddy

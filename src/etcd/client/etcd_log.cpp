@@ -1,0 +1,120 @@
+#include "etcd/client/etcd_log.h"
+
+#include <algorithm>
+#include <thread>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "common/check.h"
+#include "etcd/client/log_operations.h"
+
+namespace buddy {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Of `read` and `append`, from the call.
+constexpr Duration kCallTimeout = 320ms;
+// Keeps a caller that retries at once from spinning while every member refuses connections.
+constexpr Duration kFailureDelay = 20ms;
+constexpr size_t kTargetPageBytes = 512 * kKiB;
+constexpr size_t kMaxPageRecordCount = 256;
+
+// A thread with its own connections, so that one kind of operation never waits for another.
+struct Worker {
+  explicit Worker(std::unique_ptr<HttpsClient> client) : client(std::move(client)) {}
+  ~Worker() { client->cancel(); }
+
+  std::unique_ptr<HttpsClient> client;
+  boost::asio::thread_pool thread{1};
+};
+
+// etcd limits a range by count only, so the count follows the size of the latest records.
+size_t adapt_page_record_count(size_t record_count, const Result<LogPage>& page) {
+  if (!page) return 1;
+  if (page->records.empty()) return record_count;
+  const size_t largest_bytes =
+      std::ranges::max_element(page->records, {}, &std::string::size)->size();
+  return std::clamp<size_t>(std::min(2 * record_count, kTargetPageBytes / (largest_bytes + 1)), 1,
+                            kMaxPageRecordCount);
+}
+
+class EtcdLog final : public DurableLog {
+ public:
+  using Clients = std::array<std::unique_ptr<HttpsClient>, 3>;
+
+  EtcdLog(EventLoop& loop, Clients clients)
+      : loop_(loop),
+        reader_(std::move(clients[0])),
+        appender_(std::move(clients[1])),
+        snapshotter_(std::move(clients[2])) {}
+
+  void read(uint64_t first_index, Callback<LogPage> callback) override {
+    run_on_worker(reader_, std::move(callback),
+                  [this, first_index, deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
+                    auto page = read_log_page(client, first_index, page_record_count_,
+                                              deadline - Clock::now());
+                    page_record_count_ = adapt_page_record_count(page_record_count_, page);
+                    return page;
+                  });
+  }
+
+  void append(LogHead expected, uint64_t term, std::string record,
+              Callback<bool> callback) override {
+    CHECK_LE(record.size(), kMaxLogRecordBytes);
+    AppendRequest request{expected, term, std::move(record), loop_.generate_random()};
+    run_on_worker(appender_, std::move(callback),
+                  [request = std::move(request),
+                   deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
+                    return append_log_record(client, request, deadline - Clock::now());
+                  });
+  }
+
+  void write_snapshot(LogSnapshot snapshot, Callback<void> callback) override {
+    run_on_worker(snapshotter_, std::move(callback),
+                  [snapshot = std::move(snapshot), nonce = loop_.generate_random()](
+                      HttpsClient& client) { return write_log_snapshot(client, snapshot, nonce); });
+  }
+
+  void read_snapshot(Callback<LogSnapshot> callback) override {
+    run_on_worker(snapshotter_, std::move(callback), read_log_snapshot);
+  }
+
+ private:
+  template <typename Value, typename Operation>
+  void run_on_worker(Worker& worker, Callback<Value> callback, Operation operation) {
+    boost::asio::post(worker.thread, [this, &worker, callback = std::move(callback),
+                                      operation = std::move(operation)]() mutable {
+      const auto start_time = Clock::now();
+      Result<Value> result = operation(*worker.client);
+      if (!result) std::this_thread::sleep_until(start_time + kFailureDelay);
+      loop_.post([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
+                  result = std::move(result)]() mutable {
+        if (!lifetime.expired()) callback(std::move(result));
+      });
+    });
+  }
+
+  EventLoop& loop_;
+  const std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  size_t page_record_count_ = 1;  // Used on the reader's thread only.
+  Worker reader_;
+  Worker appender_;
+  Worker snapshotter_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DurableLog>> create_etcd_log(EventLoop& loop,
+                                                    const EtcdLogOptions& options) {
+  EtcdLog::Clients clients;
+  for (std::unique_ptr<HttpsClient>& client : clients) {
+    auto created = HttpsClient::create(options.tls, options.endpoints);
+    if (!created) return tl::unexpected(created.error());
+    client = std::move(*created);
+  }
+  return std::make_unique<EtcdLog>(loop, std::move(clients));
+}
+
+}  // namespace buddy

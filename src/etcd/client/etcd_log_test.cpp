@@ -1,0 +1,114 @@
+#include "etcd/client/etcd_log.h"
+
+#include <random>
+
+#include "etcd/client/log_operations.h"
+#include "etcd/etcd_cluster_fixture.h"
+
+namespace buddy {
+namespace {
+
+std::string make_random_bytes(size_t size) {
+  std::mt19937 random(size);
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+  return bytes;
+}
+
+class EtcdLogTest : public EtcdClusterFixture {
+ protected:
+  std::unique_ptr<HttpsClient> create_client(const std::string& tls_directory = "tls") {
+    return HttpsClient::create(get_tls_files(get_path(tls_directory)), {members_[0].client_address})
+        .value();
+  }
+
+  void write_snapshot(const LogSnapshot& snapshot) {
+    retry_call<void>([&](auto done) { log_->write_snapshot(snapshot, done); });
+  }
+
+  LogSnapshot read_snapshot() {
+    return retry_call<LogSnapshot>([&](auto done) { log_->read_snapshot(done); });
+  }
+};
+
+TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
+  for (const size_t size : {0UL, 1UL, 2UL, kMaxLogRecordBytes})
+    append_record(make_random_bytes(size));
+  expect_all_records(*log_);
+  for (const LogHead stale : {LogHead{0, 0}, LogHead{1, 3}, LogHead{2, 4}, LogHead{1, 5}}) {
+    EXPECT_FALSE(retry_call<bool>([&](auto done) { log_->append(stale, 2, "stale", done); }));
+  }
+
+  // A repeated request recognizes its own record, but not another writer's equal one.
+  const auto client = create_client();
+  const auto append = [&](uint64_t nonce) {
+    return retry_call<bool>([&](auto done) {
+      done(append_log_record(*client, {{1, 4}, 2, "takeover", nonce}, 5s));
+    });
+  };
+  EXPECT_TRUE(append(7));
+  EXPECT_TRUE(append(7));
+  EXPECT_FALSE(append(8));
+  EXPECT_EQ(read_page(*log_, 1).head, (LogHead{2, 5}));
+}
+
+TEST_F(EtcdLogTest, SnapshotReplacesOlderRecordsAndSnapshots) {
+  EXPECT_EQ(read_snapshot().index, 0U);
+  for (const char* record : {"1", "2", "3", "4"}) append_record(record);
+  const LogSnapshot latest{3, make_random_bytes(2 * kMiB + 1)};
+  write_snapshot({1, "first"});
+  write_snapshot(latest);
+  write_snapshot({2, "late"});
+
+  EXPECT_TRUE(read_snapshot().data == latest.data);
+  EXPECT_EQ(read_page(*log_, 3).snapshot_index, 3U);
+  EXPECT_TRUE(read_page(*log_, 3).records.empty());
+  EXPECT_EQ(read_page(*log_, 4).records, std::vector<std::string>{"4"});
+
+  write_snapshot({4, "small"});
+  const auto remaining = run_transaction(
+      *create_client(), {{"success", Json::array({make_range_operation("a", "z")})}}, {30s, 1s});
+  EXPECT_EQ(remaining.value().ranges[0].size(), 3U);  // The head, a manifest and a chunk.
+}
+
+TEST_F(EtcdLogTest, NeverReturnsADamagedRecord) {
+  append_record("record");
+  const Json put = make_put_operation("buddy/v1/records/00000000000000000001", "0123456789abcdefg");
+  ASSERT_TRUE(run_transaction(*create_client(), {{"success", Json::array({put})}}, {30s, 1s}));
+  EXPECT_EQ(read_log_page(*create_client(), 1, 1, 30s).error().code, ErrorCode::kDamaged);
+}
+
+TEST_F(EtcdLogTest, EtcdRefusesAnotherAuthoritysCertificate) {
+  ASSERT_TRUE(generate_tls_files(get_path("other")));
+  EXPECT_FALSE(read_log_page(*create_client("other"), 1, 1, 30s));
+  // This client trusts etcd, so the refusal is etcd's.
+  std::ofstream(get_tls_files(get_path("other")).certificate_path, std::ios::app)
+      << std::ifstream(get_tls_files(get_path("tls")).certificate_path).rdbuf();
+  EXPECT_FALSE(read_log_page(*create_client("other"), 1, 1, 30s));
+}
+
+// With --gtest_repeat, this is the failover measurement of docs/etcd.md.
+TEST_F(EtcdLogTest, SurvivesASilentLeader) {
+  const size_t leader = find_leader();
+  log_ = create_log({leader, (leader + 1) % 3, (leader + 2) % 3});
+  append_record("before");
+  signal_member(leader, SIGSTOP);
+  const MonotonicTime pause_time = loop_->get_time();
+  append_record("during");
+  std::cout << "failover_milliseconds=" << (loop_->get_time() - pause_time) / 1ms << "\n";
+  signal_member(leader, SIGCONT);
+  wait_until_all_serve();
+}
+
+TEST_F(EtcdLogTest, DestructionCancelsCallbacks) {
+  for (size_t index = 0; index < 3; ++index) signal_member(index, SIGSTOP);
+  EXPECT_FALSE(await_call<LogPage>([&](auto done) { log_->read(1, done); }));
+  log_->read(1, [](const auto&) { FAIL(); });
+  log_->read_snapshot([](const auto&) { FAIL(); });
+  log_.reset();
+  loop_->stop();
+  loop_->run();
+}
+
+}  // namespace
+}  // namespace buddy

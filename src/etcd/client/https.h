@@ -1,0 +1,57 @@
+#pragma once
+
+// HTTP over mutual TLS, on Boost.Beast. Each side accepts any certificate of the cluster's own
+// authority, whatever host it names.
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/units.h"
+#include "etcd/launcher/tls_files.h"
+
+namespace buddy {
+
+struct HttpRequest {
+  std::string target;
+  std::string body;  // A POST if it is not empty, otherwise a GET.
+  Duration timeout{};
+  // While there is no answer, the request is repeated at the next address at this interval.
+  Duration hedge_interval{};
+  // Treats every other status as a failed attempt.
+  bool requires_status_ok = true;
+};
+
+struct HttpsResponse {
+  unsigned status = 0;
+  std::string body;
+};
+
+// A blocking client of several equivalent servers, with persistent connections. It prefers the
+// first address, and otherwise the one that answered last. A request may be delivered several
+// times.
+class HttpsClient {
+ public:
+  static Result<std::unique_ptr<HttpsClient>> create(const TlsFiles& tls,
+                                                     const std::vector<std::string>& addresses);
+  virtual ~HttpsClient() = default;
+
+  // Returns the first answer. Fails at the timeout, or as soon as every address has failed.
+  virtual Result<HttpsResponse> send_request(const HttpRequest& request) = 0;
+  // Prefers the next address for a while.
+  virtual void switch_address() = 0;
+  // Thread-safe. Fails the current request and all later ones.
+  virtual void cancel() = 0;
+};
+
+// Answers every request with one response, on its own thread, until it is destroyed.
+class HttpsResponder {
+ public:
+  static Result<std::unique_ptr<HttpsResponder>> create(const TlsFiles& tls,
+                                                        const std::string& listen_address,
+                                                        const HttpsResponse& response);
+  virtual ~HttpsResponder() = default;
+};
+
+}  // namespace buddy

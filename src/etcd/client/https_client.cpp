@@ -1,0 +1,205 @@
+#include "etcd/client/https.h"
+
+#include <optional>
+#include <utility>
+
+#include <boost/asio/connect.hpp>
+#include <boost/beast/http.hpp>
+
+#include "etcd/client/tls_connection.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Clock = std::chrono::steady_clock;
+using AsioError = boost::system::error_code;
+using asio::ip::tcp;
+
+constexpr size_t kMaxResponseBytes = 256 * kMiB;
+// How long the client stays with another address before it tries the first one again.
+constexpr Duration kFailbackDelay = 10s;
+
+// One request at one address. Its pending handler keeps it alive.
+struct Attempt : std::enable_shared_from_this<Attempt> {
+  // Returns a completion handler that continues with `step` unless the attempt has failed.
+  template <typename Step>
+  auto bind_step(Step step) {
+    return [self = shared_from_this(), step](AsioError error, const auto&... results) {
+      if (self->connection->is_closed) error = asio::error::operation_aborted;
+      if (error) {
+        self->outcome = error;
+      } else {
+        step(results...);
+      }
+    };
+  }
+
+  void resolve_and_connect(tcp::resolver& resolver, const HostAndPort& server) {
+    AsioError is_host_name;
+    const auto address = asio::ip::make_address(server.host, is_host_name);
+    if (!is_host_name) return connect({{address, server.port}});
+    resolver.async_resolve(server.host, std::to_string(server.port),
+                           bind_step([this](const tcp::resolver::results_type& results) {
+                             connect({results.begin(), results.end()});
+                           }));
+  }
+
+  void connect(const std::vector<tcp::endpoint>& endpoints) {
+    asio::async_connect(connection->stream.next_layer(), endpoints,
+                        bind_step([this](const auto&) { start_handshake(); }));
+  }
+
+  void start_handshake() {
+    AsioError ignored;
+    (void)connection->stream.next_layer().set_option(tcp::no_delay(true), ignored);
+    connection->stream.async_handshake(asio::ssl::stream_base::client,
+                                       bind_step([this] { write_request(); }));
+  }
+
+  void write_request() {
+    http::async_write(connection->stream, request, bind_step([this](size_t) { read_response(); }));
+  }
+
+  void read_response() {
+    parser.body_limit(kMaxResponseBytes);
+    http::async_read(connection->stream, connection->buffer, parser,
+                     bind_step([this](size_t) { outcome = AsioError(); }));
+  }
+
+  size_t server_index = 0;
+  std::unique_ptr<TlsConnection> connection;
+  bool is_connection_reused = false;
+  http::request<http::string_body> request;
+  http::response_parser<http::string_body> parser;
+  std::optional<AsioError> outcome;
+};
+
+class HedgingClient final : public HttpsClient {
+ public:
+  struct Server {
+    std::string address;
+    HostAndPort host_and_port;
+    std::unique_ptr<TlsConnection> idle_connection;
+  };
+
+  HedgingClient(asio::ssl::context tls, std::vector<Server> servers)
+      : tls_(std::move(tls)), servers_(std::move(servers)) {}
+
+  Result<HttpsResponse> send_request(const HttpRequest& request) override {
+    if (Clock::now() >= failback_time_) preferred_index_ = 0;
+    Result<HttpsResponse> response = run_attempts(request);
+    if (!response) switch_address();
+    for (const auto& attempt : std::exchange(attempts_, {})) attempt->connection->close();
+    return response;
+  }
+
+  void switch_address() override { set_preferred_index((preferred_index_ + 1) % servers_.size()); }
+  void cancel() override { io_.stop(); }
+
+ private:
+  Result<HttpsResponse> run_attempts(const HttpRequest& request) {
+    const auto deadline = Clock::now() + request.timeout;
+    auto hedge_time = Clock::now();
+    size_t attempt_count = 0;
+    Error error{ErrorCode::kTimeout, fmt::format("no answer within {} ms", request.timeout / 1ms)};
+    while (Clock::now() < deadline && !io_.stopped()) {
+      if (Clock::now() >= hedge_time) {
+        start_attempt(request, (preferred_index_ + attempt_count++) % servers_.size());
+        hedge_time = Clock::now() + request.hedge_interval;
+      }
+      io_.run_one_until(std::min(deadline, hedge_time));
+      const std::shared_ptr<Attempt> attempt = take_finished_attempt();
+      if (!attempt) continue;
+
+      Result<HttpsResponse> response = finish_attempt(*attempt, request);
+      if (response) return response;
+      error = std::move(response.error());
+      if (attempt->is_connection_reused && attempt->outcome != AsioError()) {
+        start_attempt(request, attempt->server_index);  // The server may have restarted.
+      } else if (attempt_count < servers_.size()) {
+        hedge_time = Clock::now();
+      } else if (attempts_.empty()) {
+        break;
+      }
+    }
+    return tl::unexpected(std::move(error));
+  }
+
+  void start_attempt(const HttpRequest& request, size_t server_index) {
+    Server& server = servers_[server_index];
+    Attempt& attempt = *attempts_.emplace_back(std::make_shared<Attempt>());
+    attempt.server_index = server_index;
+    attempt.request = {request.body.empty() ? http::verb::get : http::verb::post, request.target,
+                       /*version=*/11, request.body};
+    attempt.request.set(http::field::host, server.address);
+    attempt.request.prepare_payload();
+    attempt.is_connection_reused = server.idle_connection != nullptr;
+    if (attempt.is_connection_reused) {
+      attempt.connection = std::move(server.idle_connection);
+      attempt.write_request();
+    } else {
+      attempt.connection = std::make_unique<TlsConnection>(io_, tls_);
+      attempt.resolve_and_connect(resolver_, server.host_and_port);
+    }
+  }
+
+  std::shared_ptr<Attempt> take_finished_attempt() {
+    const auto finished = std::ranges::find_if(
+        attempts_, [](const auto& attempt) { return attempt->outcome.has_value(); });
+    if (finished == attempts_.end()) return nullptr;
+    std::shared_ptr<Attempt> attempt = std::move(*finished);
+    attempts_.erase(finished);
+    return attempt;
+  }
+
+  Result<HttpsResponse> finish_attempt(Attempt& attempt, const HttpRequest& request) {
+    Server& server = servers_[attempt.server_index];
+    if (const AsioError error = attempt.outcome.value_or(AsioError())) {
+      return make_error(ErrorCode::kUnavailable, "{}: {}", server.address, error.message());
+    }
+    if (attempt.parser.keep_alive()) server.idle_connection = std::move(attempt.connection);
+    HttpsResponse response{attempt.parser.get().result_int(),
+                           std::move(attempt.parser.get().body())};
+    if (request.requires_status_ok && attempt.parser.get().result() != http::status::ok) {
+      return make_error(ErrorCode::kUnavailable, "{}: status {}: {:.200}", server.address,
+                        response.status, response.body);
+    }
+    if (attempt.server_index != preferred_index_) set_preferred_index(attempt.server_index);
+    return response;
+  }
+
+  void set_preferred_index(size_t index) {
+    preferred_index_ = index;
+    failback_time_ = Clock::now() + kFailbackDelay;
+  }
+
+  asio::ssl::context tls_;
+  asio::io_context io_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_.get_executor()};
+  tcp::resolver resolver_{io_};
+  std::vector<Server> servers_;
+  std::vector<std::shared_ptr<Attempt>> attempts_;
+  size_t preferred_index_ = 0;
+  Clock::time_point failback_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpsClient>> HttpsClient::create(
+    const TlsFiles& tls, const std::vector<std::string>& addresses) {
+  if (addresses.empty()) return make_error(ErrorCode::kInvalidArgument, "no etcd address is given");
+  Result<asio::ssl::context> context = create_tls_context(tls);
+  if (!context) return tl::unexpected(context.error());
+  std::vector<HedgingClient::Server> servers;
+  for (const std::string& address : addresses) {
+    const Result<HostAndPort> parsed = parse_host_and_port(address);
+    if (!parsed) return tl::unexpected(parsed.error());
+    servers.push_back({address, *parsed});
+  }
+  return std::make_unique<HedgingClient>(std::move(*context), std::move(servers));
+}
+
+}  // namespace buddy

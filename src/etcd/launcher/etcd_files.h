@@ -1,0 +1,29 @@
+#pragma once
+
+// The files of a stopped etcd 3.4.
+
+#include <filesystem>
+
+#include "common/result.h"
+#include "etcd/launcher/start_decision.h"
+
+namespace buddy {
+
+struct WriteAheadLogSummary {
+  RaftPosition position;
+  // The log ends as a killed etcd leaves it, and nothing else has touched its last file.
+  bool is_undisturbed = false;
+};
+
+// Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.
+Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path& directory);
+
+// Marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
+// drops the entries after it, although they may have been acknowledged.
+Result<> commit_write_ahead_log(const std::filesystem::path& directory);
+
+// Verifies the page tree of a bbolt database, which etcd would otherwise crash on. Fails with
+// kNotFound or kDamaged.
+Result<> inspect_database(const std::filesystem::path& path);
+
+}  // namespace buddy

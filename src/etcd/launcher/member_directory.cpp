@@ -1,0 +1,130 @@
+#include "etcd/launcher/member_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "common/log.h"
+#include "etcd/launcher/etcd_files.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> remove_path(const fs::path& path) {
+  std::error_code error;
+  if (fs::remove_all(path, error) == 0) return {};
+  if (!error) return sync_parent_directory(path);
+  return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(), error.message());
+}
+
+// Unlike replace_file, it always creates a new inode, which the fingerprint depends on.
+Result<> recreate_file(const fs::path& path, std::string_view content) {
+  RETURN_IF_ERROR(remove_path(path));
+  return create_private_file(path, content);
+}
+
+// Differs after the file system has been mounted again, which a block-level rollback requires. The
+// sysfs directory of a mounted ext4 or XFS identifies it across mount namespaces.
+std::string get_mount_identity(const struct statx& status) {
+  std::error_code ignored;
+  const fs::path device = fs::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor), ignored);
+  for (const fs::path type : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
+    struct stat entry {};
+    if (!device.empty() && stat((type / device.filename()).c_str(), &entry) == 0) {
+      return fmt::format("sysfs:{}", entry.st_ino);
+    }
+  }
+  return fmt::format("mount:{}", status.stx_mnt_id);
+}
+
+}  // namespace
+
+Result<> MemberDirectory::acquire_lock() const {
+  RETURN_IF_ERROR(create_private_directory(root_));
+  const int descriptor = open(root_.c_str(), O_RDONLY | O_DIRECTORY);  // Never closed.
+  if (descriptor >= 0 && flock(descriptor, LOCK_EX | LOCK_NB) == 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "cannot lock {}: {}", root_.string(),
+                    errno == EWOULDBLOCK ? "another etcd member uses it" : describe_errno(errno));
+}
+
+MemberReport MemberDirectory::inspect() const {
+  const auto log = inspect_write_ahead_log(get_member_path() / "wal");
+  const Result<> database = inspect_database(get_member_path() / "snap" / "db");
+  if (log && database) {
+    const Result<std::string> recorded = read_private_file(get_fingerprint_path());
+    const Result<std::string> actual = compute_fingerprint();
+    const bool is_proven = log->is_undisturbed && recorded && actual && *recorded == *actual;
+    return {.state = is_proven ? MemberState::kProven : MemberState::kUnproven,
+            .position = log->position};
+  }
+  std::error_code ignored;
+  if (fs::exists(get_member_path(), ignored)) {
+    log_event(LogLevel::kWarning, "etcd_data_unusable", "reason=\"{}\"",
+              log ? database.error().message : log.error().message);
+    return {.state = MemberState::kEmpty};
+  }
+  return {.state = fs::exists(get_authorization_path(), ignored) ? MemberState::kEmptyAuthorized
+                                                                 : MemberState::kEmpty};
+}
+
+Result<> MemberDirectory::authorize_bootstrap() const {
+  if (std::error_code ignored; fs::exists(get_etcd_path(), ignored)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} already holds etcd data, so it cannot form a new cluster",
+                      root_.string());
+  }
+  RETURN_IF_ERROR(create_private_directory(root_));
+  return recreate_file(get_authorization_path(), "");
+}
+
+Result<> MemberDirectory::commit_all_entries() const {
+  return commit_write_ahead_log(get_member_path() / "wal");
+}
+
+Result<> MemberDirectory::discard_data() const {
+  if (std::error_code ignored; !fs::exists(get_etcd_path(), ignored)) return {};
+  const fs::path discarded_path = root_ / "etcd.discarded";
+  RETURN_IF_ERROR(remove_path(discarded_path));
+  if (rename(get_etcd_path().c_str(), discarded_path.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot rename {}: {}", get_etcd_path().string(),
+                      describe_errno(errno));
+  }
+  return sync_parent_directory(discarded_path);
+}
+
+Result<> MemberDirectory::prepare_start(const std::string& certificate) const {
+  RETURN_IF_ERROR(recreate_file(get_certificate_path(), certificate));
+  RETURN_IF_ERROR(remove_path(get_authorization_path()));
+  RETURN_IF_ERROR(create_private_directory(get_etcd_path()));
+  RETURN_IF_ERROR(create_private_directory(get_member_path()));
+  RETURN_IF_ERROR(recreate_file(get_anchor_path(), ""));
+  return recreate_file(get_fingerprint_path(), compute_fingerprint().value_or(""));
+}
+
+// No copy or restore can reproduce a change time. That of the root changes when it or one of its
+// entries is renamed, and with every launch; that of the anchor when files are overwritten in
+// place.
+Result<std::string> MemberDirectory::compute_fingerprint() const {
+  std::string fingerprint;
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> fingerprint)) {
+    return make_error(ErrorCode::kNotFound, "the boot identifier is unavailable");
+  }
+  for (const fs::path& path : {root_, get_anchor_path()}) {
+    struct statx status {};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID, &status) != 0) {
+      return make_error(ErrorCode::kNotFound, "{}: {}", path.string(), describe_errno(errno));
+    }
+    fingerprint += fmt::format(" {}/{}/{}.{:09}", get_mount_identity(status), status.stx_ino,
+                               status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
+  }
+  return fingerprint;
+}
+
+}  // namespace buddy

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/result.h"
+#include "etcd/launcher/start_decision.h"
+
+namespace buddy {
+
+// The data directory of one etcd member. docs/etcd.md lists its files.
+class MemberDirectory {
+ public:
+  explicit MemberDirectory(const std::string& path) : root_(std::filesystem::absolute(path)) {}
+
+  // etcd's --data-dir.
+  std::filesystem::path get_etcd_path() const { return root_ / "etcd"; }
+  std::filesystem::path get_certificate_path() const { return root_ / "member.pem"; }
+
+  // Creates the directory, and locks it for the life of the process, also across exec.
+  Result<> acquire_lock() const;
+  // Reports the state and position, without a name.
+  MemberReport inspect() const;
+
+  Result<> authorize_bootstrap() const;
+  // Keeps the whole log through --force-new-cluster.
+  Result<> commit_all_entries() const;
+  // Moves etcd's data aside, in place of any that was moved aside earlier.
+  Result<> discard_data() const;
+  // The last step before etcd starts. Stores its certificate, consumes the bootstrap authorization,
+  // and records the fingerprint by which the next launch recognizes this very directory.
+  Result<> prepare_start(const std::string& certificate) const;
+
+ private:
+  std::filesystem::path get_member_path() const { return get_etcd_path() / "member"; }
+  std::filesystem::path get_authorization_path() const { return root_ / "bootstrap-authorized"; }
+  std::filesystem::path get_fingerprint_path() const { return get_member_path() / "fingerprint"; }
+  std::filesystem::path get_anchor_path() const { return get_member_path() / "fingerprint-anchor"; }
+  Result<std::string> compute_fingerprint() const;
+
+  std::filesystem::path root_;
+};
+
+}  // namespace buddy

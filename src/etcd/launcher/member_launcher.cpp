@@ -1,0 +1,243 @@
+#include "etcd/launcher/member_launcher.h"
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "common/log.h"
+#include "etcd/launcher/member_directory.h"
+#include "etcd/launcher/member_peers.h"
+#include "runtime/daemon_log.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+// docs/etcd.md explains each value.
+constexpr std::array kFixedArguments = {"--heartbeat-interval=25",
+                                        "--election-timeout=300",
+                                        "--pre-vote",
+                                        "--strict-reconfig-check=false",
+                                        "--snapshot-count=1000",
+                                        "--quota-backend-bytes=8589934592",
+                                        "--auto-compaction-mode=revision",
+                                        "--auto-compaction-retention=10000",
+                                        "--client-cert-auth",
+                                        "--peer-client-cert-auth",
+                                        "--experimental-peer-skip-client-san-verification",
+                                        "--logger=zap",
+                                        "--log-level=error"};
+
+struct StartPlan {
+  bool is_new_cluster = false;
+  // etcd ignores these when it has data.
+  std::vector<EtcdMember> members;
+};
+
+Result<EtcdMember> find_own_member(const EtcdMemberOptions& options) {
+  std::set<std::string> values;
+  for (const EtcdMember& member : options.members) {
+    RETURN_IF_ERROR(parse_host_and_port(member.peer_address));
+    RETURN_IF_ERROR(parse_host_and_port(member.client_address));
+    for (const std::string& value : {member.name, member.peer_address, member.client_address}) {
+      if (value.empty() || value.find_first_of(",=") != std::string::npos ||
+          !values.insert(value).second) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "etcd member name or address \"{}\" is invalid or repeated", value);
+      }
+    }
+  }
+  const auto self = std::ranges::find(options.members, options.name, &EtcdMember::name);
+  if (self != options.members.end()) return *self;
+  return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not among the etcd members",
+                    options.name);
+}
+
+std::string select_listen_address(const std::string& configured, const std::string& advertised) {
+  if (!configured.empty()) return configured;
+  if (!has_host_name(advertised)) return advertised;
+  const HostAndPort parsed = parse_host_and_port(advertised).value();
+  return fmt::format("{}:{}", parsed.host == "localhost" ? "127.0.0.1" : "0.0.0.0", parsed.port);
+}
+
+// Returns the path to execute. A member must not be replaced only to find that etcd is missing.
+Result<std::string> find_program(const std::string& program) {
+  std::vector<std::string> candidates;
+  if (program.find('/') != std::string::npos) {
+    candidates.push_back(program);
+  } else if (const char* search_path = getenv("PATH")) {
+    std::istringstream directories(search_path);
+    for (std::string directory; std::getline(directories, directory, ':');) {
+      candidates.push_back(std::filesystem::path(directory) / program);
+    }
+  }
+  for (const std::string& candidate : candidates) {
+    if (access(candidate.c_str(), X_OK) == 0) return candidate;
+  }
+  return make_error(ErrorCode::kNotFound, "cannot find the program {}; install etcd-server",
+                    program);
+}
+
+class MemberLauncher {
+ public:
+  MemberLauncher(const EtcdMemberOptions& options, EtcdMember self)
+      : options_(options),
+        self_(std::move(self)),
+        peer_listen_address_(
+            select_listen_address(options.peer_listen_address, self_.peer_address)),
+        directory_(options.data_directory) {}
+
+  // Returns etcd's command line once it may start.
+  Result<std::vector<std::string>> prepare_start() {
+    const Result<std::string> program = find_program(options_.etcd_program);
+    if (!program) return tl::unexpected(program.error());
+    const Result<std::string> certificate = issue_member_certificate(
+        options_.tls, {parse_host_and_port(self_.peer_address).value().host,
+                       parse_host_and_port(self_.client_address).value().host});
+    if (!certificate) return tl::unexpected(certificate.error());
+    RETURN_IF_ERROR(directory_.acquire_lock());
+    const Result<StartPlan> plan = wait_for_plan();
+    if (!plan) return tl::unexpected(plan.error());
+    RETURN_IF_ERROR(directory_.prepare_start(*certificate));
+    return build_arguments(*program, *plan);
+  }
+
+ private:
+  Result<StartPlan> wait_for_plan() {
+    Result<MemberPeers> peers = MemberPeers::create(options_, self_);
+    if (!peers) return tl::unexpected(peers.error());
+    RETURN_IF_ERROR(publish_report());
+    if (options_.is_sole_survivor) return plan_sole_survivor(*peers);
+
+    for (;; std::this_thread::sleep_for(kPollInterval)) {
+      if (peers->is_majority_healthy()) {
+        Result<StartPlan> plan = rejoin_cluster(*peers);
+        if (plan || !is_retryable(plan.error().code)) return plan;
+        log_progress("etcd_member_waiting", plan.error().message);
+        continue;
+      }
+      const StartDecision decision = decide_start(report_, peers->fetch_reports());
+      const bool is_waiting = decision.action == StartAction::kWait;
+      log_progress(is_waiting ? "etcd_member_waiting" : "etcd_member_starting", decision.reason);
+      if (!is_waiting)
+        return StartPlan{decision.action == StartAction::kBootstrap, options_.members};
+    }
+  }
+
+  // A healthy majority has every committed entry, so whatever this disk holds is dispensable.
+  Result<StartPlan> rejoin_cluster(MemberPeers& peers) {
+    // A joining etcd exits if the membership changes before it has started, so joins take turns.
+    for (const MemberReport& peer : peers.fetch_reports()) {
+      if (is_launcher_state(peer.state) && peer.name < self_.name) {
+        return make_error(ErrorCode::kUnavailable, "{} joins first", peer.name);
+      }
+    }
+    RETURN_IF_ERROR(peers.remove_old_identity());
+    RETURN_IF_ERROR(directory_.discard_data());
+    RETURN_IF_ERROR(publish_report());
+    return peers.add_new_identity().map([this](std::vector<EtcdMember> members) {
+      log_progress("etcd_member_starting", "joining a healthy majority under a new identity");
+      return StartPlan{.members = std::move(members)};
+    });
+  }
+
+  // A running peer would keep the old membership, and could form a second cluster.
+  Result<StartPlan> plan_sole_survivor(MemberPeers& peers) const {
+    if (report_.state != MemberState::kProven && report_.state != MemberState::kUnproven) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} holds no usable etcd data",
+                        options_.data_directory);
+    }
+    for (const MemberReport& peer : peers.fetch_reports()) {
+      if (peer.state < MemberState::kUnproven) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "etcd member {} is up and has data, so {} is not the sole survivor",
+                        peer.name, self_.name);
+    }
+    RETURN_IF_ERROR(directory_.commit_all_entries());
+    return StartPlan{.members = {self_}};
+  }
+
+  // Inspects the disk, and answers other launchers on the peer port until etcd takes it over.
+  Result<> publish_report() {
+    report_ = directory_.inspect();
+    report_.name = self_.name;
+    if (options_.is_disk_trusted && report_.state == MemberState::kUnproven) {
+      report_.state = MemberState::kProven;
+    }
+    responder_.reset();
+    return HttpsResponder::create(options_.tls, peer_listen_address_,
+                                  encode_launcher_report(report_))
+        .map([this](std::unique_ptr<HttpsResponder> created) { responder_ = std::move(created); });
+  }
+
+  void log_progress(std::string_view event, const std::string& reason) {
+    if (std::exchange(last_reason_, reason) == reason) return;
+    log_event(LogLevel::kInfo, event, "name={} term={} index={} reason=\"{}\"", self_.name,
+              report_.position.term, report_.position.index, reason);
+  }
+
+  std::vector<std::string> build_arguments(const std::string& program,
+                                           const StartPlan& plan) const {
+    std::vector<std::string> peer_urls;
+    peer_urls.reserve(plan.members.size());
+    for (const EtcdMember& member : plan.members) {
+      peer_urls.push_back(member.name + "=https://" + member.peer_address);
+    }
+    std::vector<std::string> arguments = {
+        program,
+        "--name=" + self_.name,
+        "--data-dir=" + directory_.get_etcd_path().string(),
+        "--listen-peer-urls=https://" + peer_listen_address_,
+        "--listen-client-urls=https://" +
+            select_listen_address(options_.client_listen_address, self_.client_address),
+        "--initial-advertise-peer-urls=https://" + self_.peer_address,
+        "--advertise-client-urls=https://" + self_.client_address,
+        fmt::format("--initial-cluster={}", fmt::join(peer_urls, ",")),
+        fmt::format("--initial-cluster-state={}", plan.is_new_cluster ? "new" : "existing")};
+    const std::string certificate_path = directory_.get_certificate_path();
+    for (const std::string_view prefix : {"--", "--peer-"}) {
+      arguments.push_back(fmt::format("{}cert-file={}", prefix, certificate_path));
+      arguments.push_back(fmt::format("{}key-file={}", prefix, certificate_path));
+      arguments.push_back(
+          fmt::format("{}trusted-ca-file={}", prefix, options_.tls.certificate_path));
+    }
+    arguments.insert(arguments.end(), kFixedArguments.begin(), kFixedArguments.end());
+    if (options_.is_sole_survivor) arguments.emplace_back("--force-new-cluster");
+    return arguments;
+  }
+
+  const EtcdMemberOptions& options_;
+  const EtcdMember self_;
+  const std::string peer_listen_address_;
+  const MemberDirectory directory_;
+  MemberReport report_;
+  std::unique_ptr<HttpsResponder> responder_;
+  std::string last_reason_;
+};
+
+}  // namespace
+
+Result<> authorize_etcd_bootstrap(const std::string& data_directory) {
+  return MemberDirectory(data_directory).authorize_bootstrap();
+}
+
+Error execute_etcd_member(const EtcdMemberOptions& options) {
+  const Result<EtcdMember> self = find_own_member(options);
+  if (!self) return self.error();
+  Result<std::vector<std::string>> arguments = MemberLauncher(options, *self).prepare_start();
+  if (!arguments) return arguments.error();
+
+  std::vector<char*> pointers;
+  for (std::string& argument : *arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  flush_daemon_log();
+  execv(pointers[0], pointers.data());
+  return {ErrorCode::kIoError,
+          fmt::format("cannot execute {}: {}", arguments->front(), describe_errno(errno))};
+}
+
+}  // namespace buddy

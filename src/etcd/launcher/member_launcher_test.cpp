@@ -1,0 +1,166 @@
+#include "etcd/launcher/member_launcher.h"
+
+#include <sys/prctl.h>
+
+#include "etcd/etcd_cluster_fixture.h"
+#include "etcd/launcher/member_directory.h"
+#include "runtime/daemon_log.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(EtcdMemberProcess, DISABLED_Launch) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  install_daemon_log(LogLevel::kInfo);
+  FAIL() << execute_etcd_member(Json::parse(getenv(EtcdClusterFixture::kOptionsVariable))).message;
+}
+
+class MemberLauncherTest : public EtcdClusterFixture {
+ protected:
+  void save_disk(size_t index) {
+    signal_member(index, SIGSTOP);
+    fs::remove_all(get_path("saved"));
+    // Copies the files sparsely, and keeps their times.
+    const std::string command = fmt::format("cp -a {} {}", get_data_path(index), get_path("saved"));
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(bugprone-command-processor)
+    signal_member(index, SIGCONT);
+  }
+
+  void restore_disk(size_t index) {
+    fs::remove_all(get_data_path(index));
+    fs::rename(get_path("saved"), get_data_path(index));
+  }
+
+  // As after a reboot.
+  void remove_fingerprint(size_t index) {
+    fs::remove(get_data_path(index) + "/etcd/member/fingerprint");
+  }
+
+  // Overwrites the file, apart from its first bytes, for 1 MiB.
+  void damage_file(size_t index, const std::string& name, size_t intact_bytes) {
+    std::fstream file(get_data_path(index) + "/etcd/member/" + name);
+    ASSERT_TRUE(file.seekp(intact_bytes) << std::string(kMiB, 'x'));
+  }
+
+  void kill_all_members() {
+    for (size_t index = 0; index < 3; ++index) signal_member(index, SIGKILL);
+    for (size_t index = 0; index < 3; ++index) kill_member(index);
+  }
+
+  void start_all_members() {
+    for (size_t index = 0; index < 3; ++index) start_member(index);
+    append_record("after a restart");
+    wait_until_all_serve();
+  }
+
+  MemberState inspect_state(size_t index) {
+    return MemberDirectory(get_data_path(index)).inspect().state;
+  }
+
+  std::string get_identity(size_t index) {
+    return call_member(index, "maintenance/status").value()["header"]["member_id"];
+  }
+};
+
+TEST_F(MemberLauncherTest, EmptyOldAndMovedMembersRejoinUnderNewIdentities) {
+  const std::vector<std::function<void(size_t)>> faults = {
+      [&](size_t index) { fs::remove_all(get_data_path(index)); },
+      [&](size_t index) { restore_disk(index); },
+      [&](size_t index) {
+        fs::remove_all(get_data_path(index));
+        members_[index] = {members_[index].name, reserve_address(), reserve_address()};
+      }};
+  for (size_t index = 0; index < faults.size(); ++index) {
+    const std::string old_identity = get_identity(index);
+    save_disk(index);
+    append_record("before");
+    kill_member(index);
+    faults[index](index);
+    append_record("during");
+    start_member(index);
+    wait_until_all_serve();
+    EXPECT_NE(get_identity(index), old_identity);
+    EXPECT_EQ(call_member(index, "cluster/member/list").value()["members"].size(), 3U);
+  }
+}
+
+TEST_F(MemberLauncherTest, OldDiskWaitsWhileTheLeaderIsDownAndTheThirdMemberLags) {
+  for (const bool is_rebooted : {false, true}) {
+    const size_t leader = find_leader();
+    const size_t old = (leader + 1) % 3;
+    const size_t lagging = (leader + 2) % 3;
+    save_disk(old);
+    kill_member(lagging);
+    append_record("on two disks");
+    kill_all_members();
+    restore_disk(old);
+    if (is_rebooted)
+      std::ranges::for_each(std::array{leader, lagging},
+                            [&](size_t index) { remove_fingerprint(index); });
+
+    start_member(lagging);
+    start_member(old);
+    ASSERT_TRUE(wait_for_output(old, "etcd_member_waiting"));
+    const auto is_serving = [&] {
+      return await_call<LogPage>([&](auto done) { log_->read(1, done); }).has_value();
+    };
+    EXPECT_FALSE(run_until(is_serving, 2s));
+    start_member(leader);
+    wait_until_all_serve();
+  }
+}
+
+TEST_F(MemberLauncherTest, RepeatedPowerLossWithOneDamagedDiskLosesNothing) {
+  append_record("first");
+  kill_all_members();
+  damage_file(0, "wal/0000000000000000-0000000000000000.wal", 200);
+  EXPECT_EQ(inspect_state(0), MemberState::kEmpty);
+  for (size_t index = 0; index < 3; ++index) remove_fingerprint(index);
+  start_all_members();
+
+  kill_all_members();
+  damage_file(1, "snap/db", 8192);
+  EXPECT_EQ(inspect_state(1), MemberState::kEmpty);
+  start_all_members();
+
+  kill_all_members();
+  for (size_t index = 0; index < 3; ++index) remove_fingerprint(index);
+  start_all_members();
+}
+
+TEST_F(MemberLauncherTest, TwoMembersRestartWithoutTheThirdIfTheirDisksAreProvenOrTrusted) {
+  append_record("first");
+  kill_all_members();
+  EXPECT_EQ(inspect_state(0), MemberState::kProven);
+  save_disk(1);
+  restore_disk(1);
+  EXPECT_EQ(inspect_state(1), MemberState::kUnproven);
+
+  EtcdMemberOptions options = get_options(1);
+  options.is_disk_trusted = true;
+  start_member(0);
+  start_member(1, options);
+  expect_all_records(*log_);
+}
+
+TEST_F(MemberLauncherTest, BootstrapIsNotRepeatedAndASoleSurvivorRebuildsTheCluster) {
+  append_record("first");
+  wait_until_all_serve();
+  kill_all_members();
+  EXPECT_FALSE(authorize_etcd_bootstrap(get_data_path(0)));
+  for (const size_t index : {1, 2}) fs::remove_all(get_data_path(index) + "/etcd");
+  ASSERT_TRUE(authorize_etcd_bootstrap(get_data_path(2)));
+  for (const size_t index : {1, 2}) start_member(index);
+  ASSERT_TRUE(wait_for_output(1, "needs a healthy majority"));
+  ASSERT_TRUE(wait_for_output(2, "etcd_member_waiting"));
+
+  EtcdMemberOptions options = get_options(0);
+  options.is_sole_survivor = true;
+  start_member(0, options);
+  wait_until_all_serve();
+}
+
+}  // namespace
+}  // namespace buddy

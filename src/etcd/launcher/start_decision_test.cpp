@@ -1,0 +1,64 @@
+#include "etcd/launcher/start_decision.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include <gtest/gtest.h>
+
+namespace buddy {
+namespace {
+
+using enum MemberState;
+using Members = std::array<MemberReport, 3>;
+
+StartAction decide_for_member(const Members& members, size_t index) {
+  return decide_start(members[index], {members[(index + 1) % 3], members[(index + 2) % 3]}).action;
+}
+
+// Lets every launcher decide, starting with `first_index`, until none changes its state.
+void start_members(Members& members, size_t first_index) {
+  for (size_t step = first_index; step < first_index + 9; ++step) {
+    MemberReport& member = members[step % 3];
+    if (member.state == kUnreachable || member.state == kRunning) continue;
+    if (decide_for_member(members, step % 3) == StartAction::kRestart) member.state = kRunning;
+  }
+}
+
+// Member 0 has been rolled back, and member 1 alone still has the committed entry 5.
+TEST(StartDecisionTest, NoMajorityWithoutTheCommittedEntryCanElectALeader) {
+  const std::array states = {kUnreachable, kUnproven, kProven, kRunning};
+  for (size_t variant = 0; variant < 4 * 4 * 3 * 3 * 3; ++variant) {
+    size_t digits = variant;
+    const auto take_digit = [&](size_t base) {
+      return std::exchange(digits, digits / base) % base;
+    };
+    Members members = {{{"b", kUnproven, {1, 2 + take_digit(3)}},
+                        {"a", states[take_digit(4)], {1, 5}},
+                        {"c", states[take_digit(4)], {1, 2 + take_digit(3)}}}};
+    const bool are_all_reachable =
+        members[1].state != kUnreachable && members[2].state != kUnreachable;
+    start_members(members, take_digit(3));
+
+    EXPECT_FALSE(members[0].state == kRunning && members[2].state == kRunning) << variant;
+    if (are_all_reachable) {
+      EXPECT_EQ(std::ranges::count(members, kRunning, &MemberReport::state), 2) << variant;
+    }
+  }
+}
+
+TEST(StartDecisionTest, BootstrapNeedsEveryMemberAuthorized) {
+  for (const MemberState state : {kUnreachable, kEmpty, kUnproven, kProven, kRunning}) {
+    EXPECT_EQ(
+        decide_for_member({{{"a", kEmptyAuthorized}, {"b", kEmptyAuthorized}, {"c", state}}}, 0),
+        StartAction::kWait);
+  }
+  const Members forming = {
+      {{"a", kEmptyAuthorized}, {"b", kBootstrapping}, {"c", kEmptyAuthorized}}};
+  EXPECT_EQ(decide_for_member(forming, 0), StartAction::kBootstrap);
+  EXPECT_EQ(decide_for_member({{{"a", kEmpty}, {"b", kEmpty}, {"c", kEmpty}}}, 0),
+            StartAction::kWait);
+}
+
+}  // namespace
+}  // namespace buddy

@@ -1,0 +1,1 @@
+add_component(frontend buddy_client)

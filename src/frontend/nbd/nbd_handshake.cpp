@@ -1,0 +1,229 @@
+#include "frontend/nbd/nbd_handshake.h"
+
+#include <array>
+
+#include "frontend/gateway.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxOptionBytes = 64 * kKiB;
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+constexpr uint32_t kMinimumBlockBytes = 512;
+constexpr std::string_view kAllocationContext = "base:allocation";
+constexpr std::string_view kMalformedOption = "the option's data is malformed";
+
+std::string to_string(ByteSpan bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Reads a string with a 32-bit length prefix.
+[[nodiscard]] bool consume_string(ByteSpan& bytes, std::string& text) {
+  nbd::Big32 length_bytes = 0;
+  if (!consume_struct(bytes, length_bytes)) return false;
+  if (length_bytes > std::min(bytes.size(), nbd::kMaxStringBytes)) return false;
+  text = to_string(bytes.first(length_bytes));
+  bytes = bytes.subspan(length_bytes);
+  return true;
+}
+
+}  // namespace
+
+NbdHandshake::NbdHandshake(NbdSocket& socket, ExportTable& exports,
+                           bool is_multi_connection_enabled)
+    : socket_(socket),
+      exports_(exports),
+      is_multi_connection_enabled_(is_multi_connection_enabled) {
+  socket_.send_struct(nbd::Greeting{});
+}
+
+void NbdHandshake::consume_input(ByteSpan& input) {
+  is_consuming_ = true;
+  while (socket_.is_accepting_input() && socket_.get_unsent_bytes() <= kMaxUnsentBytes &&
+         consume_message(input)) {
+  }
+  is_consuming_ = false;
+}
+
+bool NbdHandshake::consume_message(ByteSpan& input) {
+  if (state_ == State::kClientFlags && partial_read_.fill_struct(client_flags_, input)) {
+    handle_client_flags();
+  } else if (state_ == State::kOptionHeader && partial_read_.fill_struct(option_, input)) {
+    handle_option_header();
+  } else if (state_ == State::kOptionData && partial_read_.fill(option_data_, input)) {
+    handle_option();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void NbdHandshake::handle_client_flags() {
+  state_ = State::kOptionHeader;
+  if ((client_flags_ & ~uint32_t{nbd::kFixedNewstyleFlag | nbd::kNoZeroesFlag}) != 0) {
+    socket_.close_with_error(fmt::format("unknown client flags {:#x}", client_flags_.value()));
+  }
+}
+
+void NbdHandshake::handle_option_header() {
+  if (option_.magic != nbd::kOptionMagic) {
+    return socket_.close_with_error(fmt::format("bad option magic {:#x}", option_.magic.value()));
+  }
+  if (option_.length_bytes > kMaxOptionBytes) {
+    return socket_.close_with_error(fmt::format("option length_bytes={} exceeds {}",
+                                                option_.length_bytes.value(), kMaxOptionBytes));
+  }
+  option_data_.resize(option_.length_bytes);
+  state_ = State::kOptionData;
+}
+
+void NbdHandshake::handle_option() {
+  state_ = State::kOptionHeader;
+  switch (option_.option) {
+    case nbd::kOptionExportName:
+      return open_export(to_string(option_data_));
+    case nbd::kOptionAbort:
+      send_reply(nbd::kReplyAck);
+      return socket_.close_after_sending();
+    case nbd::kOptionList:
+      return handle_list();
+    case nbd::kOptionInfo:
+    case nbd::kOptionGo:
+      return handle_info_or_go();
+    case nbd::kOptionStructuredReply:
+      return handle_structured_reply();
+    case nbd::kOptionListMetaContext:
+    case nbd::kOptionSetMetaContext:
+      return handle_meta_context();
+    default:
+      return send_reply(nbd::kReplyUnsupported, {},
+                        fmt::format("option {} is not supported", option_.option.value()));
+  }
+}
+
+template <typename Value, typename Handler>
+Client::Callback<Value> NbdHandshake::wait_for_cluster(Handler handler) {
+  state_ = State::kWaitingForCluster;
+  return [this, handler, lifetime = std::weak_ptr(lifetime_)](Result<Value> result) {
+    if (lifetime.expired() || !socket_.is_accepting_input()) return;
+    state_ = State::kOptionHeader;
+    if (result) {
+      handler(std::move(*result));
+    } else {
+      send_cluster_error(result.error());
+    }
+    if (!is_consuming_) socket_.resume_input();
+  };
+}
+
+void NbdHandshake::handle_list() {
+  if (!option_data_.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
+  exports_.list_exports(
+      wait_for_cluster<std::vector<std::string>>([this](const std::vector<std::string>& names) {
+        for (const std::string& name : names) {
+          send_reply(nbd::kReplyServer, encode_struct(nbd::Big32(name.size())), name);
+        }
+        send_reply(nbd::kReplyAck);
+      }));
+}
+
+void NbdHandshake::handle_info_or_go() {
+  ByteSpan data = option_data_;
+  std::string name;
+  nbd::Big16 request_count = 0;
+  if (!consume_string(data, name) || !consume_struct(data, request_count) ||
+      data.size() != request_count * sizeof(nbd::Big16)) {
+    return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
+  }
+  if (option_.option == nbd::kOptionGo) return open_export(name);
+  exports_.look_up_export(name, wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
+                            send_export_info(info.size_bytes);
+                          }));
+}
+
+void NbdHandshake::handle_structured_reply() {
+  if (!option_data_.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
+  has_structured_replies_ = true;
+  send_reply(nbd::kReplyAck);
+}
+
+void NbdHandshake::handle_meta_context() {
+  const bool is_selection = option_.option == nbd::kOptionSetMetaContext;
+  if (is_selection) allocation_context_name_.reset();
+  if (is_selection && !has_structured_replies_) {
+    return send_reply(nbd::kReplyInvalid, {}, "metadata contexts require structured replies");
+  }
+  ByteSpan data = option_data_;
+  std::string name;
+  nbd::Big32 query_count = 0;
+  bool is_valid = consume_string(data, name) && consume_struct(data, query_count);
+  bool is_matched = !is_selection && query_count == 0;
+  for (uint32_t index = 0; is_valid && index < query_count; ++index) {
+    std::string query;
+    is_valid = consume_string(data, query);
+    is_matched |= query == kAllocationContext || (!is_selection && query == "base:");
+  }
+  if (!is_valid || !data.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
+
+  if (is_matched) {
+    const nbd::Big32 context_id = is_selection ? nbd::kAllocationContextId : 0;
+    send_reply(nbd::kReplyMetaContext, encode_struct(context_id), kAllocationContext);
+    if (is_selection) allocation_context_name_ = name;
+  }
+  send_reply(nbd::kReplyAck);
+}
+
+void NbdHandshake::open_export(const std::string& name) {
+  const auto finish_handshake = [this, name](std::shared_ptr<Export> shared_export) {
+    const uint64_t size_bytes = shared_export->volume->get_info().size_bytes;
+    if (option_.option == nbd::kOptionGo) {
+      send_export_info(size_bytes);
+    } else {
+      socket_.send_struct(describe_export(size_bytes));
+      if ((client_flags_ & nbd::kNoZeroesFlag) == 0) {
+        socket_.send_copy(std::array<std::byte, nbd::kExportNamePaddingBytes>{});
+      }
+    }
+    state_ = State::kFinished;
+    result_ = {.shared_export = std::move(shared_export),
+               .size_bytes = size_bytes,
+               .has_structured_replies = has_structured_replies_,
+               .has_allocation_context = allocation_context_name_ == name};
+  };
+  exports_.open_export(name, wait_for_cluster<std::shared_ptr<Export>>(finish_handshake));
+}
+
+nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes) const {
+  uint16_t flags = nbd::kHasFlags | nbd::kSendFlush | nbd::kSendFua | nbd::kSendTrim |
+                   nbd::kSendWriteZeroes | nbd::kSendFastZero;
+  if (has_structured_replies_) flags |= nbd::kSendDontFragment;
+  if (is_multi_connection_enabled_) flags |= nbd::kCanMultiConn;
+  return {.size_bytes = size_bytes, .flags = flags};
+}
+
+void NbdHandshake::send_export_info(uint64_t size_bytes) {
+  send_reply(nbd::kReplyInfo,
+             encode_struct(nbd::ExportInfo{.description = describe_export(size_bytes)}));
+  send_reply(nbd::kReplyInfo, encode_struct(nbd::BlockSizeInfo{
+                                  .minimum_bytes = kMinimumBlockBytes,
+                                  .preferred_bytes = kBlockBytes,
+                                  .maximum_bytes = kMaxNbdPayloadBytes,
+                              }));
+  send_reply(nbd::kReplyAck);
+}
+
+void NbdHandshake::send_cluster_error(const Error& error) {
+  // This option has no error reply.
+  if (option_.option == nbd::kOptionExportName) return socket_.close();
+  send_reply(error.code == ErrorCode::kAttachedElsewhere ? nbd::kReplyPolicy : nbd::kReplyUnknown,
+             {}, std::string_view(error.message).substr(0, nbd::kMaxStringBytes));
+}
+
+void NbdHandshake::send_reply(nbd::OptionReplyType type, ByteSpan fields, std::string_view text) {
+  socket_.send_struct(nbd::OptionReplyHeader{
+      .option = option_.option, .type = type, .length_bytes = fields.size() + text.size()});
+  socket_.send_copy(fields);
+  socket_.send_text(text);
+}
+
+}  // namespace buddy

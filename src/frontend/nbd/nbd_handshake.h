@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "frontend/exports/export_table.h"
+#include "frontend/nbd/nbd_protocol.h"
+#include "frontend/nbd/nbd_socket.h"
+
+namespace buddy {
+
+// The outcome of a handshake.
+struct NegotiatedExport {
+  std::shared_ptr<Export> shared_export;
+  // As advertised. It stays fixed when the volume grows.
+  uint64_t size_bytes = 0;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// The server side of the fixed newstyle handshake. It handles one option at a time.
+class NbdHandshake {
+ public:
+  // Sends the greeting.
+  NbdHandshake(NbdSocket& socket, ExportTable& exports, bool is_multi_connection_enabled);
+
+  // Stops at the end of the handshake, and while an option waits for the cluster or for the client
+  // to read its replies. Resumes the socket's input when the cluster has answered.
+  void consume_input(ByteSpan& input);
+  // Empty until the client has chosen an export.
+  std::optional<NegotiatedExport> take_result() { return std::exchange(result_, std::nullopt); }
+
+ private:
+  enum class State { kClientFlags, kOptionHeader, kOptionData, kWaitingForCluster, kFinished };
+
+  bool consume_message(ByteSpan& input);
+  void handle_client_flags();
+  void handle_option_header();
+  void handle_option();
+  void handle_list();
+  void handle_info_or_go();
+  void handle_structured_reply();
+  void handle_meta_context();
+  void open_export(const std::string& name);
+
+  // Wraps `handler` as the callback of a request to the cluster.
+  template <typename Value, typename Handler>
+  Client::Callback<Value> wait_for_cluster(Handler handler);
+
+  nbd::ExportDescription describe_export(uint64_t size_bytes) const;
+  void send_export_info(uint64_t size_bytes);
+  void send_cluster_error(const Error& error);
+  void send_reply(nbd::OptionReplyType type, ByteSpan fields = {}, std::string_view text = {});
+
+  NbdSocket& socket_;
+  ExportTable& exports_;
+  const bool is_multi_connection_enabled_;
+
+  State state_ = State::kClientFlags;
+  bool is_consuming_ = false;
+  PartialRead partial_read_;
+  nbd::Big32 client_flags_ = 0;
+  nbd::OptionHeader option_;
+  std::vector<std::byte> option_data_;
+
+  bool has_structured_replies_ = false;
+  // The export for which "base:allocation" has been selected.
+  std::optional<std::string> allocation_context_name_;
+  std::optional<NegotiatedExport> result_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace buddy

@@ -1,0 +1,240 @@
+#include "frontend/nbd/nbd_transmission.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "frontend/gateway.h"
+
+namespace buddy {
+namespace {
+
+// Charged for every command, which bounds their number.
+constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
+constexpr size_t kMaxExtentCount = 8192;
+
+uint64_t get_memory_bytes(const nbd::RequestHeader& command) {
+  if (command.command == nbd::kBlockStatus) return kMaxExtentCount * sizeof(nbd::Extent);
+  const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
+                        command.length_bytes <= kMaxNbdPayloadBytes;
+  return kCommandOverheadBytes + (has_data ? command.length_bytes.value() : 0);
+}
+
+// Empty for a command that is not supported.
+std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExport& negotiated) {
+  switch (command) {
+    case nbd::kRead:
+      return negotiated.has_structured_replies ? nbd::kFua | nbd::kDontFragment : nbd::kFua;
+    case nbd::kWrite:
+    case nbd::kFlush:
+    case nbd::kTrim:
+      return nbd::kFua;
+    case nbd::kWriteZeroes:
+      // A volume's whole size is reserved at creation, and zeroing is always fast.
+      return nbd::kFua | nbd::kNoHole | nbd::kFastZero;
+    case nbd::kBlockStatus:
+      if (!negotiated.has_allocation_context) return std::nullopt;
+      return nbd::kFua | nbd::kRequestOne;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
+                                 MemoryBudget& budget, GatewayCounters& counters,
+                                 std::function<void()> on_idle)
+    : socket_(socket),
+      negotiated_(std::move(negotiated)),
+      counters_(counters),
+      on_idle_(std::move(on_idle)),
+      memory_(budget, [this] { socket_.resume_input(); }) {
+  negotiated_.shared_export->sockets.push_back(&socket_);
+}
+
+NbdTransmission::~NbdTransmission() {
+  std::erase(negotiated_.shared_export->sockets, &socket_);
+}
+
+void NbdTransmission::consume_input(ByteSpan& input) {
+  while (socket_.is_accepting_input() && consume_message(input)) {
+  }
+}
+
+Buffer NbdTransmission::get_missing_payload() const {
+  if (state_ != State::kPayload) return {};
+  const size_t filled_bytes = partial_read_.get_filled_bytes();
+  return payload_.slice(filled_bytes, payload_.size() - filled_bytes);
+}
+
+void NbdTransmission::release_sent_replies() {
+  const uint64_t retained_bytes = std::min(reply_bytes_, socket_.get_unsent_bytes());
+  memory_.release(reply_bytes_ - retained_bytes);
+  reply_bytes_ = retained_bytes;
+}
+
+bool NbdTransmission::consume_message(ByteSpan& input) {
+  if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
+    handle_header();
+  } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
+    if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
+    state_ = State::kPayload;
+  } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {
+    state_ = State::kHeader;
+    execute_command();
+    payload_ = {};
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void NbdTransmission::handle_header() {
+  state_ = State::kWaitingForMemory;
+  if (header_.magic != nbd::kRequestMagic) {
+    socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
+  } else if (header_.command == nbd::kWrite && header_.length_bytes > kMaxNbdPayloadBytes) {
+    socket_.close_with_error(fmt::format("write length_bytes={} exceeds {}",
+                                         header_.length_bytes.value(), kMaxNbdPayloadBytes));
+  } else if (header_.command == nbd::kDisconnect) {
+    socket_.stop_input();
+    if (is_idle()) on_idle_();
+  }
+}
+
+void NbdTransmission::execute_command() {
+  ++counters_.request_count;
+  const nbd::ErrorNumber error = validate_command();
+  if (error == nbd::kSuccess && header_.command != nbd::kFlush) return submit_command();
+  if (error == nbd::kSuccess) {
+    send_result(header_);
+  } else {
+    send_error(
+        header_, error,
+        fmt::format("invalid request: command={} flags={:#x} offset_bytes={} "
+                    "length_bytes={} size_bytes={}",
+                    header_.command.value(), header_.flags.value(), header_.offset_bytes.value(),
+                    header_.length_bytes.value(), negotiated_.size_bytes));
+  }
+  account_for_reply(header_);
+}
+
+nbd::ErrorNumber NbdTransmission::validate_command() const {
+  const uint16_t command = header_.command;
+  const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, negotiated_);
+  if (!allowed_flags || (header_.flags & ~*allowed_flags) != 0) return nbd::kInvalidArgument;
+  if (command == nbd::kFlush) return nbd::kSuccess;
+  if (header_.offset_bytes > negotiated_.size_bytes ||
+      header_.length_bytes > negotiated_.size_bytes - header_.offset_bytes) {
+    const bool is_write = command == nbd::kWrite || command == nbd::kWriteZeroes;
+    return is_write ? nbd::kNoSpace : nbd::kInvalidArgument;
+  }
+  if (command == nbd::kRead && header_.length_bytes > kMaxNbdPayloadBytes) {
+    return negotiated_.has_structured_replies ? nbd::kOverflow : nbd::kInvalidArgument;
+  }
+  const bool is_empty_status = command == nbd::kBlockStatus && header_.length_bytes == 0;
+  return is_empty_status ? nbd::kInvalidArgument : nbd::kSuccess;
+}
+
+template <typename Value>
+AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
+  return [this, command = commands_.insert(commands_.end(), header_)](Result<Value> result) {
+    if (!result) {
+      handle_failure(*command, result.error());
+    } else if constexpr (std::is_void_v<Value>) {
+      send_result(*command);
+    } else {
+      send_result(*command, std::move(*result));
+    }
+    account_for_reply(*command);
+    commands_.erase(command);
+    if (is_idle()) on_idle_();
+  };
+}
+
+void NbdTransmission::submit_command() {
+  AttachedVolume& volume = *negotiated_.shared_export->volume;
+  const uint64_t offset_bytes = header_.offset_bytes;
+  const uint64_t length_bytes = header_.length_bytes;
+  switch (header_.command) {
+    case nbd::kRead:
+      return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>());
+    case nbd::kWrite:
+      return volume.write(offset_bytes, std::move(payload_), make_callback<void>());
+    case nbd::kBlockStatus:
+      return volume.get_block_status(offset_bytes, length_bytes,
+                                     make_callback<std::vector<BlockStatus>>());
+    default:
+      // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
+      return volume.write_zeroes(offset_bytes, length_bytes, make_callback<void>());
+  }
+}
+
+void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Error& error) {
+  if (is_retryable(error.code) || negotiated_.shared_export->volume->get_info().is_closed) {
+    // An error reply would reach the guest, whereas a client may reconnect after a close.
+    if (socket_.is_open()) ++counters_.aborted_connection_count;
+    return socket_.close_with_error(error.message);
+  }
+  send_error(command, error.code == ErrorCode::kNoSpace ? nbd::kNoSpace : nbd::kIoError,
+             error.message);
+}
+
+void NbdTransmission::account_for_reply(const nbd::RequestHeader& command) {
+  reply_bytes_ += get_memory_bytes(command);
+  release_sent_replies();
+}
+
+void NbdTransmission::send_result(const nbd::RequestHeader& command) {
+  if (command.command == nbd::kWrite) counters_.written_bytes += command.length_bytes;
+  socket_.send_struct(nbd::SimpleReply{.cookie = command.cookie});
+}
+
+void NbdTransmission::send_result(const nbd::RequestHeader& command, BufferList pieces) {
+  const uint64_t length_bytes = command.length_bytes;
+  counters_.read_bytes += length_bytes;
+  if (!negotiated_.has_structured_replies) {
+    send_result(command);
+  } else if (length_bytes == 0) {
+    socket_.send_struct(nbd::ChunkHeader{.type = nbd::kChunkNone, .cookie = command.cookie});
+  } else {
+    socket_.send_struct(nbd::ChunkHeader{.type = nbd::kChunkData,
+                                         .cookie = command.cookie,
+                                         .length_bytes = sizeof(nbd::Big64) + length_bytes});
+    socket_.send_struct(command.offset_bytes);
+  }
+  for (Buffer& piece : pieces) socket_.send(std::move(piece));
+}
+
+void NbdTransmission::send_result(const nbd::RequestHeader& command,
+                                  const std::vector<BlockStatus>& statuses) {
+  const size_t max_count = (command.flags & nbd::kRequestOne) != 0 ? 1 : kMaxExtentCount;
+  const size_t extent_count = std::min(statuses.size(), max_count);
+  socket_.send_struct(
+      nbd::ChunkHeader{.type = nbd::kChunkBlockStatus,
+                       .cookie = command.cookie,
+                       .length_bytes = sizeof(nbd::Big32) + extent_count * sizeof(nbd::Extent)});
+  socket_.send_struct(nbd::Big32(nbd::kAllocationContextId));
+  for (const BlockStatus& status : std::span(statuses).first(extent_count)) {
+    socket_.send_struct(nbd::Extent{.length_bytes = status.length_bytes,
+                                    .state = status.is_zero ? nbd::kHoleAndZeroState : 0});
+  }
+}
+
+void NbdTransmission::send_error(const nbd::RequestHeader& command, nbd::ErrorNumber error,
+                                 std::string_view message) {
+  ++counters_.error_reply_count;
+  log_event(LogLevel::kWarning, "nbd_error_reply", "error={} reason={:?}", uint32_t{error},
+            message);
+  if (!negotiated_.has_structured_replies) {
+    return socket_.send_struct(nbd::SimpleReply{.error = error, .cookie = command.cookie});
+  }
+  message = message.substr(0, kCommandOverheadBytes / 2);
+  socket_.send_struct(nbd::ChunkHeader{.type = nbd::kChunkError,
+                                       .cookie = command.cookie,
+                                       .length_bytes = sizeof(nbd::ErrorChunk) + message.size()});
+  socket_.send_struct(nbd::ErrorChunk{.error = error, .message_bytes = message.size()});
+  socket_.send_text(message);
+}
+
+}  // namespace buddy

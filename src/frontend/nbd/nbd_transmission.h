@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "frontend/gateway_counters.h"
+#include "frontend/memory_budget.h"
+#include "frontend/nbd/nbd_handshake.h"
+
+namespace buddy {
+
+// Executes the commands of one connection. Every acknowledged write is already durable on two
+// servers, so flush and FUA need no work.
+//
+// A submitted command runs to its end even if the socket closes, and keeps its position in the
+// volume's order. A client that reconnects and resends it therefore never races with the original.
+// This object must live until is_idle(), unless the volume is destroyed too.
+class NbdTransmission {
+ public:
+  // `on_idle` runs whenever the last outstanding command has finished.
+  NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated, MemoryBudget& budget,
+                  GatewayCounters& counters, std::function<void()> on_idle);
+  NbdTransmission(const NbdTransmission&) = delete;
+  NbdTransmission& operator=(const NbdTransmission&) = delete;
+  ~NbdTransmission();
+
+  // Stops while the memory budget refuses a command, and resumes the socket's input afterwards.
+  void consume_input(ByteSpan& input);
+  // The part of the current write's payload that has not arrived.
+  Buffer get_missing_payload() const;
+  // Releases the memory of replies that have left the socket's queue.
+  void release_sent_replies();
+  bool is_idle() const { return commands_.empty(); }
+
+ private:
+  enum class State { kHeader, kWaitingForMemory, kPayload };
+
+  bool consume_message(ByteSpan& input);
+  void handle_header();
+  void execute_command();
+  nbd::ErrorNumber validate_command() const;
+  void submit_command();
+
+  template <typename Value>
+  AttachedVolume::Callback<Value> make_callback();
+  void handle_failure(const nbd::RequestHeader& command, const Error& error);
+  void account_for_reply(const nbd::RequestHeader& command);
+
+  void send_result(const nbd::RequestHeader& command);
+  void send_result(const nbd::RequestHeader& command, BufferList pieces);
+  void send_result(const nbd::RequestHeader& command, const std::vector<BlockStatus>& statuses);
+  void send_error(const nbd::RequestHeader& command, nbd::ErrorNumber error,
+                  std::string_view message);
+
+  NbdSocket& socket_;
+  const NegotiatedExport negotiated_;
+  GatewayCounters& counters_;
+  const std::function<void()> on_idle_;
+
+  // The command that is being received.
+  State state_ = State::kHeader;
+  PartialRead partial_read_;
+  nbd::RequestHeader header_;
+  Buffer payload_;
+
+  std::list<nbd::RequestHeader> commands_;
+  MemoryBudget::Account memory_;
+  // The part of memory_ that belongs to commands whose replies have been queued.
+  uint64_t reply_bytes_ = 0;
+};
+
+}  // namespace buddy

@@ -1,0 +1,129 @@
+#include "frontend/testing/gateway_fixture.h"
+
+namespace buddy::test {
+namespace {
+
+using namespace std::string_literals;
+
+using NbdTransmissionTest = GatewayFixture;
+
+TEST_F(NbdTransmissionTest, WritesZeroesAndTrims) {
+  NbdTestClient& client = open_export();
+  client.send_write(1, "abcdef");
+  client.send_command(nbd::kWriteZeroes, 2, 1, nbd::kNoHole | nbd::kFastZero | nbd::kFua);
+  client.send_command(nbd::kTrim, 4, 2);
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_EQ(client.read_range(0, 8), "\0a\0c\0\0f\0"s);
+}
+
+TEST_F(NbdTransmissionTest, SendsStructuredReplies) {
+  NbdTestClient& client = connect();
+  client.select_allocation_context("disk");
+  client.request_export("disk");
+  cluster.data[2] = std::byte{'x'};
+  client.send_command(nbd::kRead, 2, 1, nbd::kDontFragment);
+  EXPECT_EQ(client.receive_chunk(nbd::kChunkData), "\0\0\0\0\0\0\0\2x"s);
+  client.send_command(nbd::kRead, 2, 0);
+  EXPECT_EQ(client.receive_chunk(nbd::kChunkNone), "");
+  client.send_command(nbd::kBlockStatus, 0, 3);
+  EXPECT_EQ(client.receive_chunk(nbd::kChunkBlockStatus),
+            "\0\0\0\1\0\0\0\2\0\0\0\3\0\0\0\1\0\0\0\0"s);
+  client.send_command(nbd::kBlockStatus, 0, 3, nbd::kRequestOne);
+  EXPECT_EQ(client.receive_chunk(nbd::kChunkBlockStatus), "\0\0\0\1\0\0\0\2\0\0\0\3"s);
+  cluster.request_error = {ErrorCode::kDamaged, "bad"};
+  client.send_command(nbd::kRead, 0, 1);
+  EXPECT_EQ(client.receive_chunk(nbd::kChunkError), "\0\0\0\5\0\3bad"s);
+}
+
+TEST_F(NbdTransmissionTest, RefusesBlockStatusForContextOfAnotherExport) {
+  NbdTestClient& client = connect();
+  client.select_allocation_context("other");
+  client.request_export("disk");
+  client.send_command(nbd::kBlockStatus, 0, 512);
+  EXPECT_TRUE(client.receive_chunk(nbd::kChunkError).starts_with("\0\0\0\x16"s));
+}
+
+TEST_F(NbdTransmissionTest, RejectsInvalidCommandsAndContinues) {
+  NbdTestClient& client = open_export();
+  client.send_write(kMiB - 1, "ab");
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kNoSpace);
+  client.send_command(nbd::kWriteZeroes, UINT64_MAX, 2);
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kNoSpace);
+  client.send_command(nbd::kRead, kMiB, 1);
+  client.send_command(nbd::kRead, 0, UINT32_MAX);
+  client.send_command(nbd::kRead, 0, 1, nbd::kDontFragment);
+  client.send_command(nbd::kTrim, 1, kMiB);
+  client.send_command(nbd::kBlockStatus, 0, 1);
+  client.send_command(99);
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_EQ(client.receive_simple_reply(), nbd::kInvalidArgument);
+  }
+  EXPECT_EQ(cluster.request_count, 0);
+  EXPECT_EQ(client.read_range(kMiB - 1, 1), "\0"s);
+}
+
+TEST_F(NbdTransmissionTest, ClosesOnBadMagicAndOversizedWrite) {
+  open_export().send_bytes(std::string(sizeof(nbd::RequestHeader), 'x'));
+  EXPECT_TRUE(clients.back().wait_until_closed());
+  open_export().send_command(nbd::kWrite, 0, kMaxNbdPayloadBytes + 1);
+  EXPECT_TRUE(clients.back().wait_until_closed());
+}
+
+TEST_F(NbdTransmissionTest, ReportsFullDiskButClosesOnTimeout) {
+  NbdTestClient& client = open_export();
+  cluster.request_error = {ErrorCode::kNoSpace, ""};
+  client.send_write(0, "a");
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kNoSpace);
+  cluster.request_error = {ErrorCode::kTimeout, ""};
+  client.send_write(0, "a");
+  EXPECT_TRUE(client.wait_until_closed());
+}
+
+TEST_F(NbdTransmissionTest, DisconnectWaitsForOutstandingCommands) {
+  NbdTestClient& client = open_export();
+  cluster.stalled_name = "disk";
+  client.send_write(0, "a");
+  client.send_command(nbd::kDisconnect);
+  EXPECT_FALSE(client.wait_until_closed());
+  cluster.stalled_name.clear();
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_TRUE(client.wait_until_closed());
+}
+
+TEST_F(NbdTransmissionTest, AcceptsLargestPayloadWithSmallestLimits) {
+  options.max_connection_buffer_bytes = kMaxNbdPayloadBytes;
+  options.max_total_buffer_bytes = 4 * kMaxNbdPayloadBytes;
+  cluster.data.resize(kMaxNbdPayloadBytes);
+  NbdTestClient& client = open_export();
+  const std::string data(kMaxNbdPayloadBytes, 'x');
+  client.send_write(0, data);
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_TRUE(client.read_range(0, data.size()) == data);
+}
+
+TEST_F(NbdTransmissionTest, BoundsMemoryOfClientThatDoesNotRead) {
+  NbdTestClient& client = open_export();
+  client.stream->set_receive_paused(true);
+  for (int index = 0; index < 100; ++index) client.send_command(nbd::kRead, 0, kMiB);
+  world.run_for(1s);
+  EXPECT_LE(cluster.request_count, options.max_connection_buffer_bytes / kMiB + 1);
+  client.stream->set_receive_paused(false);
+  for (int index = 0; index < 100; ++index) client.receive_bytes(sizeof(nbd::SimpleReply) + kMiB);
+  EXPECT_EQ(get_metric("buffer_bytes"), 0);
+}
+
+TEST_F(NbdTransmissionTest, StalledVolumeLeavesMemoryForOthers) {
+  options.max_total_buffer_bytes = 128 * kMiB;
+  cluster.stalled_name = "other";
+  for (int connection_index = 0; connection_index < 8; ++connection_index) open_export("other");
+  for (NbdTestClient& client : clients) {
+    for (int index = 0; index < 100; ++index) client.send_command(nbd::kRead, 0, kMiB);
+  }
+  world.run_for(1s);
+  EXPECT_GT(get_metric("buffer_bytes"), 60 * kMiB);
+  EXPECT_LE(get_metric("buffer_bytes"), 128 * kMiB);
+  EXPECT_EQ(open_export("disk").read_range(0, kMiB).size(), kMiB);
+}
+
+}  // namespace
+}  // namespace buddy::test

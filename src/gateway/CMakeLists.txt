@@ -1,1 +1,0 @@
-add_component(gateway buddy_client)

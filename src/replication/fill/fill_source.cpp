@@ -1,0 +1,90 @@
+#include "replication/fill/fill_source.h"
+
+#include <algorithm>
+
+#include "replication/wire_codec.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+
+bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) {
+  const VolumeId volume{order.volume()};
+  Store& store = host.get_store();
+  const CopyState* copy = store.find_copy(volume);
+  if (copy != nullptr && Epoch{order.number()} < copy->promise) return false;
+  if (copy == nullptr || !copy->exists || copy->get_last_sequence() < order.keep_through()) {
+    host.retire_disk(fmt::format("volume {}: the copy is missing or ends below keep_through {}",
+                                 volume, order.keep_through()));
+    return false;
+  }
+  if (static_cast<size_t>(order.ranges_size()) > kMaxFillRanges) return false;
+  store.advance_watermark(volume, order.keep_through());
+  return true;
+}
+
+FillSource::FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_t first_block,
+                       std::function<void()> on_chunk_ready)
+    : host_(host),
+      volume_(VolumeId{order.volume()}),
+      number_(Epoch{order.number()}),
+      ranges_(decode_ranges(order.ranges())),
+      on_chunk_ready_(std::move(on_chunk_ready)),
+      next_block_(std::min(first_block, kMaxVolumeBlocks)) {
+  for (const uint64_t disk : order.repair_sources()) repair_sources_.push_back(DiskId{disk});
+}
+
+Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
+  return encode_fill_payload(decode_ranges(order.ranges()), {});
+}
+
+void FillSource::read_chunk(uint64_t max_data_bytes) {
+  if (is_reading_ || chunk_ || is_finished_) return;
+  // The target has every block already, and an empty last frame makes it report that again.
+  if (next_block_ == kMaxVolumeBlocks) return set_chunk({}, kMaxVolumeBlocks);
+  is_reading_ = true;
+  host_.get_store().scan_blocks(
+      volume_, {.versions = ranges_, .first_block = next_block_, .max_data_bytes = max_data_bytes},
+      lifetime_.guard([this](ScanResult result) { handle_scan(std::move(result)); }));
+}
+
+void FillSource::advance() {
+  if (!chunk_) return;
+  next_block_ = chunk_->header.next_block;
+  is_finished_ = next_block_ == kMaxVolumeBlocks;
+  chunk_.reset();
+}
+
+void FillSource::handle_scan(ScanResult result) {
+  const auto damaged = std::ranges::find(result.extents, ExtentKind::kDamaged, &Extent::kind);
+  if (damaged != result.extents.end()) {
+    if (damaged == result.extents.begin()) {
+      return resolve_damage({damaged->first_block, damaged->version});
+    }
+    result.next_block = damaged->first_block;
+    result.extents.erase(damaged, result.extents.end());
+  }
+  set_chunk(result.extents, result.next_block);
+}
+
+void FillSource::resolve_damage(DamagedBlock block) {
+  const auto on_outcome = [this, block](RepairOutcome outcome) {
+    if (outcome == RepairOutcome::kSuperseded) return set_chunk({}, block.block + 1);
+    if (outcome == RepairOutcome::kLost) {
+      return set_chunk({{ExtentKind::kDamaged, block.block, 1, block.version}}, block.block + 1);
+    }
+    is_reading_ = false;
+    read_chunk(kBlockBytes);
+  };
+  host_.get_repairer().repair_blocks(volume_, {block}, repair_sources_,
+                                     lifetime_.guard(on_outcome));
+}
+
+void FillSource::set_chunk(const std::vector<Extent>& extents, uint64_t next_block) {
+  is_reading_ = false;
+  chunk_ = Chunk{{volume_, number_, next_block_, next_block, ranges_.get_ranges().size()},
+                 encode_fill_payload(ranges_, extents),
+                 count_data_bytes(extents)};
+  on_chunk_ready_();
+}
+
+}  // namespace buddy

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "common/lifetime.h"
+#include "replication/repair/block_repairer.h"
+#include "rpc/fill_messages.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+
+// The source's side of one fill: turns the copy's blocks into FillData frames, one at a time.
+// A damaged block is repaired first, and is never sent as data.
+class FillSource {
+ public:
+  struct Chunk {
+    FillData header;
+    Buffer payload;
+    uint64_t data_bytes = 0;
+  };
+
+  // Returns false if the order is outdated or malformed. Otherwise applies the tail through the
+  // order's keep_through, so that the copy's blocks cover the ranges.
+  static bool accept_order(ReplicaHost& host, const proto::FillOrder& order);
+
+  // `on_chunk_ready` may run inside read_chunk, and must not call back into this object.
+  FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_t first_block,
+             std::function<void()> on_chunk_ready);
+
+  static Buffer encode_ranges(const proto::FillOrder& order);
+
+  // Starts reading the next chunk, unless one is being read, is ready, or none remains.
+  void read_chunk(uint64_t max_data_bytes);
+  const std::optional<Chunk>& get_chunk() const { return chunk_; }
+  // The chunk has been sent; the next one follows it.
+  void advance();
+  // The chunk will be read again.
+  void discard_chunk() { chunk_.reset(); }
+  bool is_finished() const { return is_finished_; }
+
+ private:
+  void handle_scan(ScanResult result);
+  void resolve_damage(DamagedBlock block);
+  void set_chunk(const std::vector<Extent>& extents, uint64_t next_block);
+
+  ReplicaHost& host_;
+  const VolumeId volume_;
+  const Epoch number_;
+  const SequenceRanges ranges_;
+  std::vector<DiskId> repair_sources_;
+  std::function<void()> on_chunk_ready_;
+  uint64_t next_block_;
+  bool is_reading_ = false;
+  bool is_finished_ = false;
+  std::optional<Chunk> chunk_;
+  Lifetime lifetime_;
+};
+
+}  // namespace buddy

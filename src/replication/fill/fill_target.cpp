@@ -1,0 +1,24 @@
+#include "replication/fill/fill_target.h"
+
+namespace buddy {
+
+std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, Epoch number,
+                                          const SequenceRanges& ranges) {
+  const CopyState* copy = store.find_copy(volume);
+  if (copy == nullptr) return 0;
+  if (number < (copy->exists ? copy->fill_fence : copy->promise)) return std::nullopt;
+  return copy->exists && copy->fill_progress.ranges == ranges ? copy->fill_progress.next_block : 0;
+}
+
+bool store_fill_chunk(Store& store, const FillData& header, FillPayload payload) {
+  const auto resume_block = find_resume_block(store, header.volume, header.number, payload.ranges);
+  // A release clears the progress, so a fill that was running then cannot skip the deleted blocks.
+  if (!resume_block || header.first_block > *resume_block || header.next_block > kMaxVolumeBlocks) {
+    return false;
+  }
+  store.write_extents(header.volume, header.number, std::move(payload.extents),
+                      {std::move(payload.ranges), std::max(header.next_block, *resume_block)});
+  return true;
+}
+
+}  // namespace buddy

@@ -1,0 +1,101 @@
+#include "replication/reconfiguration/proposal.h"
+
+#include "replication/wire_codec.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+namespace {
+
+// For a candidate that stays reachable and healthy. It may be busy with many prepares.
+constexpr Duration kPrepareTimeout = 2500ms;
+constexpr Duration kCommitRepeatInterval = 1s;
+
+}  // namespace
+
+Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
+                   bool is_restarted)
+    : host_(host),
+      grant_(grant),
+      volume_(VolumeId{grant.volume()}),
+      link_(std::move(link)),
+      is_restarted_(is_restarted),
+      requires_healthy_candidate_(!(grant.is_other_member() && is_restarted) &&
+                                  link_->get_condition() == proto::CONDITION_HEALTHY),
+      start_time_(host.get_runtime().get_time()),
+      deadline_(start_time_ + kPrepareTimeout) {
+  Store& store = host_.get_store();
+  store.record_promise(volume_, get_epoch(), link_->get_peer());
+  promise_position_ = store.get_position();
+  start_sequence_ = store.find_copy(volume_)->watermark;
+  host_.notify_when_durable(volume_);
+}
+
+void Proposal::handle_prepare_reply(const PrepareReply& reply) {
+  if (step_ != Step::kPreparing) return;
+  if (reply.outcome != PrepareOutcome::kAccepted) {
+    step_ = reply.outcome == PrepareOutcome::kLongerLog ? Step::kCandidateHasLongerLog
+                                                        : Step::kCandidateFailed;
+    return;
+  }
+  step_ = Step::kAwaitingSync;
+  has_slow_member_ =
+      grant_.is_other_member() && host_.get_runtime().get_time() > start_time_ + kFailureTimeout;
+  candidate_position_ = reply.durable_position;
+  joined_session_ = link_->get_session();
+}
+
+void Proposal::advance(MonotonicTime lease_end) {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  if (step_ == Step::kPreparing) {
+    const proto::ServerCondition condition = link_->get_condition();
+    const bool is_hung = condition == proto::CONDITION_HUNG_DISK;
+    const bool is_slow = condition == proto::CONDITION_SLOW_DISK && requires_healthy_candidate_;
+    if (!link_->is_reachable() || is_hung || is_slow || now >= deadline_) {
+      step_ = Step::kCandidateFailed;
+    } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
+      send_prepare();
+    }
+  }
+  if (step_ == Step::kAwaitingSync &&
+      host_.get_store().get_durable_position() >= promise_position_) {
+    step_ = Step::kAwaitingLeaseEnd;
+  }
+  // A member that has accepted the prepare has released its lease.
+  if (step_ == Step::kAwaitingLeaseEnd && (grant_.is_other_member() || now >= lease_end)) {
+    step_ = Step::kCommitting;
+    sent_session_ = 0;
+  }
+  if (step_ == Step::kCommitting && host_.get_control_session() != 0 &&
+      (host_.get_control_session() != sent_session_ || now >= deadline_)) {
+    send_commit();
+    deadline_ = now + kCommitRepeatInterval;
+  }
+}
+
+void Proposal::send_prepare() {
+  const CopyState& copy = *host_.get_store().find_copy(volume_);
+  sent_session_ = link_->get_session();
+  link_->send(
+      Prepare{.volume = volume_,
+              .epoch = get_epoch(),
+              .start_sequence = start_sequence_,
+              .keep_through = grant_.is_other_member() ? start_sequence_ : grant_.keep_through(),
+              .attach_generation = copy.attachment.generation,
+              .attached_client = copy.attachment.client,
+              .is_other_member = grant_.is_other_member() ? 1U : 0U,
+              .is_proposer_restarted = is_restarted_ ? 1U : 0U},
+      encode_tail(copy.tail));
+}
+
+void Proposal::send_commit() {
+  sent_session_ = host_.get_control_session();
+  proto::CommitRequest& request = *host_.get_control_batch().add_commit_requests();
+  request.set_volume(grant_.volume());
+  request.set_attempt(grant_.attempt());
+  request.set_epoch(grant_.epoch());
+  request.set_start_sequence(start_sequence_);
+  request.set_primary_position(host_.get_store().get_durable_position());
+  request.set_buddy_position(candidate_position_);
+}
+
+}  // namespace buddy

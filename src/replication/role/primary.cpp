@@ -1,0 +1,255 @@
+#include "replication/role/primary.h"
+
+#include <algorithm>
+
+#include "replication/block_range.h"
+
+namespace buddy {
+namespace {
+
+// Twice the client's limit, because abandoned attempts may still be queued.
+constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
+
+bool is_query(Operation operation) {
+  return operation == Operation::kRead || operation == Operation::kBlockStatus;
+}
+
+bool is_attachment_change(Operation operation) {
+  return operation == Operation::kAttach || operation == Operation::kDetach;
+}
+
+bool is_well_formed(const PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  if (request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
+    return false;
+  }
+  if (is_attachment_change(header.operation)) return true;
+  if (header.length_bytes == 0 || header.length_bytes > kMaxVolumeBytes ||
+      header.offset_bytes > kMaxVolumeBytes - header.length_bytes) {
+    return false;
+  }
+  switch (header.operation) {
+    case Operation::kRead:
+    case Operation::kWrite:
+      return header.length_bytes <= kMaxRequestBytes;
+    case Operation::kZero:
+    case Operation::kBlockStatus:
+      return (header.offset_bytes | header.length_bytes) % kBlockBytes == 0;
+    default:
+      return false;
+  }
+}
+
+Buffer encode_status_runs(const std::vector<AllocationRun>& runs) {
+  std::vector<StatusRun> encoded;
+  encoded.reserve(runs.size());
+  for (const AllocationRun& run : runs) {
+    encoded.push_back({run.block_count * kBlockBytes, run.is_zero ? 1U : 0U});
+  }
+  return Buffer::copy_from(std::as_bytes(std::span(encoded)));
+}
+
+}  // namespace
+
+Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
+                 std::shared_ptr<PeerLink> link, uint64_t joined_session)
+    : host_(host),
+      view_(view),
+      log_(host, volume, view.epoch, std::move(link), joined_session),
+      fence_(host.get_runtime(), log_.get_copy(),
+             [&host](ClientId client) { return host.get_client_presence(client); }),
+      reader_(host, volume, view),
+      merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }) {}
+
+void Primary::handle_request(PendingRequest request) {
+  if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
+    return send_refusal(request, status);
+  }
+  if (is_attachment_change(request.header.operation)) return change_attachment(std::move(request));
+  if (is_query(request.header.operation)) {
+    const LogEntry* entry =
+        find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
+    if (entry == nullptr) return start_query(std::move(request));
+    return wait_for_commit(entry->sequence, std::move(request));
+  }
+  merge_cache_.acquire(request.header);
+  if (!append_queue_.empty() || !try_append(request)) append_queue_.push_back(std::move(request));
+}
+
+void Primary::handle_join_reply(const JoinReply& reply) {
+  log_.handle_join_reply(reply);
+  advance_queues();
+}
+
+void Primary::handle_append_reply(const AppendReply& reply) {
+  log_.handle_append_reply(reply);
+  advance_queues();
+}
+
+void Primary::handle_store_progress() {
+  log_.handle_store_progress();
+  advance_queues();
+}
+
+void Primary::poll() {
+  log_.poll();
+  if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() && lease_queue_.empty()) {
+    return;
+  }
+  advance_queues();
+  refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
+}
+
+bool Primary::is_blocked_by_buddy(MonotonicTime arrived_before) const {
+  if (commit_queue_.empty()) return false;
+  const CommitWaiter& waiter = commit_queue_.front();
+  return waiter.request.arrival_time < arrived_before &&
+         waiter.sequence <= log_.get_local_durable_sequence();
+}
+
+void Primary::refuse_all_requests() {
+  refuse_requests(MonotonicTime::max(), ReplyStatus::kNotPrimary);
+}
+
+ReplyStatus Primary::validate_request(const PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  if (!is_well_formed(request)) return ReplyStatus::kInvalidRequest;
+  if (header.epoch != get_epoch()) return ReplyStatus::kWrongEpoch;
+  const size_t queued_count =
+      append_queue_.size() + commit_queue_.size() + queries_.size() + lease_queue_.size();
+  if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
+    return ReplyStatus::kUnavailable;
+  }
+  if (is_attachment_change(header.operation)) return ReplyStatus::kOk;
+  // The client may have learned of a resize first. A block status covers a partial last block
+  // whole.
+  const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
+  if (header.offset_bytes + header.length_bytes > limit_bytes) {
+    return ReplyStatus::kUnavailable;
+  }
+  return fence_.check_request(request);
+}
+
+void Primary::change_attachment(PendingRequest request) {
+  if (!log_.can_append(0)) return send_refusal(request, ReplyStatus::kUnavailable);
+  const auto decision = fence_.decide_change(request);
+  if (const auto* attachment = std::get_if<Attachment>(&decision)) {
+    const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
+    return wait_for_commit(sequence, std::move(request));
+  }
+  const ReplyStatus status = std::get<ReplyStatus>(decision);
+  if (status == ReplyStatus::kOk) return send_success(std::move(request), {});
+  // A deposed primary's attachment may be outdated, and this refusal is final.
+  const bool is_unproven = status == ReplyStatus::kAttachedElsewhere && !log_.check_lease();
+  send_refusal(request, is_unproven ? ReplyStatus::kUnavailable : status);
+}
+
+void Primary::advance_queues() {
+  while (!lease_queue_.empty() && log_.check_lease()) {
+    LeaseWaiter& waiter = lease_queue_.front();
+    host_.send_reply(waiter.request, {0, ReplyStatus::kOk, get_epoch(), waiter.attach_generation},
+                     std::move(waiter.payload));
+    lease_queue_.pop_front();
+  }
+  while (!commit_queue_.empty() && commit_queue_.front().sequence <= log_.get_copy().watermark) {
+    finish_request(std::move(commit_queue_.front().request));
+    commit_queue_.pop_front();
+  }
+  while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
+}
+
+bool Primary::try_append(PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  std::optional<ReplyStatus> status = fence_.check_request(request);
+  if (status == ReplyStatus::kOk) status = merge_cache_.get_status(header);
+  if (!status) return false;
+  if (status != ReplyStatus::kOk) {
+    merge_cache_.release(header);
+    send_refusal(request, *status);
+    return true;
+  }
+
+  const BlockRange range = get_block_range(header);
+  const bool is_write = header.operation == Operation::kWrite;
+  if (!log_.can_append(is_write ? range.block_count * kBlockBytes : 0)) return false;
+  LogEntry entry{.kind = is_write ? EntryKind::kWrite : EntryKind::kZero,
+                 .first_block = range.first_block,
+                 .block_count = range.block_count,
+                 .data = merge_cache_.merge(header, std::move(request.data))};
+  merge_cache_.release(header);
+  merge_cache_.apply_entry(entry);
+  commit_queue_.push_back({log_.append(std::move(entry)), std::move(request)});
+  return true;
+}
+
+void Primary::wait_for_commit(Sequence sequence, PendingRequest request) {
+  const auto position =
+      std::ranges::upper_bound(commit_queue_, sequence, {}, &CommitWaiter::sequence);
+  commit_queue_.insert(position, {sequence, std::move(request)});
+}
+
+void Primary::finish_request(PendingRequest request) {
+  if (is_query(request.header.operation)) return start_query(std::move(request));
+  send_success(std::move(request), {});
+}
+
+void Primary::start_query(PendingRequest request) {
+  const ClientRequest header = request.header;
+  const BlockRange range = get_block_range(header);
+  const uint64_t number = ++query_count_;
+  queries_.emplace_hint(queries_.end(), number, std::move(request));
+  if (header.operation == Operation::kBlockStatus) {
+    reader_.get_allocation(range.first_block, range.block_count,
+                           [this, number](const std::vector<AllocationRun>& runs) {
+                             finish_query(number, ReplyStatus::kOk, encode_status_runs(runs));
+                           });
+    return;
+  }
+  reader_.read_blocks(range.first_block, range.block_count,
+                      [this, number, offset = header.offset_bytes % kBlockBytes,
+                       length = header.length_bytes](ReplyStatus status, const Buffer& data) {
+                        finish_query(number, status,
+                                     data.empty() ? data : data.slice(offset, length));
+                      });
+}
+
+void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer payload) {
+  auto query = queries_.extract(query_number);
+  if (query.empty()) return;
+  if (status != ReplyStatus::kOk) return send_refusal(query.mapped(), status);
+  send_success(std::move(query.mapped()), std::move(payload));
+}
+
+void Primary::send_success(PendingRequest request, Buffer payload) {
+  const uint64_t generation = log_.get_copy().attachment.generation;
+  if (lease_queue_.empty() && log_.check_lease()) {
+    host_.send_reply(request, {0, ReplyStatus::kOk, get_epoch(), generation}, std::move(payload));
+  } else {
+    lease_queue_.push_back({std::move(request), generation, std::move(payload)});
+  }
+}
+
+void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
+  host_.send_reply(request, {0, status, get_epoch(), log_.get_copy().attachment.generation}, {});
+}
+
+void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {
+  const bool is_out_of_space = status == ReplyStatus::kUnavailable &&
+                               (host_.get_condition() == proto::CONDITION_FULL_DISK ||
+                                get_link().get_condition() == proto::CONDITION_FULL_DISK);
+  const auto try_refuse = [&](const PendingRequest& request) {
+    if (request.arrival_time >= arrived_before) return false;
+    const bool needs_space = is_out_of_space && request.header.operation == Operation::kWrite;
+    send_refusal(request, needs_space ? ReplyStatus::kNoSpace : status);
+    return true;
+  };
+  while (!append_queue_.empty() && try_refuse(append_queue_.front())) {
+    merge_cache_.release(append_queue_.front().header);
+    append_queue_.pop_front();
+  }
+  std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
+  std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second); });
+  std::erase_if(lease_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
+}
+
+}  // namespace buddy

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/role/attach_fence.h"
+#include "replication/role/block_reader.h"
+#include "replication/role/merge_cache.h"
+#include "replication/role/primary_log.h"
+
+namespace buddy {
+
+// Serves client requests during one epoch.
+//
+// A write passes through the append queue, the log and the commit queue. A read first waits in the
+// commit queue for the uncommitted entries that overlap it. Every success is then sent under a
+// valid lease. A request that spends kServerHoldTimeout in these queues is refused.
+class Primary {
+ public:
+  // `view` outlives this object. See PrimaryLog for the other parameters.
+  Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
+          std::shared_ptr<PeerLink> link, uint64_t joined_session);
+
+  Epoch get_epoch() const { return log_.get_epoch(); }
+  PeerLink& get_link() const { return log_.get_link(); }
+  // Whether a request that arrived before `arrived_before` waits only for the buddy's
+  // acknowledgement.
+  bool is_blocked_by_buddy(MonotonicTime arrived_before) const;
+
+  void handle_request(PendingRequest request);
+  void handle_join_reply(const JoinReply& reply);
+  void handle_append_reply(const AppendReply& reply);
+  void handle_store_progress();
+  void poll();
+
+  // Refuses every unanswered request. Call it before destruction, except in a crash.
+  void refuse_all_requests();
+
+ private:
+  struct CommitWaiter {
+    Sequence sequence = 0;
+    PendingRequest request;
+  };
+
+  struct LeaseWaiter {
+    PendingRequest request;
+    uint64_t attach_generation = 0;
+    Buffer payload;
+  };
+
+  ReplyStatus validate_request(const PendingRequest& request);
+  void change_attachment(PendingRequest request);
+  void advance_queues();
+  // Appends the write or refuses it, and returns true; or returns false if it has to wait.
+  bool try_append(PendingRequest& request);
+  void wait_for_commit(Sequence sequence, PendingRequest request);
+  void finish_request(PendingRequest request);
+  void start_query(PendingRequest request);
+  void finish_query(uint64_t query_number, ReplyStatus status, Buffer payload);
+  void send_success(PendingRequest request, Buffer payload);
+  void send_refusal(const PendingRequest& request, ReplyStatus status);
+  void refuse_requests(MonotonicTime arrived_before, ReplyStatus status);
+
+  ReplicaHost& host_;
+  const VolumeView& view_;
+  PrimaryLog log_;
+  AttachFence fence_;
+  BlockReader reader_;
+  MergeCache merge_cache_;
+
+  std::deque<PendingRequest> append_queue_;
+  std::deque<CommitWaiter> commit_queue_;       // Ascending by sequence.
+  std::map<uint64_t, PendingRequest> queries_;  // Reading from the store.
+  uint64_t query_count_ = 0;
+  std::deque<LeaseWaiter> lease_queue_;
+};
+
+}  // namespace buddy

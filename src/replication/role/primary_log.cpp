@@ -1,0 +1,75 @@
+#include "replication/role/primary_log.h"
+
+#include "replication/wire_codec.h"
+
+namespace buddy {
+
+PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, Epoch epoch,
+                       std::shared_ptr<PeerLink> link, uint64_t joined_session)
+    : volume_(volume),
+      epoch_(epoch),
+      link_(std::move(link)),
+      log_(host, volume),
+      joined_session_(joined_session),
+      join_request_session_(joined_session),
+      buddy_durable_sequence_(log_.get_durable_sequence()),
+      sent_watermark_(get_copy().watermark) {
+  log_.commit_through(buddy_durable_sequence_);
+}
+
+bool PrimaryLog::can_append(uint64_t data_bytes) {
+  const CopyState& copy = get_copy();
+  return copy.tail.size() < kMaxTailEntries && copy.tail_bytes + data_bytes <= kMaxTailBytes &&
+         log_.check_writable(data_bytes);
+}
+
+Sequence PrimaryLog::append(LogEntry entry) {
+  const Sequence sequence = get_copy().get_last_sequence() + 1;
+  entry.sequence = sequence;
+  if (is_joined()) send_entry(entry);
+  log_.append(std::move(entry));
+  return sequence;
+}
+
+void PrimaryLog::handle_join_reply(const JoinReply& reply) {
+  if (is_joined()) return;
+  joined_session_ = link_->get_session();
+  sent_watermark_ = 0;
+  record_buddy_progress(reply.durable_sequence);
+  for (const LogEntry& entry : get_copy().tail) {
+    if (entry.sequence > reply.received_sequence) send_entry(entry);
+  }
+}
+
+void PrimaryLog::handle_append_reply(const AppendReply& reply) {
+  record_buddy_progress(reply.durable_sequence);
+}
+
+void PrimaryLog::handle_store_progress() {
+  if (log_.update_durable_sequence()) log_.commit_through(buddy_durable_sequence_);
+}
+
+void PrimaryLog::poll() {
+  const uint64_t session = link_->get_session();
+  if (session != 0 && session != join_request_session_) {
+    join_request_session_ = session;
+    link_->send_urgent(Join{volume_, epoch_});
+  }
+  if (is_joined() && sent_watermark_ < get_copy().watermark) {
+    sent_watermark_ = get_copy().watermark;
+    link_->send(Watermark{volume_, epoch_, sent_watermark_});
+  }
+}
+
+void PrimaryLog::send_entry(const LogEntry& entry) {
+  sent_watermark_ = get_copy().watermark;
+  link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry)}, entry.data);
+}
+
+void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {
+  buddy_durable_sequence_ =
+      std::max(buddy_durable_sequence_, std::min(durable_sequence, get_copy().get_last_sequence()));
+  log_.commit_through(buddy_durable_sequence_);
+}
+
+}  // namespace buddy

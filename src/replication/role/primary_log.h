@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/role/local_log.h"
+#include "rpc/peer_messages.h"
+
+namespace buddy {
+
+// The primary's side of one epoch: appends each entry here and on the buddy in parallel, and
+// commits through the lower of the two durable positions.
+class PrimaryLog {
+ public:
+  // The configuration is committed, so the tail is durable on both members. The buddy accepted the
+  // prepare in the link session `joined_session`.
+  PrimaryLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_ptr<PeerLink> link,
+             uint64_t joined_session);
+
+  VolumeId get_volume() const { return volume_; }
+  Epoch get_epoch() const { return epoch_; }
+  PeerLink& get_link() const { return *link_; }
+  const CopyState& get_copy() const { return log_.get_copy(); }
+  Sequence get_local_durable_sequence() const { return log_.get_durable_sequence(); }
+
+  // While this is true, no later configuration can have been committed by the buddy.
+  bool check_lease() { return is_joined() && link_->check_lease(); }
+
+  // If false, an acknowledgement or store progress will follow.
+  bool can_append(uint64_t data_bytes);
+  // Assigns the entry's sequence and returns it.
+  Sequence append(LogEntry entry);
+
+  void handle_join_reply(const JoinReply& reply);
+  void handle_append_reply(const AppendReply& reply);
+  void handle_store_progress();
+  // Joins a new link session, and sends a watermark that no Append has carried.
+  void poll();
+
+ private:
+  bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }
+  void send_entry(const LogEntry& entry);
+  void record_buddy_progress(Sequence durable_sequence);
+
+  const VolumeId volume_;
+  const Epoch epoch_;
+  const std::shared_ptr<PeerLink> link_;
+  LocalLog log_;
+  uint64_t joined_session_;
+  uint64_t join_request_session_;
+  Sequence buddy_durable_sequence_;
+  Sequence sent_watermark_;
+};
+
+}  // namespace buddy

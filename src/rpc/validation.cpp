@@ -1,0 +1,94 @@
+#include "rpc/validation.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kSectorBytes = 512;
+constexpr uint64_t kMaxOperationsPerSecond = 1'000'000'000;
+constexpr size_t kMaxAddressBytes = 300;
+constexpr uint32_t kMaxLoopCount = 1024;
+constexpr uint64_t kMaxCapacityBytes = 1024 * kTiB;
+
+bool is_alphanumeric(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+         (character >= '0' && character <= '9');
+}
+
+}  // namespace
+
+std::string quote_text(std::string_view text) {
+  std::string quoted(text.substr(0, kMaxNameBytes));
+  std::ranges::replace_if(
+      quoted, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return fmt::format("'{}{}'", quoted, text.size() > kMaxNameBytes ? "..." : "");
+}
+
+Result<> validate_name(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxNameBytes && is_alphanumeric(name[0]) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid {} {}: expected 1 to {} letters, digits, '.', '_' and '-', starting "
+                    "with a letter or a digit",
+                    kind, quote_text(name), kMaxNameBytes);
+}
+
+Result<> validate_volume_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kSectorBytes == 0) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "invalid volume size {}: expected a multiple of {} bytes, from {} bytes to {} TiB",
+      size_bytes, kSectorBytes, kSectorBytes, kMaxVolumeBytes / kTiB);
+}
+
+Result<> validate_volume_limits(uint64_t max_operations_per_second, uint64_t max_bytes_per_second) {
+  if (max_operations_per_second > kMaxOperationsPerSecond) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "max_operations_per_second is {}, expected at most {}",
+                      max_operations_per_second, kMaxOperationsPerSecond);
+  }
+  if (max_bytes_per_second != 0 &&
+      (max_bytes_per_second < kBlockBytes || max_bytes_per_second > kTiB)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "max_bytes_per_second is {}, expected 0 (unlimited) or {} to {}",
+                      max_bytes_per_second, kBlockBytes, kTiB);
+  }
+  return {};
+}
+
+Result<> validate_volume(const proto::VolumeSpecification& specification) {
+  RETURN_IF_ERROR(validate_name("volume name", specification.name()));
+  RETURN_IF_ERROR(validate_volume_size(specification.size_bytes()));
+  return validate_volume_limits(specification.limits().max_operations_per_second(),
+                                specification.limits().max_bytes_per_second());
+}
+
+Result<> validate_server(const proto::ServerDescription& description) {
+  RETURN_IF_ERROR(validate_name("server name", description.name()));
+  RETURN_IF_ERROR(validate_name("zone name", description.zone()));
+  if (!description.rack().empty()) RETURN_IF_ERROR(validate_name("rack name", description.rack()));
+  for (const std::string* address : {&description.address(), &description.fill_address()}) {
+    if (!address->empty() && address->size() <= kMaxAddressBytes) continue;
+    return make_error(ErrorCode::kInvalidArgument, "invalid address {}: expected 1 to {} bytes",
+                      quote_text(*address), kMaxAddressBytes);
+  }
+  if (description.loop_index() >= kMaxLoopCount) {
+    return make_error(ErrorCode::kInvalidArgument, "loop_index is {}, expected less than {}",
+                      description.loop_index(), kMaxLoopCount);
+  }
+  if (description.capacity_bytes() > kMaxCapacityBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "capacity_bytes is {}, expected at most {}",
+                      description.capacity_bytes(), kMaxCapacityBytes);
+  }
+  return {};
+}
+
+}  // namespace buddy

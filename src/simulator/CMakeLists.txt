@@ -1,1 +1,0 @@
-add_component(simulator buddy_server buddy_control buddy_gateway)

@@ -1,0 +1,47 @@
+#include "checkers/convergence_checker.h"
+
+#include <algorithm>
+
+#include "checkers/violation.h"
+
+namespace buddy {
+namespace {
+
+Result<> check_members(Deployment& deployment, const Volume& volume) {
+  if (!is_synchronized(volume)) {
+    return make_violation("convergence: {}", describe_volume(deployment.get_state(), volume));
+  }
+  for (const Copy& copy : volume.copies) {
+    const SimulatedServer& server = deployment.get_server(copy.disk);
+    if (std::ranges::count(server.list_stores(), copy.disk, &Store::get_disk_id) == 0) {
+      return make_violation("convergence: the disk of volume {} on {} is absent", volume.id,
+                            server.get_name());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_synchronized(const Volume& volume) {
+  return volume.has_started() && volume.copies.size() == 2 && volume.is_complete(volume.primary) &&
+         volume.is_complete(volume.buddy);
+}
+
+Result<> check_convergence(Deployment& deployment) {
+  const ClusterState& state = deployment.get_state();
+  for (const auto& [id, volume] : state.volumes) RETURN_IF_ERROR(check_members(deployment, volume));
+  for (const SimulatedServer& server : deployment.get_servers()) {
+    for (const Store* store : server.list_stores()) {
+      for (const VolumeId id : store->list_copies()) {
+        const Volume* volume = state.volumes.find(id);
+        if (volume != nullptr && volume->is_member(store->get_disk_id())) continue;
+        return make_violation("convergence: {} still holds a copy of volume {}", server.get_name(),
+                              id);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace buddy

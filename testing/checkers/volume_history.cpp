@@ -1,0 +1,136 @@
+#include "checkers/volume_history.h"
+
+#include <algorithm>
+
+#include <fmt/ranges.h>
+
+#include "checkers/violation.h"
+
+namespace buddy {
+namespace {
+
+bool is_possible(const VolumeHistory::SectorState& state, WriteId write) {
+  return std::ranges::find(state.possible_writes, write) != state.possible_writes.end();
+}
+
+}  // namespace
+
+uint64_t VolumeHistory::begin_request(const Request& request) {
+  const bool is_fenced = attach_end_events_.at(request.attachment) < latest_attachment_;
+  entries_.push_back({.request = request, .is_fenced = is_fenced});
+  return checked_count_ + entries_.size() - 1;
+}
+
+void VolumeHistory::finish_attach(uint64_t attachment) {
+  attach_end_events_[attachment] = ++attach_event_count_;
+  latest_attachment_ = std::max(latest_attachment_, attachment);
+}
+
+Result<> VolumeHistory::finish_request(uint64_t number, Buffer data) {
+  entries_.at(number - checked_count_).data = std::move(data);
+  return set_outcome(number, Outcome::kSucceeded);
+}
+
+Result<> VolumeHistory::finish_block_status(uint64_t number, std::vector<bool> is_zero_by_sector) {
+  entries_.at(number - checked_count_).is_zero_by_sector = std::move(is_zero_by_sector);
+  return set_outcome(number, Outcome::kSucceeded);
+}
+
+Result<> VolumeHistory::fail_request(uint64_t number) {
+  return set_outcome(number, Outcome::kFailed);
+}
+
+VolumeHistory::SectorMap VolumeHistory::get_sectors() const {
+  SectorMap sectors = sectors_;
+  // An error is reported when its entry is checked.
+  for (const Entry& entry : entries_) static_cast<void>(apply_entry(entry, sectors));
+  return sectors;
+}
+
+Result<> VolumeHistory::set_outcome(uint64_t number, Outcome outcome) {
+  entries_.at(number - checked_count_).outcome = outcome;
+  while (!entries_.empty() && entries_.front().outcome != Outcome::kPending) {
+    const Entry entry = std::move(entries_.front());
+    entries_.pop_front();
+    ++checked_count_;
+    RETURN_IF_ERROR(check_single_writer(entry));
+    RETURN_IF_ERROR(apply_entry(entry, sectors_));
+  }
+  return {};
+}
+
+Result<> VolumeHistory::check_single_writer(const Entry& entry) {
+  if (entry.outcome != Outcome::kSucceeded) return {};
+  const uint64_t attachment = entry.request.attachment;
+  if (entry.is_fenced || former_writers_.contains(attachment)) {
+    return make_violation("one writer: attachment {} was served after another had replaced it",
+                          attachment);
+  }
+  if (attachment != current_writer_) former_writers_.insert(current_writer_);
+  current_writer_ = attachment;
+  return {};
+}
+
+Result<> VolumeHistory::apply_entry(const Entry& entry, SectorMap& sectors) {
+  if (entry.request.kind == Kind::kWrite || entry.request.kind == Kind::kZero) {
+    if (!entry.is_fenced) apply_write(entry, sectors);
+    return {};
+  }
+  if (entry.outcome != Outcome::kSucceeded) return {};
+  return entry.request.kind == Kind::kRead ? apply_read(entry, sectors)
+                                           : check_block_status(entry, sectors);
+}
+
+void VolumeHistory::apply_write(const Entry& entry, SectorMap& sectors) {
+  const Request& request = entry.request;
+  const uint64_t end_sector = request.first_sector + request.sector_count;
+  if (request.kind == Kind::kWrite) {
+    for (uint64_t sector = request.first_sector; sector < end_sector; ++sector) sectors[sector];
+  }
+  for (auto iterator = sectors.lower_bound(request.first_sector);
+       iterator != sectors.end() && iterator->first < end_sector; ++iterator) {
+    SectorState& state = iterator->second;
+    if (entry.outcome == Outcome::kSucceeded) {
+      state = {.possible_writes = {request.write}, .is_acknowledged = true};
+    } else if (!is_possible(state, request.write)) {
+      state.possible_writes.push_back(request.write);
+    }
+  }
+}
+
+Result<> VolumeHistory::apply_read(const Entry& entry, SectorMap& sectors) {
+  const Request& request = entry.request;
+  if (entry.data.size() != request.sector_count * kSectorBytes) {
+    return make_violation("linearizability: a read of {} sectors returned {} bytes",
+                          request.sector_count, entry.data.size());
+  }
+  for (uint64_t index = 0; index < request.sector_count; ++index) {
+    const uint64_t sector = request.first_sector + index;
+    const auto write = identify_sector(entry.data.span().subspan(index * kSectorBytes), sector);
+    if (!write) return make_violation("linearizability: sector {} holds invalid bytes", sector);
+    if (*write == WriteId{} && !sectors.contains(sector)) continue;
+    SectorState& state = sectors[sector];
+    if (!is_possible(state, *write)) {
+      return make_violation("linearizability: sector {} of block {} holds write {}, expected {}",
+                            sector, sector / kSectorsPerBlock, *write,
+                            fmt::join(state.possible_writes, " or "));
+    }
+    state.possible_writes = {*write};
+    state.is_acknowledged |= *write != WriteId{};
+  }
+  return {};
+}
+
+Result<> VolumeHistory::check_block_status(const Entry& entry, const SectorMap& sectors) {
+  for (uint64_t index = 0; index < entry.is_zero_by_sector.size(); ++index) {
+    const auto state = sectors.find(entry.request.first_sector + index);
+    if (entry.is_zero_by_sector[index] && state != sectors.end() &&
+        !is_possible(state->second, WriteId{})) {
+      return make_violation("linearizability: block status calls written sector {} zero",
+                            state->first);
+    }
+  }
+  return {};
+}
+
+}  // namespace buddy

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include <boost/container/small_vector.hpp>
+
+#include "checkers/sector_content.h"
+#include "common/result.h"
+
+namespace buddy {
+
+// Checks what the clients of one volume observe: linearizability per sector (invariant 3), and one
+// writer at a time.
+//
+// No search is needed. A client applies overlapping requests in submission order, and a fenced
+// client's requests have no effect, so submission order is the only legal linearization order.
+class VolumeHistory {
+ public:
+  enum class Kind { kRead, kWrite, kZero, kBlockStatus };
+
+  struct Request {
+    Kind kind = Kind::kRead;
+    uint64_t attachment = 0;
+    uint64_t first_sector = 0;
+    uint64_t sector_count = 0;
+    WriteId write{};  // kWrite.
+  };
+
+  struct SectorState {
+    // More than one after a write with an unknown outcome.
+    boost::container::small_vector<WriteId, 2> possible_writes = {WriteId{}};
+    // A client has seen a write to this sector succeed, so it must be on two disks.
+    bool is_acknowledged = false;
+  };
+  // An absent sector was never written.
+  using SectorMap = std::map<uint64_t, SectorState>;
+
+  // These two return the number that the matching finish call takes.
+  uint64_t begin_attach() { return ++attach_event_count_; }
+  uint64_t begin_request(const Request& request);
+
+  // For a successful attach. Fences every attachment that was finished before it began.
+  void finish_attach(uint64_t attachment);
+  // These three return the first violation among the requests that can now be checked. `data` is
+  // what a read returned.
+  Result<> finish_request(uint64_t number, Buffer data = {});
+  Result<> finish_block_status(uint64_t number, std::vector<bool> is_zero_by_sector);
+  Result<> fail_request(uint64_t number);
+
+  // Whether another attach was ever begun, which may have fenced a client.
+  bool has_competing_attaches() const {
+    return attach_event_count_ - attach_end_events_.size() > 1;
+  }
+
+  // What each sector may hold now, with unfinished writes as possibilities.
+  SectorMap get_sectors() const;
+
+ private:
+  enum class Outcome { kPending, kSucceeded, kFailed };
+  struct Entry {
+    Request request;
+    // The attachment was certainly fenced before the submission.
+    bool is_fenced = false;
+    Outcome outcome = Outcome::kPending;
+    Buffer data;
+    std::vector<bool> is_zero_by_sector;
+  };
+
+  Result<> set_outcome(uint64_t number, Outcome outcome);
+  Result<> check_single_writer(const Entry& entry);
+  static Result<> apply_entry(const Entry& entry, SectorMap& sectors);
+  static void apply_write(const Entry& entry, SectorMap& sectors);
+  static Result<> apply_read(const Entry& entry, SectorMap& sectors);
+  static Result<> check_block_status(const Entry& entry, const SectorMap& sectors);
+
+  // The result of the first `checked_count_` requests. `entries_` holds the rest.
+  SectorMap sectors_;
+  uint64_t checked_count_ = 0;
+  std::deque<Entry> entries_;
+
+  // Beginnings and ends of attaches are numbered together. An attachment is named by its beginning.
+  uint64_t attach_event_count_ = 0;
+  std::map<uint64_t, uint64_t> attach_end_events_;
+  uint64_t latest_attachment_ = 0;
+  uint64_t current_writer_ = 0;
+  std::set<uint64_t> former_writers_;
+};
+
+}  // namespace buddy

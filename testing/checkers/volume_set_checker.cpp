@@ -1,0 +1,40 @@
+#include "checkers/volume_set_checker.h"
+
+#include "checkers/violation.h"
+
+namespace buddy {
+
+VolumeSetChecker::VolumeSetChecker(Deployment& deployment) : deployment_(deployment) {
+  deployment.add_state_observer(
+      [this] { deployment_.get_observations().record_result(check_changes()); });
+}
+
+Result<> VolumeSetChecker::check_changes() {
+  const ClusterState& state = deployment_.get_state();
+  SimulatedAdministrator& administrator = deployment_.get_administrator();
+  const bool was_wiped = deployment_.get_observations().was_control_plane_wiped;
+  const auto is_deleted = [&](const auto& entry) {
+    return was_wiped ? state.is_deleted(entry.first) : state.volumes.find(entry.first) == nullptr;
+  };
+  for (const auto& entry : volume_names_) {
+    if (is_deleted(entry) && !administrator.claim_deletion(entry.second)) {
+      return make_violation("requested once: no request justifies the deletion of {}",
+                            entry.second);
+    }
+  }
+  std::erase_if(volume_names_, is_deleted);
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume.is_unconfirmed) {
+      // A backup may list a volume that has been deleted since.
+      if (was_wiped) continue;
+      return make_violation("requested once: {} is unconfirmed without a restore", volume.name);
+    }
+    if (volume_names_.emplace(id, volume.name).second &&
+        !administrator.claim_creation(volume.name)) {
+      return make_violation("requested once: no request justifies the creation of {}", volume.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace buddy

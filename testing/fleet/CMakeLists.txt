@@ -1,0 +1,1 @@
+add_component(fleet buddy_simulator)

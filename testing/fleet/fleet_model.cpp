@@ -1,0 +1,383 @@
+#include "fleet/fleet_model.h"
+
+#include <cmath>
+#include <numbers>
+
+#include "fleet/model_server.h"
+#include "rpc/timing.h"
+
+namespace buddy::fleet {
+namespace {
+
+constexpr double kRateSigma = 2;
+// Every fifth volume bursts, about once an hour.
+constexpr uint64_t kBurstingVolumeStride = 5;
+constexpr double kBurstsPerSecond = 1.0 / 3600;
+constexpr double kBurstFactor = 100;
+constexpr Duration kRequestRepeatInterval = 2s;
+constexpr Duration kDirectiveDuration = 1s;
+// The proposer's sync, and the round trip with the candidate's sync.
+constexpr double kPrepareLatencyCount = 2;
+
+double generate_uniform(Random& random) {
+  return (static_cast<double>(random.generate() >> 11) + 0.5) * 0x1p-53;
+}
+
+double generate_lognormal(Random& random) {
+  const double radius = std::sqrt(-2 * std::log(generate_uniform(random)));
+  return std::exp(kRateSigma * radius * std::cos(2 * std::numbers::pi * generate_uniform(random)));
+}
+
+}  // namespace
+
+FleetModel::FleetModel(SimulatedWorld& world, const FleetScenario& scenario)
+    : world_(world), scenario_(scenario), load_(scenario), volumes_(scenario.volume_count) {
+  Random random(scenario.seed);
+  double rate_sum = 0;
+  uint64_t id = 0;
+  for (ModelVolume& volume : volumes_) {
+    const uint64_t block_count = random.generate_between(scenario.min_volume_bytes / kBlockBytes,
+                                                         scenario.max_volume_bytes / kBlockBytes);
+    volume.id = VolumeId{++id};
+    volume.size_bytes = block_count * kBlockBytes;
+    volume.working_set_blocks =
+        static_cast<double>(block_count) * scenario.working_set_percent / 100;
+    rate_sum += volume.writes_per_second = generate_lognormal(random);
+  }
+  for (ModelVolume& volume : volumes_) {
+    set_write_rate(volume, volume.writes_per_second * scenario.writes_per_second / rate_sum);
+  }
+  counters_.stalled_volume_count = volumes_.size();
+}
+
+FleetModel::~FleetModel() = default;
+
+bool FleetModel::is_connected(DiskId first, DiskId second) {
+  return get_server(first).is_up() && get_server(second).is_up() &&
+         !silent_links_.contains(std::minmax(first, second));
+}
+
+bool FleetModel::is_reported_reachable(DiskId observer, DiskId peer) {
+  return !get_server(peer).is_suspected() && !silent_links_.contains(std::minmax(observer, peer));
+}
+
+void FleetModel::set_servers_up(const std::vector<DiskId>& disks, bool is_up) {
+  for (const DiskId disk : disks) get_server(disk).set_up(is_up);
+  for (const DiskId disk : disks) {
+    for (const VolumeId id : get_server(disk).get_volumes()) {
+      handle_member_change(get_volume(to_integer(id)), disk, is_up);
+    }
+    update_volumes_of(disk);
+    // A failure shows kFailureTimeout after the last heartbeat, and a return with the next
+    // retransmission.
+    const Duration delay = is_up ? world_.get_random().generate_between(0ms, 2 * kHeartbeatInterval)
+                                 : world_.get_random().generate_between(
+                                       kFailureTimeout - kHeartbeatInterval, kFailureTimeout);
+    world_.schedule(delay, [this, disk] {
+      get_server(disk).set_suspected(!get_server(disk).is_up());
+      update_volumes_of(disk);
+    });
+  }
+  for (const auto& server : servers_) server->update_flows();
+}
+
+void FleetModel::handle_member_change(ModelVolume& volume, DiskId disk, bool is_up) {
+  volume.advance_log(world_.get_time());
+  if (is_up && volume.failure_sequence && volume.find_copy(disk)->has_base_data) {
+    counters_.changed_bytes +=
+        volume.count_changed_bytes(volume.last_sequence - *volume.failure_sequence);
+    volume.failure_sequence.reset();
+  }
+  if (is_up || (disk != volume.primary && disk != volume.buddy)) return;
+  PairLoad* load = volume.load;
+  set_load(volume, nullptr);
+  volume.group = kAffected;
+  set_load(volume, load);
+  if (!volume.failure_sequence) volume.failure_sequence = volume.last_sequence;
+  if (get_server(disk).has_restarted()) volume.is_paired = false;
+  volume.is_outside_bound |= !(volume.is_primary_complete && get_server(volume.primary).is_up()) &&
+                             !(volume.is_buddy_complete && get_server(volume.buddy).is_up());
+}
+
+void FleetModel::update_volumes_of(DiskId disk) {
+  for (const VolumeId id : get_server(disk).get_volumes())
+    update_volume(get_volume(to_integer(id)));
+}
+
+ModelCopy& FleetModel::add_copy(ModelVolume& volume, DiskId disk) {
+  if (ModelCopy* copy = volume.find_copy(disk)) return *copy;
+  get_server(disk).add_volume(volume.id);
+  return volume.copies.emplace_back(ModelCopy{.disk = disk});
+}
+
+void FleetModel::handle_view(DiskId receiver, const proto::VolumeView& view) {
+  ModelVolume& volume = get_volume(view.volume());
+  if (view.epoch() < volume.epoch) return;
+  volume.advance_log(world_.get_time());
+  if (view.epoch() > volume.epoch) {
+    ++counters_.reconfiguration_count;
+    // The prefill precedes the run.
+    if (volume.epoch == 0)
+      volume.last_sequence = static_cast<double>(volume.size_bytes) / kBlockBytes;
+    volume.is_paired = volume.is_primary_complete = volume.is_buddy_complete = false;
+    volume.directed_member = volume.excluded_candidate = {};
+    if (volume.proposal && volume.proposal->epoch < view.epoch()) volume.proposal.reset();
+  }
+  volume.epoch = view.epoch();
+  volume.primary = DiskId{view.primary()};
+  volume.buddy = DiskId{view.buddy()};
+  volume.is_primary_complete |= view.is_primary_complete();
+  volume.is_buddy_complete |= view.is_buddy_complete();
+  for (ModelCopy& copy : volume.copies) {
+    copy.has_base_data |= (copy.disk == volume.primary && volume.is_primary_complete) ||
+                          (copy.disk == volume.buddy && volume.is_buddy_complete);
+  }
+  if (volume.proposal && volume.proposal->epoch == view.epoch() && view.epoch() != 0 &&
+      volume.proposal->proposer == receiver) {
+    volume.proposal.reset();
+    volume.is_paired = true;
+  }
+  update_volume(volume);
+}
+
+void FleetModel::handle_grant(DiskId receiver, const proto::Grant& grant) {
+  ModelVolume& volume = get_volume(grant.volume());
+  if (volume.proposal && volume.proposal->epoch == grant.epoch()) return;
+  if (!volume.proposal || volume.proposal->attempt != grant.attempt() ||
+      volume.proposal->epoch != 0) {
+    return abandon_grant(receiver, grant.volume(), grant.epoch());
+  }
+  volume.proposal->epoch = grant.epoch();
+  volume.is_paired = false;
+  add_copy(volume, receiver).promise = grant.epoch();
+  update_service(volume);
+
+  const DiskId candidate{grant.candidate()};
+  const PairLoad& pair = load_.get_pair(get_server_index(receiver), get_server_index(candidate));
+  Duration delay =
+      from_seconds(kPrepareLatencyCount * (LoadModel::kBaseLatencySeconds + pair.delay_seconds));
+  if (!is_connected(receiver, candidate) && is_reported_reachable(receiver, candidate)) {
+    delay = kHeartbeatInterval;
+  }
+  world_.schedule(delay, [this, &volume, epoch = grant.epoch(), candidate] {
+    finish_prepare(volume, epoch, candidate);
+  });
+}
+
+void FleetModel::finish_prepare(ModelVolume& volume, uint64_t epoch, DiskId candidate) {
+  if (!volume.proposal || volume.proposal->epoch != epoch) return;
+  if (!is_connected(volume.proposal->proposer, candidate)) {
+    abandon_grant(volume.proposal->proposer, to_integer(volume.id), epoch);
+    volume.excluded_candidate = candidate;
+    return delay_proposal(volume, 10ms);
+  }
+  add_copy(volume, candidate).promise = epoch;
+  volume.proposal->is_committing = true;
+  send_proposal(volume);
+}
+
+void FleetModel::handle_refusal(const proto::Refusal& refusal) {
+  ModelVolume& volume = get_volume(refusal.volume());
+  if (!volume.proposal || volume.proposal->attempt != refusal.attempt()) return;
+  if (volume.proposal->epoch != 0 && !volume.proposal->is_committing) return;
+  const Duration delay = std::max(1ms * refusal.retry_after_milliseconds(), 10ms);
+  volume.excluded_candidate = {};
+  delay_proposal(volume, world_.get_random().generate_between(delay * 9 / 8, delay * 5 / 4));
+}
+
+void FleetModel::delay_proposal(ModelVolume& volume, Duration delay) {
+  volume.proposal.reset();
+  volume.next_attempt_time = world_.get_time() + delay;
+  world_.schedule(delay, [this, &volume] { update_volume(volume); });
+}
+
+void FleetModel::handle_directive(DiskId receiver, const proto::Directive& directive) {
+  ModelVolume& volume = get_volume(directive.volume());
+  if (directive.epoch() != volume.epoch) return;
+  volume.directed_member = receiver;
+  volume.directive_end_time = world_.get_time() + kDirectiveDuration;
+  update_volume(volume);
+}
+
+void FleetModel::handle_release(DiskId receiver, const proto::Release& release) {
+  ModelVolume& volume = get_volume(release.volume());
+  const auto copy = std::ranges::find(volume.copies, receiver, &ModelCopy::disk);
+  if (copy == volume.copies.end() || release.number() <= copy->promise) return;
+  get_server(receiver).erase_volume(volume.id, copy->reported_bytes);
+  volume.copies.erase(copy);
+}
+
+void FleetModel::update_volume(ModelVolume& volume) {
+  update_service(volume);
+  std::optional<ModelProposal>& proposal = volume.proposal;
+  if (!proposal || proposal->epoch == 0 || !get_server(proposal->proposer).is_up()) {
+    const std::optional<ModelProposal> needed = choose_proposal(volume);
+    if (!needed) return proposal.reset();
+    if (!proposal || proposal->proposer != needed->proposer || proposal->reason != needed->reason) {
+      proposal = needed;
+      proposal->attempt = ++last_attempt_;
+    }
+  }
+  if (world_.get_time() >= proposal->repeat_time) send_proposal(volume);
+}
+
+std::optional<ModelProposal> FleetModel::choose_proposal(const ModelVolume& volume) {
+  if (world_.get_time() < volume.next_attempt_time) return std::nullopt;
+  const bool is_buddy_preferred = volume.is_buddy_complete && !volume.is_primary_complete;
+  const bool is_primary_up = get_server(volume.primary).is_up();
+  const bool is_buddy_up = get_server(volume.buddy).is_up();
+  if (!is_primary_up && (!is_buddy_up || volume.epoch == 0)) return std::nullopt;
+  const bool is_buddy = is_buddy_up && (is_buddy_preferred || !is_primary_up);
+  const DiskId proposer = is_buddy ? volume.buddy : volume.primary;
+  const DiskId partner = is_buddy ? volume.primary : volume.buddy;
+
+  if (!is_reported_reachable(proposer, partner)) {
+    return ModelProposal{proposer, proto::REASON_REPLACE_PARTNER};
+  }
+  if (!is_primary_up || !is_buddy_up) return std::nullopt;
+  if (!volume.is_paired) return ModelProposal{proposer, proto::REASON_RENEW_PAIR};
+  if (is_buddy_preferred) return ModelProposal{proposer, proto::REASON_BECOME_COMPLETE_PRIMARY};
+  if (volume.directed_member != DiskId{} && world_.get_time() < volume.directive_end_time) {
+    return ModelProposal{volume.directed_member, proto::REASON_DIRECTIVE};
+  }
+  return std::nullopt;
+}
+
+void FleetModel::send_proposal(ModelVolume& volume) {
+  ModelProposal& proposal = *volume.proposal;
+  ModelServer& server = get_server(proposal.proposer);
+  proposal.repeat_time = world_.get_time() + kRequestRepeatInterval;
+  server.watch_proposal(volume.id);
+  if (proposal.is_committing) {
+    proto::CommitRequest& request = *server.get_batch().add_commit_requests();
+    request.set_volume(to_integer(volume.id));
+    request.set_attempt(proposal.attempt);
+    request.set_epoch(proposal.epoch);
+    request.set_start_sequence(static_cast<Sequence>(volume.last_sequence));
+  } else if (proposal.epoch == 0) {
+    ++counters_.control_request_count;
+    proto::PartnerRequest& request = *server.get_batch().add_partner_requests();
+    request.set_volume(to_integer(volume.id));
+    request.set_attempt(proposal.attempt);
+    request.set_known_epoch(volume.epoch);
+    request.set_reason(proposal.reason);
+    if (volume.excluded_candidate != DiskId{}) {
+      request.add_excluded_disks(to_integer(volume.excluded_candidate));
+    }
+  }
+}
+
+void FleetModel::abandon_grant(DiskId proposer, uint64_t volume, uint64_t epoch) {
+  proto::AbandonedGrant& grant = *get_server(proposer).get_batch().add_abandoned_grants();
+  grant.set_volume(volume);
+  grant.set_epoch(epoch);
+}
+
+void FleetModel::update_service(ModelVolume& volume) {
+  const bool is_exposed = !volume.is_primary_complete || !volume.is_buddy_complete ||
+                          !get_server(volume.primary).is_up() || !get_server(volume.buddy).is_up();
+  counters_.exposed_volume_count +=
+      int{is_exposed} - int{std::exchange(volume.is_exposed, is_exposed)};
+
+  const bool is_serving =
+      volume.is_paired && volume.is_primary_complete && is_connected(volume.primary, volume.buddy);
+  if (is_serving == (volume.load != nullptr)) return;
+  const Duration now = world_.get_time();
+  if (is_serving) {
+    --counters_.stalled_volume_count;
+    count_stall_latency(volume);
+    set_load(volume,
+             &load_.get_pair(get_server_index(volume.primary), get_server_index(volume.buddy)));
+  } else {
+    ++counters_.stalled_volume_count;
+    volume.stall_start_time = volume.stall_counted_time = now;
+    set_load(volume, nullptr);
+  }
+}
+
+// A write that arrives during a stall waits for half of it on average.
+void FleetModel::count_stall_latency(ModelVolume& volume) {
+  const Duration now = world_.get_time();
+  const Duration stall = now - volume.stall_start_time;
+  const double seconds = to_seconds(now - std::exchange(volume.stall_counted_time, now));
+  counters_.latencies[volume.group].add_writes(to_seconds(stall + 1ns) / 2,
+                                               volume.writes_per_second * seconds);
+  volume.longest_stall = std::max(volume.longest_stall, stall);
+}
+
+void FleetModel::set_load(ModelVolume& volume, PairLoad* load) {
+  volume.advance_log(world_.get_time());
+  if (volume.load != nullptr)
+    volume.load->writes_per_second[volume.group] -= volume.writes_per_second;
+  volume.load = load;
+  if (load != nullptr) load->writes_per_second[volume.group] += volume.writes_per_second;
+}
+
+void FleetModel::set_write_rate(ModelVolume& volume, double writes_per_second) {
+  PairLoad* load = volume.load;
+  set_load(volume, nullptr);
+  volume.writes_per_second =
+      std::min<double>(writes_per_second, scenario_.max_volume_writes_per_second);
+  set_load(volume, load);
+}
+
+void FleetModel::start_bursts() {
+  Random& random = world_.get_random();
+  const uint64_t bursting_count = divide_rounding_up(volumes_.size(), kBurstingVolumeStride);
+  const double expected_count = kBurstsPerSecond * static_cast<double>(bursting_count);
+  for (auto count = static_cast<uint64_t>(expected_count + generate_uniform(random)); count > 0;
+       --count) {
+    ModelVolume& volume = volumes_[random.generate_below(bursting_count) * kBurstingVolumeStride];
+    const double normal_rate = volume.writes_per_second;
+    set_write_rate(volume, normal_rate * kBurstFactor);
+    world_.schedule(random.generate_between(1s, 10s),
+                    [this, &volume, added_rate = volume.writes_per_second - normal_rate] {
+                      set_write_rate(volume, volume.writes_per_second - added_rate);
+                    });
+  }
+}
+
+void FleetModel::advance_second() {
+  start_bursts();
+  for (const auto& server : servers_) server->offer_fills();
+  load_.update();
+
+  // Each server's write count, and the sum of those writes' mean delays.
+  std::vector<std::pair<double, double>> server_sums(servers_.size());
+  // By index, because silencing a link may add pairs.
+  for (size_t index = 0; index < load_.get_pairs().size(); ++index) {
+    const PairLoad& pair = load_.get_pairs()[index];
+    double write_count = 0;
+    for (const VolumeGroup group : {kUnaffected, kAffected}) {
+      if (pair.writes_per_second[group] < 1e-6) continue;
+      counters_.latencies[group].add_writes(pair.delay_seconds, pair.writes_per_second[group]);
+      write_count += pair.writes_per_second[group];
+    }
+    server_sums[pair.primary_index].first += write_count;
+    server_sums[pair.primary_index].second += write_count * pair.delay_seconds;
+    // A link falls silent if a heartbeat is delayed by more than the timeout less the interval.
+    const double margin = to_seconds(kFailureTimeout - kHeartbeatInterval);
+    if (write_count > 0 && pair.network_delay_seconds > margin / 20 &&
+        world_.get_random().generate_bool(std::exp(-margin / pair.network_delay_seconds))) {
+      silence_link(pair);
+    }
+  }
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    const auto [write_count, delay_sum] = server_sums[index];
+    servers_[index]->observe_latency(write_count > 0 ? delay_sum / write_count : 0);
+  }
+  for (const auto& server : servers_) server->apply_feedback();
+}
+
+void FleetModel::silence_link(const PairLoad& pair) {
+  const ServerPair link = std::minmax(DiskId{pair.primary_index + 1}, DiskId{pair.buddy_index + 1});
+  if (!silent_links_.insert(link).second) return;
+  ++counters_.false_suspicion_count;
+  update_volumes_of(link.first);
+  world_.schedule(kFailureTimeout + from_seconds(pair.network_delay_seconds), [this, link] {
+    silent_links_.erase(link);
+    update_volumes_of(link.first);
+  });
+}
+
+}  // namespace buddy::fleet

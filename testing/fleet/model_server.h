@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include <absl/container/btree_set.h>
+
+#include "fleet/model_flow.h"
+#include "rpc/controller_connection.h"
+#include "server/fill_result_batcher.h"
+#include "server/latency_feedback.h"
+
+namespace buddy::fleet {
+
+// A storage server without storage: its control session, its reports and its fill flows.
+class ModelServer {
+ public:
+  ModelServer(FleetModel& model, DiskId disk, proto::ServerDescription description,
+              std::vector<std::string> controller_addresses);
+
+  SimulatedHost& get_host() { return host_; }
+  const proto::ServerDescription& get_description() const { return description_; }
+  // Those with a copy here.
+  const absl::btree_set<VolumeId>& get_volumes() const { return volumes_; }
+  void add_volume(VolumeId volume);
+  void erase_volume(VolumeId volume, uint64_t reported_bytes);
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  bool is_accepted() const { return is_accepted_; }
+
+  void start_process();
+  void stop_process();
+  // Until its new process has been accepted.
+  bool has_restarted() const { return !is_accepted_; }
+  // Overlapping faults are counted.
+  void set_up(bool is_up) { fault_count_ += is_up ? -1 : 1; }
+  bool is_up() const { return fault_count_ == 0; }
+  // Whether its peers have noticed that it is down.
+  void set_suspected(bool is_suspected) { is_suspected_ = is_suspected; }
+  bool is_suspected() const { return is_suspected_; }
+
+  // The next message to the leader.
+  proto::ServerMessage& get_batch();
+  FillResultBatcher& get_fill_results() { return fill_results_; }
+  // Repeats the volume's proposal for as long as it is this server's.
+  void watch_proposal(VolumeId volume) { proposing_volumes_.insert(volume); }
+
+  double get_feedback_share(DiskId target) const;
+  void update_flows();
+  void count_sent_bytes(bool is_full_copy, double size_bytes);
+  // These run once a second, in this order, each for all servers.
+  void offer_fills();
+  void record_incoming_fill() { is_filling_ = true; }
+  void observe_latency(double mean_delay_seconds);
+  void apply_feedback();
+
+ private:
+  void start_session();
+  void run_tick();
+  void fill_heartbeat(proto::Heartbeat& heartbeat);
+  void repeat_proposals(bool is_new_session);
+  void report_copies();
+  void send_batch();
+  void handle_message(const proto::ControllerMessage& message);
+  void handle_rate_lease(const proto::RateLease& lease);
+  ModelFlow& get_flow(DiskId target);
+
+  FleetModel& model_;
+  DiskId disk_;
+  proto::ServerDescription description_;
+  std::vector<std::string> controller_addresses_;
+  SimulatedHost& host_;
+  int fault_count_ = 0;
+  bool is_suspected_ = false;
+  absl::btree_set<VolumeId> volumes_;
+  // Those whose copy may have grown since its last report.
+  absl::btree_set<VolumeId> growing_volumes_;
+  uint64_t used_bytes_ = 0;
+
+  uint64_t incarnation_ = 0;
+  bool is_accepted_ = false;
+  std::vector<DiskId> partners_;
+  std::set<VolumeId> proposing_volumes_;
+  Duration next_report_time_{};
+  Duration next_full_report_time_{};
+  proto::ServerMessage batch_;
+
+  std::map<DiskId, ModelFlow> flows_;
+  uint64_t lease_number_ = 0;
+  std::map<DiskId, uint64_t> leased_rates_;
+  LatencyFeedback feedback_;
+  bool is_filling_ = false;
+  bool is_feedback_enabled_ = true;
+  std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
+
+  FillResultBatcher fill_results_{host_, [this]() -> auto& {return get_batch();
+}
+};  // namespace buddy::fleet
+std::unique_ptr<Timer> tick_timer_;
+std::unique_ptr<Timer> batch_timer_;
+std::unique_ptr<ControllerConnection> connection_;
+}
+;
+
+}  // namespace buddy::fleet

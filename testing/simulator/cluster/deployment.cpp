@@ -1,0 +1,191 @@
+#include "simulator/cluster/deployment.h"
+
+#include <algorithm>
+#include <cstdio>
+
+#include "common/check.h"
+#include "control/state/state_machine.h"
+
+namespace buddy {
+namespace {
+
+constexpr Credential kClusterCredential{.key = {std::byte{1}}};
+
+}  // namespace
+
+std::string describe_volume(const ClusterState& state, const Volume& volume) {
+  const auto get_address = [&](DiskId disk) { return state.disks.find(disk)->address; };
+  std::string text =
+      fmt::format("volume={} epoch={}.{} start={} primary={} buddy={}", volume.id,
+                  get_term(volume.epoch), static_cast<uint32_t>(volume.epoch),
+                  volume.start_sequence, get_address(volume.primary), get_address(volume.buddy));
+  for (const Copy& copy : volume.copies) {
+    text += " | " + get_address(copy.disk);
+    for (const auto [after, through] : copy.coverage.get_ranges()) {
+      text +=
+          fmt::format(" ({},{}]", after, through == kMaxSequence ? "now" : std::to_string(through));
+    }
+    if (copy.keep_through != 0) text += fmt::format(" keep_through={}", copy.keep_through);
+  }
+  return text;
+}
+
+Deployment::Deployment(ClusterOptions options)
+    : options_(std::move(options)),
+      world_(options_.seed),
+      log_(world_),
+      frame_monitor_(world_.get_network()),
+      state_machine_(std::make_unique<StateMachine>()) {
+  if (options_.is_verbose) {
+    set_log_sink(LogLevel::kDebug,
+                 [this](LogLevel, std::string_view event, std::string_view fields) {
+                   print_log_record(event, fields);
+                 });
+  }
+  log_.set_append_observer([this](const std::string& record) { apply_record(record); });
+  std::vector<const SimulatedHost*> member_hosts;
+  for (uint32_t index = 0; index < kControllerCount; ++index) {
+    const std::string name = fmt::format("controller-{}", index);
+    controller_addresses_.push_back(name + ":7000");
+    controllers_.emplace_back(
+        world_, log_,
+        ControllerOptions{.name = name,
+                          .index = index,
+                          .listen_address = controller_addresses_.back(),
+                          .credential = kClusterCredential,
+                          .position_path = "position",
+                          .initial_settings = options_.settings,
+                          .snapshot_interval_records = options_.snapshot_interval_records});
+    member_hosts.push_back(&controllers_.back().get_host());
+  }
+  log_.set_member_hosts(std::move(member_hosts));
+  for (SimulatedController& controller : controllers_) controller.start();
+  for (uint32_t index = 0; index < options_.server_count; ++index) add_server();
+
+  const ClientOptions client_options{.controller_addresses = controller_addresses_,
+                                     .credential = derive_client_credential(kClusterCredential),
+                                     .io_timeout = options_.io_timeout};
+  for (uint32_t index = 0; index < options_.client_count; ++index) {
+    clients_.emplace_back(world_, fmt::format("client-{}", index), client_options, observations_)
+        .start();
+  }
+  administrator_ = std::make_unique<SimulatedAdministrator>(
+      world_.add_host("administrator"), controller_addresses_, kClusterCredential);
+}
+
+Deployment::~Deployment() {
+  // A destructor may send, and the observers are already gone.
+  world_.get_network().set_send_observer({});
+  if (options_.is_verbose) set_log_sink(LogLevel::kError, {});
+}
+
+std::vector<SimulatedProcess*> Deployment::list_processes() {
+  std::vector<SimulatedProcess*> processes;
+  processes.reserve(controllers_.size() + servers_.size() + clients_.size());
+  for (SimulatedProcess& process : controllers_) processes.push_back(&process);
+  for (SimulatedProcess& process : servers_) processes.push_back(&process);
+  for (SimulatedProcess& process : clients_) processes.push_back(&process);
+  return processes;
+}
+
+SimulatedServer& Deployment::add_server() {
+  const size_t index = servers_.size();
+  SimulatedServer& server = servers_.emplace_back(
+      world_, ServerOptions{.name = fmt::format("server-{}", index),
+                            .loop_count = options_.loop_count,
+                            .zone = fmt::format("zone-{}", index % options_.zone_count),
+                            .rack = fmt::format("rack-{}", index / options_.zone_count % 2),
+                            .controller_addresses = controller_addresses_,
+                            .credential = kClusterCredential,
+                            .capacity_bytes = options_.capacity_bytes,
+                            .cache_bytes = options_.cache_bytes});
+  server.start();
+  return server;
+}
+
+void Deployment::wipe_control_plane() {
+  get_observations().was_control_plane_wiped = true;
+  for (SimulatedController& controller : controllers_) {
+    controller.lose_power();
+    controller.get_host().get_disk().restore_snapshot({});
+    controller.set_restore_mode();
+  }
+  // Lets the appends in flight reach the old log.
+  world_.run_for(log_.get_conditions().max_late_delay);
+  log_.restore_state({});
+  *state_machine_ = {};
+  // The old one would ignore leaders with lower terms.
+  administrator_ = std::make_unique<SimulatedAdministrator>(
+      world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size())),
+      controller_addresses_, kClusterCredential);
+  for (SimulatedController& controller : controllers_) controller.start();
+}
+
+const ClusterState& Deployment::get_state() const {
+  return state_machine_->get_state();
+}
+
+void Deployment::add_state_observer(std::function<void()> observer) {
+  state_observers_.push_back(std::move(observer));
+}
+
+SimulatedServer& Deployment::get_server(DiskId disk) {
+  const Disk* record = get_state().disks.find(disk);
+  CHECK(record != nullptr);
+  return *std::ranges::find(servers_, record->server->name, &SimulatedServer::get_name);
+}
+
+SimulatedServer* Deployment::find_server(const SimulatedHost& host) {
+  const auto server = std::ranges::find_if(
+      servers_, [&](const SimulatedServer& other) { return &other.get_host() == &host; });
+  return server == servers_.end() ? nullptr : &*server;
+}
+
+SimulatedController* Deployment::find_leader() {
+  const auto leader =
+      std::ranges::find(controllers_, get_state().leader_name, &SimulatedController::get_name);
+  return leader != controllers_.end() && leader->is_leader() ? &*leader : nullptr;
+}
+
+void Deployment::mark_disks_damaged(const SimulatedServer& server) {
+  for (const auto& [id, disk] : get_state().disks) {
+    if (disk.server->name == server.get_name()) observations_.damaged_disks.insert(id);
+  }
+  // A registration may still be on its way to the log.
+  for (const auto& [loop, disk] : server.get_latest_disks())
+    observations_.damaged_disks.insert(disk);
+}
+
+bool Deployment::has_full_redundancy() const {
+  if (administrator_->has_pending_removal()) return false;
+  const ClusterState& state = get_state();
+  for (const DiskId id : observations_.damaged_disks) {
+    const Disk* disk = state.disks.find(id);
+    if (disk == nullptr || !disk->is_lost) return false;
+  }
+  return std::ranges::all_of(state.volumes, [&](const auto& entry) {
+    return !entry.second.has_started() || state.get_redundant_coverage(entry.second).is_complete();
+  });
+}
+
+void Deployment::print_log_record(std::string_view event, std::string_view fields) {
+  std::string_view host_name = "-";
+  for (SimulatedHost& host : world_.get_hosts()) {
+    if (&host.get_event_group() == world_.get_running_group()) host_name = host.get_name();
+  }
+  fmt::print("{:10.6f} {:<13} {} {}\n", to_seconds(world_.get_time()), host_name, event, fields);
+  // The next event may abort the process.
+  std::fflush(stdout);
+}
+
+void Deployment::apply_record(const std::string& record) {
+  ++observations_.counters["control.log_record"];
+  proto::LogRecord decoded;
+  CHECK(decoded.ParseFromString(record));
+  const Result<StateChanges> changes = state_machine_->apply_record(decoded);
+  if (!changes) fail_check(__FILE__, __LINE__, changes.error().message);
+  if (changes->volumes.empty() && changes->disks.empty() && !changes->are_settings_changed) return;
+  for (const auto& observer : state_observers_) observer();
+}
+
+}  // namespace buddy

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "control/state/cluster_state.h"
+#include "simulator/cluster/frame_monitor.h"
+#include "simulator/cluster/observations.h"
+#include "simulator/cluster/simulated_administrator.h"
+#include "simulator/cluster/simulated_client.h"
+#include "simulator/cluster/simulated_process.h"
+
+namespace buddy {
+
+class StateMachine;
+
+struct ClusterOptions {
+  // Server n is in zone n % zone_count, and each zone has two racks.
+  uint32_t server_count = 4;
+  uint32_t zone_count = 3;
+  uint32_t loop_count = 1;
+  uint32_t client_count = 2;
+  uint64_t seed = 1;
+
+  uint64_t capacity_bytes = 4 * kTiB;  // Of each loop.
+  uint64_t cache_bytes = 64 * kMiB;
+  Duration io_timeout = 8s;
+  uint64_t snapshot_interval_records = 5000;
+  proto::ClusterSettings settings;
+  // Prints every fault, log record and message on standard output.
+  bool is_verbose = false;
+};
+
+// The configuration and every copy's coverage, on one line.
+std::string describe_volume(const ClusterState& state, const Volume& volume);
+
+// The processes of one simulated cluster, and what an observer outside them can know.
+class Deployment {
+ public:
+  static constexpr uint32_t kControllerCount = 3;
+
+  // Starts every process, without running the world.
+  explicit Deployment(ClusterOptions options);
+  ~Deployment();
+
+  const ClusterOptions& get_options() const { return options_; }
+  SimulatedWorld& get_world() { return world_; }
+  SimulatedNetwork& get_network() { return world_.get_network(); }
+  SimulatedLog& get_log() { return log_; }
+  FrameMonitor& get_frame_monitor() { return frame_monitor_; }
+  Observations& get_observations() { return observations_; }
+
+  std::deque<SimulatedController>& get_controllers() { return controllers_; }
+  std::deque<SimulatedServer>& get_servers() { return servers_; }
+  std::deque<SimulatedClient>& get_clients() { return clients_; }
+  std::vector<SimulatedProcess*> list_processes();
+  SimulatedAdministrator& get_administrator() { return *administrator_; }
+  // Starts it.
+  SimulatedServer& add_server();
+  // Empties the control log and the controllers' disks, and restarts them in restore mode.
+  void wipe_control_plane();
+
+  // The result of the whole control log, which no controller may have learned yet.
+  const ClusterState& get_state() const;
+  // Runs after each record that changes a volume, a disk or the settings.
+  void add_state_observer(std::function<void()> observer);
+
+  // `disk` is in get_state(), possibly as lost.
+  SimulatedServer& get_server(DiskId disk);
+  // Null if `host` runs something else.
+  SimulatedServer* find_server(const SimulatedHost& host);
+  // The controller that leads the latest term, or null.
+  SimulatedController* find_leader();
+  // Exempts the server's recorded disks from the checks of content.
+  void mark_disks_damaged(const SimulatedServer& server);
+  // Whether any one server may lose its disks now without loss of data: every earlier loss has been
+  // recorded and repaired.
+  bool has_full_redundancy() const;
+
+ private:
+  void print_log_record(std::string_view event, std::string_view fields);
+  void apply_record(const std::string& record);
+
+  ClusterOptions options_;
+  SimulatedWorld world_;
+  SimulatedLog log_;
+  FrameMonitor frame_monitor_;
+  Observations observations_;
+  std::unique_ptr<StateMachine> state_machine_;
+  std::vector<std::function<void()>> state_observers_;
+  std::vector<std::string> controller_addresses_;
+  std::deque<SimulatedController> controllers_;
+  std::deque<SimulatedServer> servers_;
+  std::deque<SimulatedClient> clients_;
+  std::unique_ptr<SimulatedAdministrator> administrator_;
+};
+
+}  // namespace buddy

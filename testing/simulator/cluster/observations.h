@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+#include "checkers/volume_history.h"
+#include "common/log.h"
+#include "common/result.h"
+
+namespace buddy {
+
+// What a simulation has seen so far, shared by the clients and the checkers.
+struct Observations {
+  // Keeps the first violation.
+  void record_result(const Result<>& result) {
+    if (result || !verdict) return;
+    log_event(LogLevel::kError, "violation", "{}", result.error().message);
+    verdict = result;
+  }
+
+  Result<> verdict;
+  std::map<VolumeId, VolumeHistory> histories;
+  uint64_t write_count = 0;
+
+  // Disks that a fault emptied, rolled back, corrupted or declared lost. The checkers expect
+  // nothing of their content.
+  std::set<DiskId> damaged_disks;
+  // Errors that an injected fault justifies, besides the retryable ones.
+  std::set<ErrorCode> expected_errors;
+  // The volumes whose deletion has been requested, with their names.
+  std::map<VolumeId, std::string> deleted_volumes;
+  // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
+  bool was_control_plane_wiped = false;
+  // When the latest fault began. The stall bound counts from there.
+  Duration last_fault_time{};
+
+  // How often each fault, protocol step and check occurred. They show what a run has exercised.
+  std::map<std::string, uint64_t, std::less<>> counters;
+};
+
+}  // namespace buddy

@@ -1,0 +1,182 @@
+#include "simulator/cluster/simulated_client.h"
+
+#include <algorithm>
+
+#include "checkers/violation.h"
+#include "common/check.h"
+
+namespace buddy {
+namespace {
+
+using Kind = VolumeHistory::Kind;
+
+std::vector<bool> expand_block_status(const std::vector<BlockStatus>& runs) {
+  std::vector<bool> is_zero_by_sector;
+  for (const BlockStatus& run : runs) {
+    is_zero_by_sector.insert(is_zero_by_sector.end(), run.length_bytes / kSectorBytes, run.is_zero);
+  }
+  return is_zero_by_sector;
+}
+
+}  // namespace
+
+std::optional<Duration> SimulatedClient::Attachment::get_stall_start_time() const {
+  if (submission_times.empty()) return {};
+  const Duration oldest_time = std::max(submission_times.begin()->second, progress_time);
+  return std::min(oldest_time, first_timeout_submission_time.value_or(oldest_time));
+}
+
+const SimulatedClient::Attachment* SimulatedClient::find_usable_attachment(VolumeId volume) const {
+  const auto iterator = attachments_.find(volume);
+  if (!is_responsive() || iterator == attachments_.end()) return nullptr;
+  return iterator->second.handle && !iterator->second.is_detaching ? &iterator->second : nullptr;
+}
+
+void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bool is_forced,
+                                    Callback callback) {
+  CHECK(is_responsive() && !attachments_.contains(volume));
+  const uint64_t number = observations_.histories[volume].begin_attach();
+  attachments_[volume].number = number;
+  log_event(LogLevel::kInfo, "attach_begun", "client={} volume={} attachment={} is_forced={}",
+            get_name(), volume, number, is_forced);
+  client_->attach_volume(
+      name, is_forced,
+      [=, this, callback = std::move(callback)](Result<std::shared_ptr<AttachedVolume>> handle) {
+        log_event(LogLevel::kInfo, "attach_finished", "volume={} attachment={} error={}", volume,
+                  number, handle ? "" : handle.error().message);
+        const Result<> result = handle.map([](const auto&) {});
+        if (handle) {
+          ++observations_.counters["client.attach"];
+          observations_.histories[volume].finish_attach(number);
+          attachments_.at(volume).handle = std::move(*handle);
+        } else {
+          attachments_.erase(volume);
+          record_check(volume, check_error(volume, handle.error()));
+        }
+        if (callback) callback(result);
+      });
+}
+
+void SimulatedClient::detach_volume(VolumeId volume) {
+  Attachment& attachment = attachments_.at(volume);
+  attachment.is_detaching = true;
+  attachment.handle->detach([this, volume](const Result<>&) { drop_attachment(volume); });
+}
+
+void SimulatedClient::submit_request(VolumeId volume, Kind kind, uint64_t first_sector,
+                                     uint64_t sector_count, Callback callback) {
+  CHECK(find_usable_attachment(volume) != nullptr);
+  Attachment& attachment = attachments_.at(volume);
+  const VolumeHistory::Request request{
+      .kind = kind,
+      .attachment = attachment.number,
+      .first_sector = first_sector,
+      .sector_count = sector_count,
+      .write = WriteId{kind == Kind::kWrite ? ++observations_.write_count : 0}};
+  const uint64_t number = observations_.histories[volume].begin_request(request);
+  attachment.submission_times[number] = world_.get_time();
+  log_event(LogLevel::kDebug, "request_begun",
+            "client={} volume={} request={} kind={} first_sector={} sector_count={} write={}",
+            get_name(), volume, number, to_integer(kind), first_sector, sector_count,
+            request.write);
+  send_request(*attachment.handle, request, {volume, number, std::move(callback)});
+}
+
+void SimulatedClient::drop_attachment(VolumeId volume) {
+  const auto node = attachments_.extract(volume);
+  for (const auto& [number, submission_time] : node.mapped().submission_times) {
+    record_check(volume, observations_.histories[volume].fail_request(number));
+  }
+}
+
+void SimulatedClient::destroy_program() {
+  while (!attachments_.empty()) drop_attachment(attachments_.begin()->first);
+  client_.reset();
+}
+
+template <typename Value, typename RecordSuccess>
+AttachedVolume::Callback<Value> SimulatedClient::make_completion(PendingRequest pending,
+                                                                 RecordSuccess record_success) {
+  return [this, pending = std::move(pending), record_success](Result<Value> result) {
+    VolumeHistory& history = observations_.histories[pending.volume];
+    record_check(pending.volume, result ? record_success(history, pending.number, result)
+                                        : history.fail_request(pending.number));
+    finish_request(pending, result ? Result<>() : tl::unexpected(result.error()));
+  };
+}
+
+void SimulatedClient::send_request(AttachedVolume& handle, const VolumeHistory::Request& request,
+                                   PendingRequest pending) {
+  const uint64_t offset_bytes = request.first_sector * kSectorBytes;
+  const uint64_t length_bytes = request.sector_count * kSectorBytes;
+  const auto record_write = [](VolumeHistory& history, uint64_t number, const Result<>&) {
+    return history.finish_request(number);
+  };
+  const auto record_read = [](VolumeHistory& history, uint64_t number, const Result<Buffer>& data) {
+    return history.finish_request(number, *data);
+  };
+  const auto record_status = [](VolumeHistory& history, uint64_t number, const auto& runs) {
+    return history.finish_block_status(number, expand_block_status(*runs));
+  };
+  switch (request.kind) {
+    case Kind::kRead:
+      return handle.read(offset_bytes, length_bytes,
+                         make_completion<Buffer>(std::move(pending), record_read));
+    case Kind::kWrite:
+      return handle.write(
+          offset_bytes, generate_sectors(request.write, request.first_sector, request.sector_count),
+          make_completion<void>(std::move(pending), record_write));
+    case Kind::kZero:
+      return handle.write_zeroes(offset_bytes, length_bytes,
+                                 make_completion<void>(std::move(pending), record_write));
+    case Kind::kBlockStatus:
+      return handle.get_block_status(
+          offset_bytes, length_bytes,
+          make_completion<std::vector<BlockStatus>>(std::move(pending), record_status));
+  }
+}
+
+void SimulatedClient::finish_request(const PendingRequest& pending, const Result<>& result) {
+  // Dropping the attachment may destroy the callback that owns `pending`.
+  const auto [volume, number, callback] = pending;
+  log_event(LogLevel::kDebug, "request_finished", "volume={} request={} error={}", volume, number,
+            result ? "" : result.error().message);
+  ++observations_.counters[result ? "client.success" : "client.error"];
+  Attachment& attachment = attachments_.at(volume);
+  if (result && number == attachment.submission_times.begin()->first)
+    attachment.progress_time = world_.get_time();
+  const Duration submission_time =
+      std::max(attachment.submission_times.extract(number).mapped(), attachment.progress_time);
+  if (result || !is_retryable(result.error().code)) {
+    attachment.first_timeout_submission_time.reset();
+  } else if (!attachment.first_timeout_submission_time) {
+    attachment.first_timeout_submission_time = submission_time;
+  }
+  if (!result) {
+    record_check(volume, check_error(volume, result.error()));
+    const ErrorCode code = result.error().code;
+    const bool is_closed = code == ErrorCode::kFenced || code == ErrorCode::kNotFound;
+    // The library must fail the other requests too. Dropping the handle would cancel their
+    // callbacks.
+    if (is_closed && attachment.submission_times.empty()) drop_attachment(volume);
+  }
+  if (callback) callback(result);
+}
+
+void SimulatedClient::record_check(VolumeId volume, const Result<>& result) {
+  if (result) return;
+  observations_.record_result(make_violation("{} (volume {})", result.error().message, volume));
+}
+
+Result<> SimulatedClient::check_error(VolumeId volume, const Error& error) const {
+  const bool is_contention =
+      error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
+  if (is_retryable(error.code) || observations_.expected_errors.contains(error.code) ||
+      observations_.deleted_volumes.contains(volume) ||
+      (is_contention && observations_.histories[volume].has_competing_attaches())) {
+    return {};
+  }
+  return make_violation("client error: no fault justifies \"{}\"", error.message);
+}
+
+}  // namespace buddy

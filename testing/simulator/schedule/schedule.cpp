@@ -1,0 +1,169 @@
+#include "simulator/schedule/schedule.h"
+
+#include "checkers/violation.h"
+#include "control/placement/placement.h"
+#include "simulator/schedule/fault_injector.h"
+#include "simulator/schedule/workload.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kConvergenceBudget = kMiB;
+constexpr Duration kRemovalTimeout = 30s;
+
+template <typename Value>
+Value select_value(Random& random, std::initializer_list<Value> values) {
+  return random.select_element(values);
+}
+
+// The waits and budgets are scaled down with the volumes. The protocol's timeouts are not.
+proto::ClusterSettings generate_settings(Random& random) {
+  proto::ClusterSettings settings;
+  const auto budget = select_value(random, {64 * kKiB, 256 * kKiB, kMiB, 100 * kMiB});
+  settings.set_server_bytes_per_second(budget);
+  settings.set_rack_bytes_per_second(budget * random.generate_between(1, 3));
+  settings.set_zone_bytes_per_second(budget * random.generate_between(1, 4));
+  const auto wait_seconds = select_value(random, {1U, 4U, 10U, 900U});
+  settings.set_server_wait_seconds(wait_seconds);
+  settings.set_outage_wait_seconds(wait_seconds * 2);
+  settings.set_maintenance_wait_seconds(wait_seconds * 3);
+  settings.set_hold_down_seconds(select_value(random, {0U, 1U, 5U}));
+  settings.set_max_hold_down_seconds(settings.hold_down_seconds() * 2);
+  settings.set_partner_count(select_value(random, {2U, 16U}));
+  settings.set_is_rebalance_enabled(random.generate_bool(0.5));
+  settings.set_is_latency_feedback_enabled(random.generate_bool(0.8));
+  return settings;
+}
+
+ClusterOptions generate_options(uint64_t seed) {
+  Random random(~seed);
+  return {.server_count = select_value(random, {3U, 4U, 4U, 5U, 6U}),
+          .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
+          .loop_count = select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
+          .client_count = 2,
+          .seed = seed,
+          // A small store has small segments, and so checkpoints and cleans often.
+          .capacity_bytes = select_value(random, {32 * kMiB, 32 * kMiB, 128 * kMiB, 4 * kTiB}),
+          .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
+          .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
+          .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
+          .settings = generate_settings(random)};
+}
+
+void randomize_environment(SimulatedCluster& cluster) {
+  Random& random = cluster.get_world().get_random();
+  SimulatedNetwork& network = cluster.get_network();
+  network.set_conditions({.maximum_delay = select_value<Duration>(random, {200us, 2ms, 15ms}),
+                          .split_probability = select_value(random, {0.0, 0.05, 0.3})});
+  network.set_max_retransmission_timeout(select_value<Duration>(random, {200ms, 2s, 10s}));
+  const bool has_drift = random.generate_bool(0.5);
+  for (SimulatedHost& host : cluster.get_world().get_hosts()) {
+    host.get_disk().set_conditions(
+        {.maximum_latency = select_value<Duration>(random, {300us, 300us, 10ms})});
+    if (has_drift) host.set_clock_drift(select_value(random, {-40'000, 0, 40'000}));
+  }
+}
+
+Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
+  Random& random = cluster.get_world().get_random();
+  for (int count = select_value(random, {1, 1, 2, 4}); count > 0; --count) {
+    // An odd size leaves a partial last block.
+    const VolumeId volume = cluster.create_volume(
+        select_value(random, {kMiB, cluster.get_options().capacity_bytes / 16 + 1536}));
+    RETURN_IF_ERROR(Result<>(cluster.get_verdict()));
+    if (random.generate_bool(0.7)) RETURN_IF_ERROR(workload.prefill_volume(volume));
+  }
+  return {};
+}
+
+// A removal is refused until the servers with the other copies have returned.
+Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& server,
+                         proto::ServerMode mode) {
+  const Duration deadline = cluster.get_world().get_time() + kRemovalTimeout;
+  while (true) {
+    const auto reply = cluster.execute_request(make_mode_request(server.get_name(), mode));
+    if (reply) return {};
+    if (!cluster.get_verdict() || cluster.get_world().get_time() > deadline)
+      return tl::unexpected(reply.error());
+    cluster.run_for(1s);
+  }
+}
+
+// Invariant 6 needs capacity, but the controller admits volumes until no further copy fits. If one
+// disk could not hold every volume, this adds servers that together can.
+void add_missing_capacity(SimulatedCluster& cluster) {
+  const ClusterState& state = cluster.get_state();
+  uint64_t total_bytes = 0;
+  for (const auto& [id, volume] : state.volumes) total_bytes += volume.size_bytes;
+  const uint64_t disk_bytes = compute_reservable_bytes(
+      state.settings, {.capacity_bytes = state.disks_by_index.front()->capacity_bytes}, {});
+  if (total_bytes <= disk_bytes) return;
+  for (uint64_t count = divide_rounding_up(total_bytes, disk_bytes); count > 0; --count) {
+    ++cluster.get_observations().counters["convergence.added_server"];
+    cluster.add_server();
+  }
+}
+
+Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
+  Random& random = cluster.get_world().get_random();
+  cluster.set_sample_probabilities(/*for_acknowledgements=*/0.01, /*for_records=*/0.2);
+  randomize_environment(cluster);
+  Workload workload(cluster);
+  RETURN_IF_ERROR(create_volumes(cluster, workload));
+
+  FaultInjector injector(cluster, workload);
+  workload.start();
+  injector.start();
+  if (holds_faults) {
+    for (int round = 0; round < 3; ++round) {
+      cluster.run_for(random.generate_between(1s, 10s));
+      injector.hold_faults(StallChecker::kStallBound + 500ms);
+    }
+  } else {
+    cluster.run_for(random.generate_between(5s, 30s));
+  }
+  cluster.check_all_copies();
+
+  injector.stop();
+  RETURN_IF_ERROR(restore_service(cluster));
+  // The load continues for longer than the stall bound.
+  cluster.run_for(StallChecker::kStallBound + 1s);
+  workload.stop();
+  return cluster.verify_convergence();
+}
+
+}  // namespace
+
+Result<> restore_service(SimulatedCluster& cluster) {
+  for (SimulatedProcess* process : cluster.list_processes()) process->start();
+  if (!cluster.run_until([&] { return cluster.get_administrator().is_idle(); })) {
+    return make_violation("convergence: an administrative request is never answered");
+  }
+  if (cluster.get_state().settings.server_bytes_per_second() == 0) {
+    RETURN_IF_ERROR(cluster.execute_request(make_budget_request(kConvergenceBudget)));
+  }
+  add_missing_capacity(cluster);
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    const auto record = cluster.get_state().servers.find(server.get_name());
+    const auto mode = server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE;
+    if (record == cluster.get_state().servers.end() || record->second.mode == mode) continue;
+    RETURN_IF_ERROR(set_server_mode(cluster, server, mode));
+  }
+  return {};
+}
+
+ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_options) {
+  ClusterOptions options = generate_options(seed);
+  options.is_verbose = schedule_options.is_verbose;
+  SimulatedCluster cluster(std::move(options));
+  Observations& observations = cluster.get_observations();
+  observations.record_result(run_phases(cluster, schedule_options.holds_faults));
+
+  const SimulatedWorld& world = cluster.get_world();
+  observations.counters["world.event"] = world.get_event_count();
+  observations.counters["world.second"] = world.get_time() / 1s;
+  return {observations.verdict, world.get_trace_hash(), cluster.get_longest_stall(),
+          observations.counters};
+}
+
+}  // namespace buddy
