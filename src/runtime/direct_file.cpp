@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "common/log.h"
 #include "runtime/file_descriptor.h"
@@ -14,10 +16,36 @@
 namespace buddy {
 namespace {
 
+// Reads check the file's path this often. Writes and syncs always do.
+constexpr Duration kPathCheckInterval = 500ms;
+
 struct FileState {
+  // Fails from the moment at which `path` no longer names this file with its content.
+  const Result<>& check_path(bool is_read) {
+    const auto now = std::chrono::steady_clock::now();
+    if (!path_result || (is_read && now < path_check_time + kPathCheckInterval)) return path_result;
+    path_check_time = now;
+    struct stat current {};
+    const char* change = nullptr;
+    if (stat(path.c_str(), &current) != 0) {
+      if (errno == ENOENT || errno == ENOTDIR) change = "removed";
+    } else if (current.st_ino != status.st_ino || current.st_dev != status.st_dev) {
+      change = "replaced";
+    } else if (std::exchange(status.st_size, current.st_size) > current.st_size) {
+      change = "truncated";
+    }
+    if (change != nullptr) {
+      path_result = make_error(ErrorCode::kIoError, "{} was {} while it was open", path, change);
+    }
+    return path_result;
+  }
+
   Ring& ring;
   std::string path;
   FileDescriptor descriptor;  // Closed when the File is destroyed.
+  struct stat status {};
+  Result<> path_result;
+  std::chrono::steady_clock::time_point path_check_time;
 };
 
 enum class Action { kRead, kWrite, kSync, kAllocate, kDeallocate };
@@ -70,15 +98,17 @@ class Request : public std::enable_shared_from_this<Request> {
     if (result < 0) return fail(-result);
     remaining_.consume(result);
     parameters_.offset_bytes += result;
-    if (remaining_.empty()) return parameters_.callback({});
+    if (remaining_.empty()) return finish();
     if (result > 0 && result % kBlockBytes == 0) return start();
     if (parameters_.action != Action::kRead) return fail(EIO);
     // The rest lies past the end of the file.
     for (const iovec& vector : remaining_.get_front()) {
       std::memset(vector.iov_base, 0, vector.iov_len);
     }
-    parameters_.callback({});
+    finish();
   }
+
+  void finish() { parameters_.callback(file_->check_path(parameters_.action == Action::kRead)); }
 
   void fail(int error_number) {
     static constexpr std::array kActionNames = {"read", "write", "sync", "allocate", "deallocate"};
@@ -167,7 +197,9 @@ Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& pa
     return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path, describe_errno(errno));
   }
   RETURN_IF_ERROR(sync_parent_directory(path));
-  return std::make_unique<DirectFile>(FileState{ring, path, std::move(file)});
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return make_file_error("examine", path);
+  return std::make_unique<DirectFile>(FileState{ring, path, std::move(file), status});
 }
 
 }  // namespace buddy

@@ -277,6 +277,32 @@ TEST_F(EventLoopTest, FileIsLockedUntilDestroyedAndThenCallsNothing) {
   EXPECT_TRUE(await_file([&](auto done) { file->sync(done); }));
 }
 
+TEST_F(EventLoopTest, FileFailsWritesOnceItsPathChanges) {
+  const std::string path = get_path("store");
+  const std::map<std::string, std::function<void()>> changes = {
+      {"removed", [&] { std::filesystem::remove(path); }},
+      {"truncated", [&] { std::filesystem::resize_file(path, 0); }},
+      {"replaced", [&] {
+         ASSERT_TRUE(loop_->open_file(get_path("other")));
+         std::filesystem::rename(get_path("other"), path);
+       }}};
+  for (const auto& [name, change_path] : changes) {
+    const auto file = loop_->open_file(path).value();
+    const auto write_block = [&](uint64_t offset_bytes) {
+      return await_file([&](auto done) {
+        file->write(offset_bytes, {make_pattern(kBlockBytes, 1)}, true, done);
+      });
+    };
+    ASSERT_TRUE(write_block(kMiB));
+    change_path();
+    for (const uint64_t offset_bytes : {uint64_t{0}, kMiB}) {
+      const Result<> result = write_block(offset_bytes);
+      ASSERT_FALSE(result) << name;
+      EXPECT_THAT(result.error().message, HasSubstr(name));
+    }
+  }
+}
+
 TEST(SocketAddressTest, ParsesHostAndPort) {
   EXPECT_EQ(parse_host_and_port("[::1]:80").value().host, "::1");
   EXPECT_EQ(parse_host_and_port("example.org:65535").value().port, 65535);

@@ -102,6 +102,8 @@ Result<> apply_manifest(Engine& engine, const Manifest& manifest) {
     blocks = blocks.subspan(block_count);
   }
   engine.copies.reset_counts();
+  // Restoring a release has reset the copy's delta.
+  for (auto& [volume, copy] : engine.copies.get_copies()) copy.active = {};
   install_roots(engine, manifest.roots);
   engine.index_writer.get_dropped_subtrees() = manifest.dropped_subtrees;
   engine.table_pages = manifest.table_pages;
@@ -134,6 +136,7 @@ Task<> write_checkpoint(Engine& engine) {
     co_await move_victim_tails(engine);
   }
 
+  engine.copies.erase_old_releases();
   Manifest manifest;
   engine.copies.freeze_state(manifest);
   const LogCursor log_start = engine.log.close_batch();

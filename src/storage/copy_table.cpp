@@ -5,10 +5,19 @@ namespace {
 
 using enum OperationCode;
 
+// The release floor also refuses the prepares and fills of other volumes that are numbered below
+// it. Keeping this many releases apart makes it older than any that are still in flight.
+constexpr size_t kKeptReleaseCount = 256;
+
 void clear_tail(Copy& copy) {
   copy.state.tail.clear();
   copy.state.tail_bytes = 0;
   copy.tail_blocks.clear();
+}
+
+void add_snapshot(CopyState& state, Sequence sequence) {
+  const auto next = std::ranges::lower_bound(state.snapshots, sequence);
+  if (next == state.snapshots.end() || *next != sequence) state.snapshots.insert(next, sequence);
 }
 
 void describe_text(OperationCode code, VolumeId volume, std::string_view text,
@@ -44,6 +53,8 @@ Change describe_entry(VolumeId volume, LogEntry entry) {
     return make_change(kAppendAttach, volume, entry.sequence, entry.attachment.generation,
                        to_integer(entry.attachment.client));
   }
+  if (entry.kind == EntryKind::kSnapshot)
+    return make_change(kAppendSnapshot, volume, entry.sequence);
   const bool is_write = entry.kind == EntryKind::kWrite;
   Change change = make_change(is_write ? kAppendWrite : kAppendZero, volume, entry.sequence,
                               entry.first_block, entry.block_count);
@@ -64,7 +75,19 @@ void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
                    const std::deque<LogEntry>& tail, std::vector<Change>& changes) {
   changes.push_back(make_change(kResetTail, volume, watermark, attachment.generation,
                                 to_integer(attachment.client)));
-  for (const LogEntry& entry : tail) changes.push_back(describe_entry(volume, entry));
+  for (const LogEntry& entry : tail) {
+    changes.push_back(describe_entry(volume, entry));
+    for (const uint64_t block : entry.damaged_blocks) {
+      changes.push_back(make_change(kDamageTailBlock, volume, block));
+    }
+  }
+}
+
+void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots,
+                        std::vector<Change>& changes) {
+  changes.push_back(make_change(kClearSnapshots, volume));
+  for (const Sequence sequence : snapshots)
+    changes.push_back(make_change(kAddSnapshot, volume, sequence));
 }
 
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
@@ -95,6 +118,25 @@ const Copy* CopyTable::find_copy(VolumeId volume) const {
   return const_cast<CopyTable*>(this)->find_copy(volume);
 }
 
+const CopyState* CopyTable::find_state(VolumeId volume) const {
+  if (const Copy* copy = find_copy(volume)) return &copy->state;
+  return release_floor_.promise == Epoch{} ? nullptr : &release_floor_;
+}
+
+void CopyTable::erase_old_releases() {
+  std::vector<std::pair<Epoch, VolumeId>> releases;
+  for (const auto& [volume, copy] : copies_) {
+    if (!copy.state.exists && copy.active.empty())
+      releases.emplace_back(copy.state.promise, volume);
+  }
+  std::ranges::sort(releases);
+  releases.resize(subtract_saturating(releases.size(), kKeptReleaseCount));
+  for (const auto& [number, volume] : releases) {
+    release_floor_.promise = std::max(release_floor_.promise, number);
+    copies_.erase(volume);
+  }
+}
+
 bool CopyTable::apply_operation(const Operation& operation, std::span<const BlockPointer> blocks,
                                 Buffer data) {
   switch (operation.code) {
@@ -106,8 +148,13 @@ bool CopyTable::apply_operation(const Operation& operation, std::span<const Bloc
     case kAppendOwnerRecord:
       owner_record_ += get_text(operation);
       return true;
+    case kRaiseReleaseFloor:
+      release_floor_.promise = std::max(release_floor_.promise, Epoch{operation.arguments[0]});
+      return true;
     default:
-      Copy& copy = copies_[operation.volume];
+      const auto [found, is_new] = copies_.try_emplace(operation.volume);
+      Copy& copy = found->second;
+      if (is_new) copy.state.promise = release_floor_.promise;
       copy.state.exists = true;
       const bool is_applied = apply_to_copy(copy, operation, blocks, std::move(data));
       copy.update_stored_bytes();
@@ -161,6 +208,14 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kRelease:
       release_copy(copy, Epoch{first});
       return true;
+    case kDamageTailBlock:
+      return damage_tail_block(copy, first);
+    case kClearSnapshots:
+      state.snapshots.clear();
+      return true;
+    case kAddSnapshot:
+      add_snapshot(state, first);
+      return true;
     default:
       return append_entry(copy, operation, blocks, std::move(data));
   }
@@ -177,6 +232,10 @@ bool CopyTable::append_entry(Copy& copy, const Operation& operation,
     entry.attachment = {second, ClientId{third}};
     return true;
   }
+  if (operation.code == kAppendSnapshot) {
+    entry.kind = EntryKind::kSnapshot;
+    return true;
+  }
   entry.kind = operation.code == kAppendWrite ? EntryKind::kWrite : EntryKind::kZero;
   entry.first_block = second;
   entry.block_count = third;
@@ -186,12 +245,24 @@ bool CopyTable::append_entry(Copy& copy, const Operation& operation,
   return true;
 }
 
+bool CopyTable::damage_tail_block(Copy& copy, uint64_t block) {
+  if (copy.state.tail.empty()) return false;
+  LogEntry& entry = copy.state.tail.back();
+  if (entry.kind != EntryKind::kWrite || block - entry.first_block >= entry.block_count)
+    return false;
+  entry.damaged_blocks.push_back(block);
+  *(copy.tail_blocks.end() - (entry.first_block + entry.block_count - block)) = {kDamagedLocation};
+  return true;
+}
+
 void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
   CopyState& state = copy.state;
   for (; state.watermark < watermark && !state.tail.empty(); ++state.watermark) {
     const LogEntry& entry = state.tail.front();
     if (entry.kind == EntryKind::kAttach) {
       state.attachment = entry.attachment;
+    } else if (entry.kind == EntryKind::kSnapshot) {
+      add_snapshot(state, entry.sequence);
     } else if (entry.kind == EntryKind::kZero) {
       put_zeros(copy, entry.first_block, entry.block_count, entry.sequence);
     } else {
@@ -229,6 +300,7 @@ void CopyTable::release_copy(Copy& copy, Epoch number) {
 void CopyTable::freeze_state(Manifest& manifest) {
   std::vector<Change> changes;
   describe_owner_record(owner_record_, changes);
+  changes.push_back(make_change(kRaiseReleaseFloor, {}, to_integer(release_floor_.promise)));
   for (auto& [volume, copy] : copies_) {
     copy.frozen = std::exchange(copy.active, {});
     const CopyState& state = copy.state;
@@ -237,6 +309,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
                                   to_integer(state.proposed_candidate)));
     if (!state.exists) continue;
     describe_copy_record(volume, state.record, changes);
+    if (!state.snapshots.empty()) describe_snapshots(volume, state.snapshots, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);
     describe_tail(volume, state.watermark, state.attachment, state.tail, changes);
     manifest.tail_blocks.insert(manifest.tail_blocks.end(), copy.tail_blocks.begin(),

@@ -35,6 +35,8 @@ void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
                    const std::deque<LogEntry>& tail, std::vector<Change>& changes);
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
                    std::vector<Change>& changes);
+void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots,
+                        std::vector<Change>& changes);
 void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes);
 void describe_owner_record(std::string_view record, std::vector<Change>& changes);
 
@@ -52,6 +54,12 @@ class CopyTable {
   // Makes the active deltas the frozen ones, and describes all other state in `manifest`.
   void freeze_state(Manifest& manifest);
 
+  // Erases all but the latest released copies, and raises the release floor to their numbers. No
+  // checkpoint may be visiting the copies.
+  void erase_old_releases();
+
+  // See Store::find_copy.
+  const CopyState* find_state(VolumeId volume) const;
   Copy* find_copy(VolumeId volume);
   const Copy* find_copy(VolumeId volume) const;
   std::map<VolumeId, Copy>& get_copies() { return copies_; }
@@ -66,6 +74,7 @@ class CopyTable {
  private:
   bool append_entry(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,
                     Buffer data);
+  static bool damage_tail_block(Copy& copy, uint64_t block);
   void put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count, Sequence version);
   void put_block(Copy& copy, uint64_t block, BlockEntry entry);
   void release_copy(Copy& copy, Epoch number);
@@ -73,6 +82,8 @@ class CopyTable {
                      Buffer data);
 
   std::map<VolumeId, Copy> copies_;
+  // Stands for the erased copies.
+  CopyState release_floor_;
   std::string owner_record_;
   uint64_t change_count_ = 0;
   uint64_t deleted_blocks_ = 0;

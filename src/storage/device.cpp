@@ -1,9 +1,12 @@
 #include "storage/device.h"
 
+#include "common/log.h"
+
 namespace buddy::storage {
 namespace {
 
 constexpr size_t kMaxBackgroundReads = 32;
+constexpr int kUnreadableBlockByte = 0xdb;
 constexpr uint64_t kCallsPerYield = 64;
 constexpr Duration kSpaceRetryInterval = 1s;
 
@@ -38,7 +41,8 @@ File::Callback Device::track_operation(Completion& completion) {
   return [this, &completion](const Result<>& result) {
     start_times_.erase(completion.start_time);
     completion.lacks_space = !result && result.error().code == ErrorCode::kNoSpace;
-    if (!result && !(completion.lacks_space && completion.may_lack_space)) {
+    if (!result) completion.result = result;
+    if (!result && !completion.may_fail && !(completion.lacks_space && completion.may_lack_space)) {
       fail(result.error().code,
            fmt::format("{} at offset_bytes={} failed: {}", completion.operation_name,
                        completion.location * kBlockBytes, result.error().message));
@@ -47,20 +51,67 @@ File::Callback Device::track_operation(Completion& completion) {
   };
 }
 
-Task<> Device::read(Location location, Buffer destination, IoPriority priority) {
+void Device::start_read(Completion& completion, Buffer destination) {
+  counters_.read_bytes += destination.size();
+  completion.may_fail = true;
+  file_->read(completion.location * kBlockBytes, std::move(destination),
+              track_operation(completion));
+}
+
+Task<std::vector<Location>> Device::read(Location location, Buffer destination,
+                                         IoPriority priority) {
   const bool is_background = priority == IoPriority::kBackground;
   if (is_background) {
     while (background_read_count_ >= kMaxBackgroundReads) co_await background_read_finished_.wait();
     ++background_read_count_;
   }
-  counters_.read_bytes += destination.size();
-  Completion completion{.operation_name = "read", .location = location};
-  file_->read(location * kBlockBytes, std::move(destination), track_operation(completion));
+  Completion completion{.location = location};
+  start_read(completion, destination);
   co_await completion;
+  std::vector<Location> unreadable;
+  if (!completion.result) unreadable = co_await read_blocks_singly(location, destination);
   if (is_background) {
     --background_read_count_;
     background_read_finished_.notify_one();
   }
+  co_return unreadable;
+}
+
+Task<Result<>> Device::try_read(Location location, Buffer destination) {
+  Completion completion{.location = location};
+  start_read(completion, std::move(destination));
+  co_await completion;
+  co_return completion.result;
+}
+
+// A block counts as unreadable only if it fails before and after a successful read of a superblock,
+// so that a fault of the whole device is not recorded as lost data.
+Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer destination) {
+  std::vector<Location> unreadable;
+  for (uint64_t index = 0; index < destination.size() / kBlockBytes; ++index) {
+    const Buffer block = get_block(destination, index);
+    Result<> result = co_await try_read(location + index, block);
+    if (result) continue;
+    co_await check_superblocks_readable();
+    result = co_await try_read(location + index, block);
+    if (result) continue;
+    log_event(LogLevel::kWarning, "store_block_unreadable", "offset_bytes={} error=\"{}\"",
+              (location + index) * kBlockBytes, result.error().message);
+    ++counters_.unreadable_block_count;
+    std::memset(block.data(), kUnreadableBlockByte, kBlockBytes);
+    unreadable.push_back(location + index);
+  }
+  co_return unreadable;
+}
+
+Task<> Device::check_superblocks_readable() {
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  Result<> result;
+  for (const Location location : kSuperblockLocations) {
+    result = co_await try_read(location, block);
+    if (result) co_return;
+  }
+  co_await fail(ErrorCode::kIoError, "no superblock is readable: " + result.error().message);
 }
 
 Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_durable) {
@@ -130,7 +181,7 @@ Duration Device::get_oldest_io_age() const {
 
 Task<> read_locations(Device& device, std::span<const Location> locations, Buffer destination,
                       IoPriority priority) {
-  std::vector<Task<>> reads;
+  std::vector<Task<std::vector<Location>>> reads;
   for (size_t first = 0, end = 1; first < locations.size(); first = end++) {
     if (locations[first] == 0) continue;
     while (end < locations.size() && locations[end] == locations[end - 1] + 1) ++end;
@@ -138,7 +189,7 @@ Task<> read_locations(Device& device, std::span<const Location> locations, Buffe
                                 destination.slice(first * kBlockBytes, (end - first) * kBlockBytes),
                                 priority));
   }
-  for (Task<>& read : reads) co_await read;
+  for (auto& read : reads) co_await read;
 }
 
 }  // namespace buddy::storage

@@ -10,20 +10,25 @@ namespace buddy::storage {
 
 enum class IoPriority { kForeground, kBackground };
 
-// The store's file, in blocks and with awaitable operations. After the first failure no operation
-// finishes any more, so tasks need no error paths: they stay suspended until they are destroyed.
+// The store's file, in blocks and with awaitable operations. Any error fails the device, except a
+// full file system and unreadable blocks. After a failure no operation finishes any more, so tasks
+// need no error paths: they stay suspended until they are destroyed.
 class Device {
  public:
   struct Counters {
     uint64_t read_bytes = 0;
     uint64_t written_bytes = 0;
     uint64_t flush_count = 0;
+    uint64_t unreadable_block_count = 0;
   };
 
   Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(Error)> on_failed);
 
-  // Only a few background reads run at a time.
-  Task<> read(Location location, Buffer destination, IoPriority priority = IoPriority::kForeground);
+  // Returns the locations that are unreadable. Their part of `destination` gets a non-zero pattern,
+  // so a caller that verifies checksums may ignore the result. If the superblocks are unreadable
+  // too, the device fails instead. Only a few background reads run at a time.
+  Task<std::vector<Location>> read(Location location, Buffer destination,
+                                   IoPriority priority = IoPriority::kForeground);
   // Copies the buffers if any is unaligned.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
   Task<> sync();
@@ -55,12 +60,18 @@ class Device {
     const char* operation_name = nullptr;
     Location location = 0;
     bool may_lack_space = false;
+    bool may_fail = false;
     bool lacks_space = false;
+    Result<> result;
     std::list<MonotonicTime>::iterator start_time;
     std::coroutine_handle<> task;
   };
 
   File::Callback track_operation(Completion& completion);
+  void start_read(Completion& completion, Buffer destination);
+  Task<Result<>> try_read(Location location, Buffer destination);
+  Task<std::vector<Location>> read_blocks_singly(Location location, Buffer destination);
+  Task<> check_superblocks_readable();
 
   Runtime& runtime_;
   std::unique_ptr<File> file_;

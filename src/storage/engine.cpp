@@ -58,6 +58,23 @@ Task<> Engine::write_superblocks() {
   }
 }
 
+Task<> Engine::verify_superblock() {
+  // The latest generation may not have been written yet.
+  const uint64_t min_generation = superblock.generation - 1;
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  for (const Location location : kSuperblockLocations) {
+    co_await device.read(location, block);
+    const Result<Superblock> stored = decode_superblock(block.span());
+    if (stored && stored->log_secret == superblock.log_secret &&
+        stored->generation >= min_generation)
+      co_return;
+  }
+  co_await device.fail(
+      ErrorCode::kIoError,
+      fmt::format("the file was overwritten: it has no superblock of generation {}",
+                  superblock.generation));
+}
+
 void Engine::update_pool_limits() {
   const uint64_t live_blocks = table.get_live_blocks();
   pool.set_limits(geometry.get_pool_blocks(live_blocks),

@@ -26,6 +26,8 @@ struct Engine {
 
   // Increases the generation, and writes the copies one after the other.
   Task<> write_superblocks();
+  // Fails the device unless it has a current superblock, which a file that was overwritten lacks.
+  Task<> verify_superblock();
   void update_pool_limits();
 
   Superblock superblock;

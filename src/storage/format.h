@@ -15,8 +15,8 @@ namespace buddy::storage {
 // Covers every structure in this file, including the index pages, which have no header.
 // A new operation code needs a new version too: a program that does not know the code takes it for
 // damage, whereas it refuses an unknown version in the superblock, which every opening rewrites.
-inline constexpr uint32_t kFormatVersion = 2;
-// Version 1 differs only in lacking kSetCopyRecord and kAppendCopyRecord.
+inline constexpr uint32_t kFormatVersion = 3;
+// Earlier versions lack some operations.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
 // A block's index in the file. Segment 0 holds only the superblocks.
@@ -24,6 +24,8 @@ using Location = uint64_t;
 using SegmentIndex = uint32_t;
 
 inline constexpr Location kMaxLocation = (Location{1} << 40) - 1;
+// In place of a data block's location: its content is lost.
+inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
 inline constexpr uint32_t kMinSegmentBlocks = 16;
 inline constexpr uint32_t kMaxSegmentBlocks = 256;
@@ -71,8 +73,6 @@ class BlockEntry {
   }
 
  private:
-  static constexpr Location kDamagedLocation = 1;
-
   uint64_t version_and_location_ = 0;
   uint32_t location_low_ = 0;
   uint32_t checksum_ = 0;
@@ -133,6 +133,11 @@ enum class OperationCode : uint16_t {
   kAppendOwnerRecord,  // text_bytes bytes of text
   kSetCopyRecord,      // text_bytes bytes of text
   kAppendCopyRecord,   // text_bytes bytes of text
+  kDamageTailBlock,    // block of the tail's last entry
+  kRaiseReleaseFloor,  // number
+  kClearSnapshots,
+  kAddSnapshot,     // sequence
+  kAppendSnapshot,  // sequence
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

@@ -1,4 +1,4 @@
-// The golden bytes are format version 2. Changing one needs a new version and an upgrade path.
+// The golden bytes are format version 3. Changing one needs a new version and an upgrade path.
 
 #include "storage/format.h"
 
@@ -35,7 +35,7 @@ std::string format_hex(ByteSpan bytes) {
 TEST(FormatTest, SuperblockHasGoldenBytes) {
   const Buffer block = encode_superblock(kSuperblock);
   EXPECT_EQ(format_hex(block.span()),
-            "808b5e39bf190e33 4244534202000000 5800000000000000 5cd1000000000000 8877665544332211 "
+            "734ec4f42c436edb 4244534203000000 5800000000000000 5cd1000000000000 8877665544332211 "
             "0001000000000000 0500000000000000 0400000000000000 1e00000000000000 0201000000000000 "
             "1400000000000000 6300000000000000 0003000000000000 cdab");
   EXPECT_EQ(format_hex(encode_struct(decode_superblock(block.span()).value())),
@@ -44,7 +44,7 @@ TEST(FormatTest, SuperblockHasGoldenBytes) {
 
 TEST(FormatTest, BatchHeaderHasGoldenBytes) {
   EXPECT_EQ(format_hex(encode_batch_header(kBatchHeader, kLogSecret).span()),
-            "d35c19cf9244fc97 42444c4702000000 5c00000000000000 0400000000000000 1e00000000000000 "
+            "f9d1d99ac1650188 42444c4703000000 5c00000000000000 0400000000000000 1e00000000000000 "
             "1d00000000000000 0501000000000000 0100000000000000 0100020000000000 0700000000000000 "
             "0900000000000000 0001000000000000 0100000000000000 0100000000000000 eeffc0");
 }
@@ -52,7 +52,7 @@ TEST(FormatTest, BatchHeaderHasGoldenBytes) {
 TEST(FormatTest, ManifestHasGoldenBytes) {
   const std::vector<std::byte> bytes = encode_manifest(kManifest);
   EXPECT_EQ(format_hex(bytes),
-            "119e6ef678dadcea 42444d4602000000 c800000000000000 0100000000000000 0203000000000000 "
+            "5d5b84dba7be82bf 42444d4603000000 c800000000000000 0100000000000000 0203000000000000 "
             "0100000000000000 0100000000000000 0700000000000000 0403000000000000 0200000000000000 "
             "0800000000000000 0300000000000000 0100000000000000 0100000000000000 0603000000000000 "
             "0300000000000000 0600000000000000 0200000000000000 0000000000000000 0100000000000000 "
@@ -107,9 +107,9 @@ Result<Superblock> decode_superblock_of_version(uint32_t version) {
 
 TEST(FormatTest, ReadsVersion1AndNamesUnsupportedVersion) {
   EXPECT_TRUE(decode_superblock_of_version(1));
-  const Result<Superblock> decoded = decode_superblock_of_version(3);
+  const Result<Superblock> decoded = decode_superblock_of_version(4);
   ASSERT_FALSE(decoded);
-  EXPECT_EQ(decoded.error().message, "format version 3, expected 1 to 2");
+  EXPECT_EQ(decoded.error().message, "format version 4, expected 1 to 3");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "storage/log_replay.h"
 
+#include <set>
+
 namespace buddy::storage {
 namespace {
 
@@ -26,7 +28,7 @@ class LogReplay {
   std::optional<BatchHeader> decode_header(const Buffer& blocks, uint64_t index) const;
   std::optional<Batch> decode_batch(const Buffer& blocks, uint64_t batch_number) const;
   bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
-  static bool has_valid_data(const Batch& batch);
+  bool is_torn(const Batch& batch) const;
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
 
@@ -35,6 +37,7 @@ class LogReplay {
   ReplayedLog log_;  // Ends after the applied batches.
   uint64_t confirmed_batch_end_;
   std::deque<Batch> unapplied_batches_;
+  std::set<Location> unreadable_locations_;
   // The unapplied parts of the two streams, and the session that wrote them.
   uint64_t session_ = 0;
   std::vector<Operation> operations_;
@@ -84,14 +87,17 @@ bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_numb
   return false;
 }
 
-bool LogReplay::has_valid_data(const Batch& batch) {
+// `batch` starts at log_.end. An unreadable block may have been acknowledged, so it counts as
+// damage.
+bool LogReplay::is_torn(const Batch& batch) const {
   for (size_t index = 0; index < batch.header.checksums.size(); ++index) {
     if (compute_block_checksum(get_block(batch.data, index).span()) !=
-        batch.header.checksums[index]) {
-      return false;
+            batch.header.checksums[index] &&
+        !unreadable_locations_.contains(log_.end.location + kMetadataCopies + index)) {
+      return true;
     }
   }
-  return true;
+  return false;
 }
 
 Task<ReplayedLog> LogReplay::replay_batches() {
@@ -101,7 +107,8 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     if (blocks.empty()) {
       blocks =
           Buffer::allocate_aligned(engine_.geometry.get_remaining_blocks(location) * kBlockBytes);
-      co_await engine_.device.read(location, blocks);
+      const std::vector<Location> unreadable = co_await engine_.device.read(location, blocks);
+      unreadable_locations_.insert(unreadable.begin(), unreadable.end());
     }
     std::optional<Batch> batch = decode_batch(blocks, batch_number);
     if (!batch) {
@@ -122,7 +129,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
       co_await apply_oldest_batch();
     }
   }
-  while (!unapplied_batches_.empty() && has_valid_data(unapplied_batches_.front())) {
+  while (!unapplied_batches_.empty() && !is_torn(unapplied_batches_.front())) {
     co_await apply_oldest_batch();
   }
   co_return std::move(log_);

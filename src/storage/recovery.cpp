@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/log.h"
 #include "storage/checkpoint.h"
 #include "storage/log_replay.h"
 
@@ -41,21 +42,27 @@ Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
   if (copy.tail_blocks.empty()) co_return;
   std::vector<Location> locations;
   locations.reserve(copy.tail_blocks.size());
-  for (const BlockPointer& block : copy.tail_blocks) locations.push_back(block.location);
+  for (const BlockPointer& block : copy.tail_blocks) {
+    locations.push_back(block.location == kDamagedLocation ? 0 : block.location);
+  }
   const Buffer data = Buffer::allocate_aligned(locations.size() * kBlockBytes);
   co_await read_locations(device, locations, data, IoPriority::kBackground);
   size_t index = 0;
   for (LogEntry& entry : copy.state.tail) {
     if (entry.kind != EntryKind::kWrite) continue;
     entry.data = data.slice(index * kBlockBytes, entry.block_count * kBlockBytes);
-    for (const size_t end_index = index + entry.block_count; index < end_index; ++index) {
-      if (compute_block_checksum(get_block(data, index).span()) ==
-          copy.tail_blocks[index].checksum) {
+    entry.damaged_blocks.clear();
+    for (uint64_t block = entry.first_block; block < entry.first_block + entry.block_count;
+         ++block, ++index) {
+      const Buffer content = get_block(data, index);
+      BlockPointer& pointer = copy.tail_blocks[index];
+      if (locations[index] != 0 && compute_block_checksum(content.span()) == pointer.checksum)
         continue;
-      }
-      co_await device.fail(ErrorCode::kDamaged,
-                           fmt::format("tail entry {} of volume {} at offset_bytes={} is damaged",
-                                       entry.sequence, volume, locations[index] * kBlockBytes));
+      log_event(LogLevel::kWarning, "store_tail_damaged", "volume={} sequence={} block={}", volume,
+                entry.sequence, block);
+      std::memset(content.data(), 0, kBlockBytes);
+      pointer = {kDamagedLocation};
+      entry.damaged_blocks.push_back(block);
     }
   }
 }
@@ -103,6 +110,11 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
     loads.push_back(load_tail_data(engine.device, volume, copy));
   }
   for (Task<>& load : loads) co_await load;
+  for (const auto& [volume, copy] : engine.copies.get_copies()) {
+    if (options.accepts_damaged_tails || !copy.state.has_damaged_tail()) continue;
+    co_await engine.device.fail(ErrorCode::kDamaged,
+                                fmt::format("the tail of volume {} is damaged", volume));
+  }
 
   // A new session invalidates whatever lies beyond the log's end, and confirms all before it.
   superblock.session = superblock.generation + 1;

@@ -48,14 +48,12 @@ class LogStructuredStore final : public Store {
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
   Duration get_write_refusal_age() const override { return scheduler_->get_write_refusal_age(); }
   void probe_device() override {
-    Device& device = engine_->device;
-    if (device.is_idle()) tasks_.adopt(device.read(0, Buffer::allocate_aligned(kBlockBytes)));
+    if (engine_->device.is_idle()) tasks_.adopt(engine_->verify_superblock());
   }
   void collect_metrics(MetricList& metrics) const override;
 
   const CopyState* find_copy(VolumeId volume) const override {
-    const Copy* copy = engine_->copies.find_copy(volume);
-    return copy == nullptr ? nullptr : &copy->state;
+    return engine_->copies.find_state(volume);
   }
 
   std::vector<VolumeId> list_copies() const override {
@@ -72,6 +70,7 @@ class LogStructuredStore final : public Store {
 
   void append_entry(VolumeId volume, LogEntry entry) override {
     CHECK_EQ(entry.sequence, get_existing_copy(volume).state.get_last_sequence() + 1);
+    CHECK(entry.damaged_blocks.empty());
     commit_change(describe_entry(volume, std::move(entry)));
   }
 
@@ -109,6 +108,12 @@ class LogStructuredStore final : public Store {
         volume, {ExtentKind::kData, block.block, 1, block.version, std::move(data)}));
   }
 
+  void set_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots) override {
+    std::vector<Change> changes;
+    describe_snapshots(volume, snapshots, changes);
+    commit_changes(changes);
+  }
+
   void release_copy(VolumeId volume, Epoch number) override {
     commit_change(make_change(OperationCode::kRelease, volume, to_integer(number)));
   }
@@ -131,7 +136,8 @@ class LogStructuredStore final : public Store {
   }
 
   void read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
-                   std::function<void(ReadResult)> callback) override {
+                   std::function<void(ReadResult)> callback, Sequence as_of) override {
+    CHECK_EQ(as_of, kMaxSequence);
     CHECK_LE(block_count, kMaxEntryBlocks);
     tasks_.adopt(deliver_result(
         engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count),
@@ -140,13 +146,16 @@ class LogStructuredStore final : public Store {
 
   void scan_blocks(VolumeId volume, ScanRequest request,
                    std::function<void(ScanResult)> callback) override {
+    CHECK(request.as_of.value_or(kMaxSequence) == kMaxSequence && !request.is_metadata_only);
     tasks_.adopt(
         deliver_result(engine_->reader.scan_blocks(get_existing_copy(volume), std::move(request)),
                        std::move(callback)));
   }
 
   void get_allocation(VolumeId volume, uint64_t first_block, uint64_t block_count,
-                      std::function<void(std::vector<AllocationRun>)> callback) override {
+                      std::function<void(std::vector<AllocationRun>)> callback,
+                      Sequence as_of) override {
+    CHECK_EQ(as_of, kMaxSequence);
     tasks_.adopt(deliver_result(
         engine_->reader.get_allocation(get_existing_copy(volume), first_block, block_count),
         std::move(callback)));
@@ -248,6 +257,8 @@ void LogStructuredStore::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_store_checksum_failures_total",
              "Data block reads that failed their checksum.",
              engine_->reader.get_damaged_block_count());
+  add_metric(metrics, "buddy_store_unreadable_blocks_total",
+             "Block reads that the device failed repeatedly.", device.unreadable_block_count);
   add_metric(metrics, "buddy_store_repaired_pages_total",
              "Metadata pages restored from their second copy.", engine_->cache.get_repair_count());
   add_metric(metrics, "buddy_store_log_bytes", "Log bytes that a restart would replay.",

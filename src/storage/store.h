@@ -6,9 +6,13 @@
 // atomically: recovery yields the state after some prefix of the mutations, which includes all
 // through get_durable_position(). Watermarks are the exception (see advance_watermark).
 //
+// Of each block, a copy keeps the highest version, and for each of its snapshots the highest
+// version up to that sequence. So a version replaces only the lower ones in its snapshot interval.
+//
 // No callback runs inside the call that registered it, or after the store has failed or been
 // destroyed. Mutations of a failed store never become durable.
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -34,6 +38,7 @@ inline constexpr uint64_t kMaxEntryBlocks = 65;
 inline constexpr uint64_t kMaxTailBytes = 4 * kMiB;
 inline constexpr size_t kMaxTailEntries = 512;
 inline constexpr size_t kMaxFillRanges = 64;
+inline constexpr size_t kMaxSnapshots = 256;
 // The highest sequence and block version that a store accepts.
 inline constexpr Sequence kMaxStoredSequence = (Sequence{1} << 56) - 1;
 
@@ -45,7 +50,8 @@ struct Attachment {
   bool operator==(const Attachment&) const = default;
 };
 
-enum class EntryKind : uint32_t { kWrite = 1, kZero, kAttach };
+// Applying a kSnapshot entry adds its sequence to CopyState::snapshots.
+enum class EntryKind : uint32_t { kWrite = 1, kZero, kAttach, kSnapshot };
 
 struct LogEntry {
   Sequence sequence = 0;
@@ -55,6 +61,9 @@ struct LogEntry {
   uint64_t block_count = 0;
   Buffer data;            // kWrite: block_count whole blocks.
   Attachment attachment;  // kAttach.
+  // kWrite: the volume blocks, ascending, whose part of `data` was lost and must not be used.
+  // Applying the entry stores them as damaged. Only recovery and accept_prepare set this.
+  std::vector<uint64_t> damaged_blocks;
 };
 
 // Every block below next_block whose latest version is in `ranges` is stored.
@@ -78,12 +87,21 @@ struct CopyState {
   std::deque<LogEntry> tail;
   uint64_t tail_bytes = 0;
   FillProgress fill_progress;
-  // Bytes of data blocks held. May overestimate until the next checkpoint.
+  // Ascending. See set_snapshots.
+  std::vector<Sequence> snapshots;
+  // Bytes of data blocks held, of all kept versions. A replaced block still counts until background
+  // work has found it.
   uint64_t stored_bytes = 0;
+  // The part of stored_bytes that only snapshots keep, as far as background work has found it.
+  uint64_t snapshot_bytes = 0;
   // Opaque to the store. See set_copy_record.
   std::string record;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
+  bool has_damaged_tail() const {
+    return std::ranges::any_of(tail,
+                               [](const auto& entry) { return !entry.damaged_blocks.empty(); });
+  }
 };
 
 struct PreparedLog {
@@ -128,11 +146,19 @@ struct ScanRequest {
   // At least one block. An extent of zeros counts as the 32 bytes that describe it in a fill.
   // A scan also stops after 1,024 extents or a bounded amount of index I/O.
   uint64_t max_data_bytes = 256 * kKiB;
+  // Selects only the version of each block that is visible at this sequence, which is a snapshot or
+  // kMaxSequence. Without it, every kept version is a candidate.
+  std::optional<Sequence> as_of;
+  // Reads no data: kData extents have none, are not verified, and count like extents of zeros.
+  bool is_metadata_only = false;
 };
 
 struct ScanResult {
-  std::vector<Extent> extents;  // Ascending.
-  uint64_t next_block = 0;      // Above first_block; end_block when the scan is finished.
+  // Ascending by first_block, then by version. They overlap if a block has several versions.
+  std::vector<Extent> extents;
+  // Above first_block; end_block when the scan is finished. `extents` has all matching versions of
+  // the blocks below it, even if those of first_block alone exceed max_data_bytes.
+  uint64_t next_block = 0;
 };
 
 struct AllocationRun {
@@ -152,7 +178,8 @@ class Store {
   struct Handlers {
     // get_durable_position() has advanced, or can_write() may have become true.
     std::function<void()> on_progress;
-    // An I/O error or damaged metadata. Called once; the state in memory stays readable.
+    // A write or sync has failed, the file was unlinked or replaced, or both copies of some
+    // metadata are unreadable or damaged. Called once; the state in memory stays readable.
     std::function<void(const Error&)> on_failed;
   };
 
@@ -173,16 +200,19 @@ class Store {
   virtual void probe_device() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 
-  // Null for a volume that was never seen. The pointer is valid for the store's lifetime.
+  // Null only for a volume that was never seen. The pointer is valid until the copy is released.
+  // Old releases are merged into one state, whose promise is their highest number. That state then
+  // stands for every volume without a state of its own, and a new copy starts with its promise.
   virtual const CopyState* find_copy(VolumeId volume) const = 0;
   // The volumes whose copy exists, ascending.
   virtual std::vector<VolumeId> list_copies() const = 0;
 
   // Back-pressure and space admission. Callers check it before each mutation that carries block
-  // data. Mutations without data, and repairs, are always accepted.
+  // data, and with data_bytes = 0 before a zeroing, which is paced but needs no space. Other
+  // mutations, and repairs, are always accepted.
   virtual bool can_write(uint64_t data_bytes) const = 0;
 
-  // The copy exists, and entry.sequence is get_last_sequence() + 1.
+  // The copy exists, and entry.sequence is get_last_sequence() + 1. The entry is not damaged.
   virtual void append_entry(VolumeId volume, LogEntry entry) = 0;
 
   // Applies the tail through `watermark`, which is at most get_last_sequence(); a lower value than
@@ -199,17 +229,23 @@ class Store {
   // promises the epoch. Creates the copy if none exists.
   virtual void accept_prepare(VolumeId volume, PreparedLog log) = 0;
 
-  // The fill target's step: stores each block of `extents` unless its stored version is higher,
-  // then `progress`, and raises fill_fence to fill_number. Creates the copy if none exists.
+  // The fill target's step: stores each block of `extents`, in any order, unless a higher version
+  // in its snapshot interval is stored, then `progress`, and raises fill_fence to fill_number.
+  // Creates the copy if none exists.
   virtual void write_extents(VolumeId volume, Epoch fill_number, std::vector<Extent> extents,
                              FillProgress progress) = 0;
 
-  // Replaces a damaged block with the same version from another copy, unless the stored version is
-  // higher by now. The copy exists.
+  // Replaces a damaged block with the same version from another copy, unless that version is no
+  // longer kept. The copy exists.
   virtual void repair_block(VolumeId volume, DamagedBlock block, Buffer data) = 0;
 
-  // Deletes the copy's blocks, tail and progress, and keeps `number` as the promise. Reads and
-  // scans in flight still call back, with unspecified content.
+  // Replaces CopyState::snapshots with at most kMaxSnapshots ascending, positive sequences. List a
+  // sequence before any higher version is applied or filled. What only a removed one kept is freed
+  // in the background, and scans no longer return it. Creates the copy if none exists.
+  virtual void set_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots) = 0;
+
+  // Deletes the copy's blocks, snapshots, tail and progress, and keeps `number` as the promise.
+  // Reads and scans in flight still call back, with unspecified content.
   virtual void release_copy(VolumeId volume, Epoch number) = 0;
 
   // Replaces CopyState::record, which lasts until a release. The copy exists, and `record` is not
@@ -221,17 +257,21 @@ class Store {
   virtual void set_owner_record(std::string record) = 0;
 
   // The queries see each block as of the call or later, and never the tail. The copy exists.
+  // `as_of` is one of its snapshots, or kMaxSequence for the latest versions.
 
-  // block_count is at most kMaxEntryBlocks.
+  // A block that is unreadable or fails its checksum is reported as damaged. block_count is at most
+  // kMaxEntryBlocks.
   virtual void read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
-                           std::function<void(ReadResult)> callback) = 0;
+                           std::function<void(ReadResult)> callback,
+                           Sequence as_of = kMaxSequence) = 0;
   // Finds the blocks and tombstones whose version is in request.versions. Its cost follows the
   // blocks that match, not the volume's size. Blocks that were never written match nothing.
   virtual void scan_blocks(VolumeId volume, ScanRequest request,
                            std::function<void(ScanResult)> callback) = 0;
   // Returns at most 4,096 runs that describe a non-empty prefix of the range.
   virtual void get_allocation(VolumeId volume, uint64_t first_block, uint64_t block_count,
-                              std::function<void(std::vector<AllocationRun>)> callback) = 0;
+                              std::function<void(std::vector<AllocationRun>)> callback,
+                              Sequence as_of = kMaxSequence) = 0;
 };
 
 struct StoreOptions {
@@ -241,11 +281,13 @@ struct StoreOptions {
   uint64_t capacity_bytes = 0;
   // Bounds the index cache and the changes that await a checkpoint.
   uint64_t cache_bytes = 64 * kMiB;
+  // Whether the owner handles LogEntry::damaged_blocks. If not, a damaged tail fails the opening.
+  bool accepts_damaged_tails = false;
 };
 
 // Recovers the store, or formats it with a new DiskId if the file is empty. Returns at once; the
-// store may be used after `on_opened` has reported success. It reports kDamaged if the metadata or
-// a tail that was once durable cannot be recovered.
+// store may be used after `on_opened` has reported success. It reports kDamaged if both copies of
+// some metadata are damaged, and kIoError if the device cannot be read.
 std::unique_ptr<Store> open_store(Runtime& runtime, StoreOptions options,
                                   std::function<void(Result<>)> on_opened);
 

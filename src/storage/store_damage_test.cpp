@@ -29,12 +29,14 @@ class StoreDamageTest : public StoreTestBase {
     return decode_manifest(page.span().subspan(sizeof(BlockPointer))).value();
   }
 
-  // Returns the location of the header of the batch that wrote `block`.
-  Location find_batch(uint64_t block) {
-    const Buffer data = make_data(block, 1, block + 1);
+  Location find_data(uint64_t block, Sequence version) {
+    const Buffer data = make_data(block, 1, version);
     const auto is_data = [&](ByteSpan stored) { return are_equal(stored, data.span()); };
-    return get_file().find_blocks(is_data).at(0) / kBlockBytes - kMetadataCopies;
+    return get_file().find_blocks(is_data).at(0) / kBlockBytes;
   }
+
+  // Returns the location of the header of the batch that wrote `block`.
+  Location find_batch(uint64_t block) { return find_data(block, block + 1) - kMetadataCopies; }
 
   void corrupt_location(Location location) { get_file().corrupt_byte(location * kBlockBytes + 30); }
 
@@ -57,7 +59,8 @@ class StoreDamageTest : public StoreTestBase {
     ASSERT_EQ(result.damaged_blocks.size(), 1U);
     EXPECT_EQ(result.damaged_blocks[0].block, block);
     EXPECT_EQ(result.damaged_blocks[0].version, version);
-    EXPECT_EQ(scan_blocks(kVolume, {{{version - 1, version}}}).at(0).kind, ExtentKind::kDamaged);
+    EXPECT_EQ(scan_blocks(kVolume, {{{version - 1, version}}, block}).at(0).kind,
+              ExtentKind::kDamaged);
   }
 };
 
@@ -114,11 +117,83 @@ TEST_F(StoreDamageTest, CleanerPreservesDamage) {
   expect_damaged_block(1, 2);
 }
 
-TEST_F(StoreDamageTest, DamagedTailFailsOpening) {
-  store->append_entry(kVolume, make_write(4, 9, 1));
+TEST_F(StoreDamageTest, DamagedTailMarksOnlyThatBlock) {
+  store->append_entry(kVolume, make_write(4, 1, 2));
   world.run_for(2s);
-  corrupt_data_block(9, 4);
-  expect_open_failure(ErrorCode::kDamaged, "tail entry 4 of volume 1");
+  corrupt_data_block(2, 4);
+  restart_after_power_loss();
+  const auto expect_marked_entry = [this](VolumeId volume) {
+    const LogEntry& entry = store->find_copy(volume)->tail.at(0);
+    EXPECT_THAT(entry.damaged_blocks, testing::ElementsAre(2));
+    EXPECT_TRUE(are_equal(get_block(entry.data, 0).span(), make_data(1, 1, 4).span()));
+  };
+  expect_marked_entry(kVolume);
+  // The mark survives both a prepare in the log and a checkpoint.
+  store->accept_prepare(kVolume, {Epoch{2}, 3, 3, {}, {store->find_copy(kVolume)->tail[0]}});
+  restart_after_power_loss();
+  expect_marked_entry(kVolume);
+  run_checkpoint();
+  restart_after_power_loss();
+  expect_marked_entry(kVolume);
+
+  store->advance_watermark(kVolume, 4);
+  expect_damaged_block(2, 4);
+  store->repair_block(kVolume, {2, 4}, make_data(2, 1, 4));
+  expect_blocks(kVolume, 1, 2, 4);
+}
+
+TEST_F(StoreDamageTest, UnreadableBlockOfLongReadIsReportedAlone) {
+  const Sequence sequence = write_blocks(kVolume, 0, 3);
+  wait_until_durable();
+  get_file().add_bad_sector(find_data(1, sequence) * kBlockBytes, /*is_permanent=*/true);
+  expect_damaged_block(1, sequence);
+  // The batch is the last one and unconfirmed, yet it is not taken for a torn write.
+  restart_after_power_loss();
+  store->advance_watermark(kVolume, sequence);
+  expect_damaged_block(1, sequence);
+  store->repair_block(kVolume, {1, sequence}, make_data(1, 1, sequence));
+  expect_blocks(kVolume, 0, 3, sequence);
+  EXPECT_FALSE(failure);
+}
+
+TEST_F(StoreDamageTest, CleanerMovesAroundUnreadableBlock) {
+  get_file().add_bad_sector(find_data(1, 2) * kBlockBytes);
+  while (get_metric("unreadable_blocks_total") == 0) {
+    write_blocks(kVolume, 10 + world.get_random().generate_below(200), 1);
+    wait_until_durable();
+  }
+  run_checkpoint();
+  restart_after_power_loss();
+  expect_damaged_block(1, 2);
+}
+
+TEST_F(StoreDamageTest, UnreadableDeviceFailsStoreWithoutReportingDamage) {
+  get_disk().set_conditions({.error_probability = 1});
+  store->read_blocks(kVolume, 0, 1, [](const ReadResult&) { FAIL(); });
+  wait_until([this] { return failure.has_value(); });
+  EXPECT_EQ(failure.value_or(Error{}).code, ErrorCode::kIoError);
+}
+
+TEST_F(StoreDamageTest, RemovedFileMakesNoWriteDurable) {
+  const StorePosition position = store->get_position();
+  get_disk().remove_file(options.path);
+  write_blocks(kVolume, 0, 1);
+  wait_until([this] { return failure.has_value(); });
+  EXPECT_EQ(store->get_durable_position(), position);
+}
+
+TEST_F(StoreDamageTest, ProbeFindsFileOverwrittenWithOldContent) {
+  const FileContent old_content = get_file();
+  run_checkpoint();
+  run_checkpoint();
+  corrupt_location(kSuperblockLocations[0]);
+  store->probe_device();
+  world.run_for(1s);
+  EXPECT_FALSE(failure);
+  get_file() = old_content;
+  store->probe_device();
+  world.run_for(1s);
+  EXPECT_THAT(failure.value_or(Error{}).message, testing::HasSubstr("overwritten"));
 }
 
 TEST_F(StoreDamageTest, DamagedBatchHeaderIsRestored) {
@@ -180,12 +255,18 @@ TEST_F(StoreDamageTest, SurvivesDamageToAnySingleBlock) {
   const StorePosition position = store->get_position();
   const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
   for (const uint64_t offset_bytes : get_file().find_blocks([](ByteSpan) { return true; })) {
-    store.reset();
-    get_disk().restore_snapshot(snapshot);
-    corrupt_location(offset_bytes / kBlockBytes);
-    ASSERT_TRUE(open_store()) << offset_bytes;
-    EXPECT_EQ(store->get_position(), position);
-    EXPECT_LE(read_blocks(kVolume, 0, 4).damaged_blocks.size(), 1U);
+    for (const bool is_unreadable : {false, true}) {
+      store.reset();
+      get_disk().restore_snapshot(snapshot);
+      if (is_unreadable) {
+        get_file().add_bad_sector(offset_bytes, /*is_permanent=*/true);
+      } else {
+        corrupt_location(offset_bytes / kBlockBytes);
+      }
+      ASSERT_TRUE(open_store()) << offset_bytes;
+      EXPECT_EQ(store->get_position(), position);
+      EXPECT_LE(read_blocks(kVolume, 0, 4).damaged_blocks.size(), 1U);
+    }
   }
 }
 

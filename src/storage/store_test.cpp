@@ -69,6 +69,27 @@ TEST_F(StoreTest, KeepsCopyRecordAndProposalUntilRelease) {
   EXPECT_EQ(store->find_copy(kVolume)->record, "");
 }
 
+TEST_F(StoreTest, OldReleasesAreErasedAndStillFence) {
+  constexpr uint64_t kReleaseCount = 3000;
+  for (uint64_t index = 1; index <= kReleaseCount; ++index) {
+    store->release_copy(VolumeId{100 + index}, Epoch{100 + index});
+  }
+  run_checkpoint();
+  run_checkpoint();
+  restart_after_power_loss();
+  EXPECT_LT(get_metric("live_bytes"), 64 * kKiB);
+  for (uint64_t index = 1; index <= kReleaseCount; ++index) {
+    const CopyState& copy = *store->find_copy(VolumeId{100 + index});
+    EXPECT_FALSE(copy.exists);
+    EXPECT_GE(copy.promise, Epoch{100 + index});
+  }
+  // A recent release fences no other volume, and none changes an existing copy.
+  EXPECT_LT(store->find_copy(kOtherVolume)->promise, Epoch{kReleaseCount});
+  EXPECT_EQ(store->find_copy(kVolume)->promise, Epoch{1});
+  store->write_extents(VolumeId{101}, Epoch{5000}, {}, {});
+  EXPECT_GE(store->find_copy(VolumeId{101})->promise, Epoch{101});
+}
+
 TEST_F(StoreTest, CommitsSimultaneousWritesWithOneDeviceWrite) {
   wait_until_durable();
   const uint64_t operation_count = get_operation_count();

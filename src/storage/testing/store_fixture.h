@@ -153,7 +153,7 @@ class StoreFixture {
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("server");
-  StoreOptions options{.path = "store", .capacity_bytes = 32 * kMiB};
+  StoreOptions options{.path = "store", .capacity_bytes = 32 * kMiB, .accepts_damaged_tails = true};
   std::optional<Error> failure;
   std::unique_ptr<Store> store;
 

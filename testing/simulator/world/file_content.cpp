@@ -37,6 +37,10 @@ void FileContent::write(uint64_t offset_bytes, const std::vector<Buffer>& buffer
         block = std::make_shared_for_overwrite<Block>();
         std::memcpy(block->data(), buffer.data() + position, kBlockBytes);
       }
+      if (const auto bad = bad_blocks_.find(block_index);
+          bad != bad_blocks_.end() && !bad->second) {
+        bad_blocks_.erase(bad);
+      }
       set_block(block_index++, std::move(block), is_durable);
     }
   }
@@ -110,6 +114,15 @@ void FileContent::corrupt_byte(uint64_t offset_bytes) {
   auto block = std::make_shared<Block>(get_bytes(get_block(block_index)));
   (*block)[offset_bytes % kBlockBytes] ^= std::byte{0xff};
   set_block(block_index, std::move(block), /*is_durable=*/true);
+}
+
+void FileContent::add_bad_sector(uint64_t offset_bytes, bool is_permanent) {
+  bad_blocks_[offset_bytes / kBlockBytes] = is_permanent;
+}
+
+bool FileContent::has_bad_sector(uint64_t offset_bytes, uint64_t size_bytes) const {
+  const auto next = bad_blocks_.lower_bound(offset_bytes / kBlockBytes);
+  return next != bad_blocks_.end() && next->first * kBlockBytes < offset_bytes + size_bytes;
 }
 
 FileContent::BlockPointer FileContent::get_block(uint64_t block_index) const {

@@ -34,6 +34,10 @@ class FileContent {
   std::vector<uint64_t> find_blocks(const std::function<bool(ByteSpan)>& predicate) const;
   // Durably inverts one byte.
   void corrupt_byte(uint64_t offset_bytes);
+  // Reads of the block at offset_bytes fail from now on, also after a restart. Writing the block
+  // ends that, as on a device that remaps it, unless is_permanent.
+  void add_bad_sector(uint64_t offset_bytes, bool is_permanent = false);
+  bool has_bad_sector(uint64_t offset_bytes, uint64_t size_bytes) const;
 
  private:
   // Null stands for a block of zeros.
@@ -49,6 +53,7 @@ class FileContent {
   std::map<uint64_t, BlockPointer> blocks_;
   // Oldest first. The first is durable.
   std::map<uint64_t, std::vector<OverwrittenBlock>> overwritten_blocks_;
+  std::map<uint64_t, bool> bad_blocks_;  // To is_permanent.
   SequenceRanges allocated_bytes_;
   uint64_t change_count_ = 0;
 };

@@ -43,6 +43,12 @@ class SimulatedDisk::OpenFile final : public File {
     ++disk_.counters_.read_count;
     disk_.counters_.read_bytes += destination.size();
     const uint64_t size_bytes = destination.size();
+    if (record_->content.has_bad_sector(offset_bytes, size_bytes)) {
+      callback = [callback = std::move(callback)](const Result<>&) {
+        callback(make_error(ErrorCode::kIoError, "simulated bad sector"));
+      };
+      return submit(std::move(callback), /*needs_space=*/false, size_bytes, nullptr);
+    }
     submit(std::move(callback), /*needs_space=*/false, size_bytes,
            [this, offset_bytes, destination = std::move(destination)](bool is_successful) {
              if (is_successful) record_->content.read(offset_bytes, destination.span());
@@ -137,6 +143,9 @@ class SimulatedDisk::OpenFile final : public File {
       const auto completed = weak.lock();
       if (!completed) return;
       operations_.erase(completed->number);
+      if (record_->is_removed) {
+        completed->result = make_error(ErrorCode::kIoError, "the file was removed");
+      }
       completed->callback(std::move(completed->result));
     };
     disk_.queue_.schedule(completion_delay, complete, &disk_.group_);
@@ -162,6 +171,10 @@ Result<> SimulatedDisk::rename_file(const std::string& old_path, const std::stri
   if (!node) return make_error(ErrorCode::kNotFound, "file {} does not exist", old_path);
   files_[new_path] = std::move(node.mapped());
   return {};
+}
+
+void SimulatedDisk::remove_file(const std::string& path) {
+  if (const auto node = files_.extract(path)) node.mapped()->is_removed = true;
 }
 
 void SimulatedDisk::set_conditions(const DiskConditions& conditions) {

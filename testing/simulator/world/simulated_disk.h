@@ -43,6 +43,8 @@ class SimulatedDisk {
 
   Result<std::unique_ptr<File>> open_file(const std::string& path);
   Result<> rename_file(const std::string& old_path, const std::string& new_path);
+  // If the file is open, its further operations fail.
+  void remove_file(const std::string& path);
 
   const DiskConditions& get_conditions() const { return conditions_; }
   void set_conditions(const DiskConditions& conditions);
@@ -66,6 +68,7 @@ class SimulatedDisk {
   struct FileRecord {
     FileContent content;
     OpenFile* open_file = nullptr;
+    bool is_removed = false;
   };
 
   EventQueue& queue_;
