@@ -18,7 +18,7 @@ Task<> move_victim_tails(Engine& engine) {
     if (engine.pool.get_free_blocks() < needed_blocks + engine.geometry.get_reserved_blocks() / 2) {
       continue;
     }
-    std::vector<Change> changes;
+    Changes changes;
     describe_tail(volume, copy.state.watermark, copy.state.attachment, copy.state.tail, changes);
     engine.commit_changes(changes, Commit::kBackground);
     co_await engine.log.wait_until_durable(engine.log.close_batch());

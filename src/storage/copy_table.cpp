@@ -20,8 +20,15 @@ void add_snapshot(CopyState& state, Sequence sequence) {
   if (next == state.snapshots.end() || *next != sequence) state.snapshots.insert(next, sequence);
 }
 
-void describe_text(OperationCode code, VolumeId volume, std::string_view text,
-                   std::vector<Change>& changes) {
+void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
+                         const Attachment& attachment, Changes& changes) {
+  changes.push_back(
+      make_change(code, volume, sequence, attachment.generation, to_integer(attachment.client)));
+  changes.push_back(make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
+                                attachment.handover_seconds));
+}
+
+void describe_text(OperationCode code, VolumeId volume, std::string_view text, Changes& changes) {
   while (!text.empty()) {
     Operation operation{.code = code, .volume = volume};
     operation.text_bytes = std::min(text.size(), sizeof(operation.arguments));
@@ -48,18 +55,23 @@ Change make_change(OperationCode code, VolumeId volume, uint64_t first, uint64_t
   return {{.code = code, .volume = volume, .arguments = {first, second, third}}};
 }
 
-Change describe_entry(VolumeId volume, LogEntry entry) {
-  if (entry.kind == EntryKind::kAttach) {
-    return make_change(kAppendAttach, volume, entry.sequence, entry.attachment.generation,
-                       to_integer(entry.attachment.client));
+void describe_entry(VolumeId volume, LogEntry entry, Changes& changes) {
+  switch (entry.kind) {
+    case EntryKind::kAttach:
+      return describe_attachment(kAppendAttach, volume, entry.sequence, entry.attachment, changes);
+    case EntryKind::kSnapshot:
+      return changes.push_back(make_change(kAppendSnapshot, volume, entry.sequence));
+    case EntryKind::kZero:
+      return changes.push_back(
+          make_change(kAppendZero, volume, entry.sequence, entry.first_block, entry.block_count));
+    case EntryKind::kWrite:
+      changes.push_back(
+          make_change(kAppendWrite, volume, entry.sequence, entry.first_block, entry.block_count));
+      changes.back().data = std::move(entry.data);
+      for (const uint64_t block : entry.damaged_blocks) {
+        changes.push_back(make_change(kDamageTailBlock, volume, block));
+      }
   }
-  if (entry.kind == EntryKind::kSnapshot)
-    return make_change(kAppendSnapshot, volume, entry.sequence);
-  const bool is_write = entry.kind == EntryKind::kWrite;
-  Change change = make_change(is_write ? kAppendWrite : kAppendZero, volume, entry.sequence,
-                              entry.first_block, entry.block_count);
-  if (is_write) change.data = std::move(entry.data);
-  return change;
 }
 
 Change describe_extent(VolumeId volume, Extent extent) {
@@ -72,39 +84,32 @@ Change describe_extent(VolumeId volume, Extent extent) {
 }
 
 void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
-                   const std::deque<LogEntry>& tail, std::vector<Change>& changes) {
-  changes.push_back(make_change(kResetTail, volume, watermark, attachment.generation,
-                                to_integer(attachment.client)));
-  for (const LogEntry& entry : tail) {
-    changes.push_back(describe_entry(volume, entry));
-    for (const uint64_t block : entry.damaged_blocks) {
-      changes.push_back(make_change(kDamageTailBlock, volume, block));
-    }
-  }
+                   const std::deque<LogEntry>& tail, Changes& changes) {
+  describe_attachment(kResetTail, volume, watermark, attachment, changes);
+  for (const LogEntry& entry : tail) describe_entry(volume, entry, changes);
 }
 
-void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots,
-                        std::vector<Change>& changes) {
+void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots, Changes& changes) {
   changes.push_back(make_change(kClearSnapshots, volume));
   for (const Sequence sequence : snapshots)
     changes.push_back(make_change(kAddSnapshot, volume, sequence));
 }
 
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
-                   std::vector<Change>& changes) {
+                   Changes& changes) {
   changes.push_back(make_change(kResetFill, volume, to_integer(fill_number), progress.next_block));
   for (const SequenceRange& range : progress.ranges.get_ranges()) {
     changes.push_back(make_change(kAddFillRange, volume, range.after, range.through));
   }
 }
 
-void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes) {
+void describe_copy_record(VolumeId volume, std::string_view record, Changes& changes) {
   const size_t first_index = changes.size();
   describe_text(kAppendCopyRecord, volume, record, changes);
   if (!record.empty()) changes[first_index].operation.code = kSetCopyRecord;
 }
 
-void describe_owner_record(std::string_view record, std::vector<Change>& changes) {
+void describe_owner_record(std::string_view record, Changes& changes) {
   changes.push_back(make_change(kClearOwnerRecord, {}));
   describe_text(kAppendOwnerRecord, {}, record, changes);
 }
@@ -210,6 +215,11 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     case kDamageTailBlock:
       return damage_tail_block(copy, first);
+    case kSetAttachOwners: {
+      Attachment& attachment = state.tail.empty() ? state.attachment : state.tail.back().attachment;
+      attachment = {attachment.generation, attachment.client, first, second, third};
+      return true;
+    }
     case kClearSnapshots:
       state.snapshots.clear();
       return true;
@@ -298,7 +308,7 @@ void CopyTable::release_copy(Copy& copy, Epoch number) {
 }
 
 void CopyTable::freeze_state(Manifest& manifest) {
-  std::vector<Change> changes;
+  Changes changes;
   describe_owner_record(owner_record_, changes);
   changes.push_back(make_change(kRaiseReleaseFloor, {}, to_integer(release_floor_.promise)));
   for (auto& [volume, copy] : copies_) {

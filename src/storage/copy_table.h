@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <boost/container/small_vector.hpp>
+
 #include "storage/delta.h"
 
 namespace buddy::storage {
@@ -25,20 +27,21 @@ struct Change {
   Buffer data;
 };
 
+using Changes = boost::container::small_vector<Change, 2>;
+
 Change make_change(OperationCode code, VolumeId volume, uint64_t first = 0, uint64_t second = 0,
                    uint64_t third = 0);
-Change describe_entry(VolumeId volume, LogEntry entry);
 Change describe_extent(VolumeId volume, Extent extent);
 
+void describe_entry(VolumeId volume, LogEntry entry, Changes& changes);
 // These append the changes that replace the named part of the state.
 void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
-                   const std::deque<LogEntry>& tail, std::vector<Change>& changes);
+                   const std::deque<LogEntry>& tail, Changes& changes);
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
-                   std::vector<Change>& changes);
-void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots,
-                        std::vector<Change>& changes);
-void describe_copy_record(VolumeId volume, std::string_view record, std::vector<Change>& changes);
-void describe_owner_record(std::string_view record, std::vector<Change>& changes);
+                   Changes& changes);
+void describe_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots, Changes& changes);
+void describe_copy_record(VolumeId volume, std::string_view record, Changes& changes);
+void describe_owner_record(std::string_view record, Changes& changes);
 
 // The state that operations build. Mutations, log replay and manifests all go through
 // apply_operation, so that they cannot diverge.

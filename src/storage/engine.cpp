@@ -15,7 +15,7 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       index_writer(device, cache, table, writer, cleaner),
       reader(device, cache, log) {}
 
-void Engine::commit_changes(std::span<Change> changes, Commit commit) {
+void Engine::commit_changes(Changes& changes, Commit commit) {
   log_watermarks();
   changes.back().operation.commit = commit;
   for (Change& change : changes) {

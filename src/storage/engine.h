@@ -18,7 +18,7 @@ struct Engine {
   Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& handlers);
 
   // Logs and applies one atomic group, after all unlogged watermarks.
-  void commit_changes(std::span<Change> changes, Commit commit);
+  void commit_changes(Changes& changes, Commit commit);
   // Applies the watermark now, and leaves it to be logged later.
   void advance_watermark(VolumeId volume, Sequence watermark);
   // Writes a batch that confirms the earlier ones and holds the unlogged watermarks.

@@ -119,7 +119,7 @@ bool Operation::is_valid() const {
     case OperationCode::kPutZero:
       return is_valid_range(kMaxVolumeBlocks);
     default:
-      return code <= OperationCode::kAppendSnapshot;
+      return code <= OperationCode::kSetAttachOwners;
   }
 }
 

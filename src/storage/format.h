@@ -138,6 +138,8 @@ enum class OperationCode : uint16_t {
   kClearSnapshots,
   kAddSnapshot,     // sequence
   kAppendSnapshot,  // sequence
+  // owner, last_owner, handover_seconds: of the last entry, or of the copy if its tail is empty
+  kSetAttachOwners,
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

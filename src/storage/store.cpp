@@ -71,7 +71,9 @@ class LogStructuredStore final : public Store {
   void append_entry(VolumeId volume, LogEntry entry) override {
     CHECK_EQ(entry.sequence, get_existing_copy(volume).state.get_last_sequence() + 1);
     CHECK(entry.damaged_blocks.empty());
-    commit_change(describe_entry(volume, std::move(entry)));
+    Changes changes;
+    describe_entry(volume, std::move(entry), changes);
+    commit_changes(changes);
   }
 
   void advance_watermark(VolumeId volume, Sequence watermark) override {
@@ -85,9 +87,8 @@ class LogStructuredStore final : public Store {
   }
 
   void accept_prepare(VolumeId volume, PreparedLog log) override {
-    std::vector<Change> changes = {
-        make_change(OperationCode::kAdvanceWatermark, volume, log.keep_through),
-        make_change(OperationCode::kPromise, volume, to_integer(log.epoch))};
+    Changes changes = {make_change(OperationCode::kAdvanceWatermark, volume, log.keep_through),
+                       make_change(OperationCode::kPromise, volume, to_integer(log.epoch))};
     describe_tail(volume, log.start_sequence, log.attachment, {log.tail.begin(), log.tail.end()},
                   changes);
     commit_changes(changes);
@@ -95,7 +96,7 @@ class LogStructuredStore final : public Store {
 
   void write_extents(VolumeId volume, Epoch fill_number, std::vector<Extent> extents,
                      FillProgress progress) override {
-    std::vector<Change> changes;
+    Changes changes;
     changes.reserve(extents.size());
     for (Extent& extent : extents) changes.push_back(describe_extent(volume, std::move(extent)));
     describe_fill(volume, fill_number, progress, changes);
@@ -109,7 +110,7 @@ class LogStructuredStore final : public Store {
   }
 
   void set_snapshots(VolumeId volume, const std::vector<Sequence>& snapshots) override {
-    std::vector<Change> changes;
+    Changes changes;
     describe_snapshots(volume, snapshots, changes);
     commit_changes(changes);
   }
@@ -119,7 +120,7 @@ class LogStructuredStore final : public Store {
   }
 
   void set_copy_record(VolumeId volume, std::string_view record) override {
-    std::vector<Change> changes;
+    Changes changes;
     describe_copy_record(volume, record, changes);
     commit_changes(changes);
   }
@@ -130,7 +131,7 @@ class LogStructuredStore final : public Store {
 
   void set_owner_record(std::string record) override {
     CHECK_LE(record.size(), kMaxOwnerRecordBytes);
-    std::vector<Change> changes;
+    Changes changes;
     describe_owner_record(record, changes);
     commit_changes(changes);
   }
@@ -175,9 +176,13 @@ class LogStructuredStore final : public Store {
     return *copy;
   }
 
-  void commit_change(Change change) { commit_changes({&change, 1}); }
+  void commit_change(Change change) {
+    Changes changes;
+    changes.push_back(std::move(change));
+    commit_changes(changes);
+  }
 
-  void commit_changes(std::span<Change> changes) {
+  void commit_changes(Changes& changes) {
     engine_->commit_changes(changes, Commit::kMutation);
     scheduler_->record_mutation();
   }

@@ -46,6 +46,10 @@ inline constexpr Sequence kMaxStoredSequence = (Sequence{1} << 56) - 1;
 struct Attachment {
   uint64_t generation = 0;
   ClientId client{};
+  // Opaque to the store. See AttachFence.
+  uint64_t owner = 0;
+  uint64_t last_owner = 0;
+  uint64_t handover_seconds = 0;
 
   bool operator==(const Attachment&) const = default;
 };

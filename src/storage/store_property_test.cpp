@@ -135,7 +135,8 @@ class Schedule : public StoreFixture {
     if (choice == 0) {
       return {.sequence = sequence,
               .kind = EntryKind::kAttach,
-              .attachment = {sequence, ClientId{random_.generate()}}};
+              .attachment = {sequence, ClientId{random_.generate()}, sequence + 1, sequence + 2,
+                             sequence + 3}};
     }
     if (choice < 3)
       return {sequence, EntryKind::kZero, generate_block(), generate_block_count(true)};
@@ -204,7 +205,7 @@ class Schedule : public StoreFixture {
     PreparedLog log{Epoch{++last_epoch_},
                     random_.generate_between(0, last_sequence),
                     random_.generate_between(last_sequence * 3 / 4, last_sequence + 20),
-                    {last_epoch_, ClientId{7}}};
+                    {last_epoch_, ClientId{7}, 8, 9, last_epoch_}};
     uint64_t data_bytes = 0;
     for (uint64_t count = random_.generate_below(120); count > 0 && data_bytes < kMiB; --count) {
       log.tail.push_back(generate_entry(log.start_sequence + log.tail.size() + 1));
