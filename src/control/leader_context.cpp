@@ -1,6 +1,7 @@
 #include "control/leader_context.h"
 
 #include "common/check.h"
+#include "common/seeded_bug.h"
 #include "control/state/prefetch.h"
 
 namespace buddy {
@@ -56,7 +57,7 @@ bool LeaderContext::has_pending_change(VolumeId volume) const {
 void LeaderContext::add_position(const Disk& disk, uint64_t position) {
   uint64_t& highest_position = monitor.get_entry(disk).position;
   highest_position = std::max(highest_position, position);
-  queue.add_position(disk, position);
+  if (!is_bug_seeded("positions_are_not_recorded")) queue.add_position(disk, position);
 }
 
 IssuedGrant* LeaderContext::find_valid_grant(VolumeId volume) {

@@ -1,6 +1,7 @@
 #include "replication/replica.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -157,7 +158,10 @@ void Replica::handle_view(const proto::VolumeView& message) {
     requester_.reset();
     directive_end_ = handover_end_ = yield_end_ = {};
   }
-  if (is_member() && std::ranges::count(unconfirmed_epochs_, view_.epoch) > 0) {
+  const bool is_confirmed = is_bug_seeded("any_view_confirms_restarted_member")
+                                ? !unconfirmed_epochs_.empty()
+                                : std::ranges::count(unconfirmed_epochs_, view_.epoch) > 0;
+  if (is_member() && is_confirmed) {
     is_restarted_ = false;
     unconfirmed_epochs_.clear();
   }
@@ -302,6 +306,7 @@ void Replica::record_role_epoch(Epoch epoch) {
   if (unconfirmed_epochs_.size() == kMaxUnconfirmedEpochCount) {
     unconfirmed_epochs_.erase(unconfirmed_epochs_.begin());
   }
+  if (is_bug_seeded("restarted_member_forgets_its_promises")) unconfirmed_epochs_.clear();
   unconfirmed_epochs_.push_back(epoch);
 }
 
@@ -409,13 +414,14 @@ void Replica::try_accept_prepare() {
   const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
   // Only a restarted proposer can have lost acknowledged entries.
   if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 &&
-      prepare.start_sequence + received->tail.size() < last_sequence) {
+      prepare.start_sequence + received->tail.size() < last_sequence &&
+      !is_bug_seeded("shorter_log_is_accepted")) {
     refuse(PrepareOutcome::kLongerLog);
     end_role();
     yield_end_ = {};
     return requester_.delay_next_attempt(Duration::zero());
   }
-  if (last_sequence < prepare.keep_through) {
+  if (last_sequence < prepare.keep_through && !is_bug_seeded("log_end_is_not_checked")) {
     return host_.retire_disk(fmt::format("volume {}: the log ends at {}, below keep_through {}",
                                          volume_, last_sequence, prepare.keep_through));
   }
@@ -428,6 +434,11 @@ void Replica::try_accept_prepare() {
 
   end_role();
   requester_.cancel_request();
+  while (is_bug_seeded("prepare_keeps_higher_watermark") && copy != nullptr &&
+         prepare.start_sequence < copy->watermark && !received->tail.empty()) {
+    received->tail.erase(received->tail.begin());
+    ++received->header.start_sequence;
+  }
   store.accept_prepare(volume_, {prepare.epoch,
                                  prepare.keep_through,
                                  prepare.start_sequence,

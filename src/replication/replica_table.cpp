@@ -1,6 +1,7 @@
 #include "replication/replica_table.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -84,10 +85,13 @@ void ReplicaTable::handle_controller_message(const proto::ControllerMessage& mes
 bool ReplicaTable::release_copy(VolumeId volume, Epoch number) {
   Store& store = host_.get_store();
   const CopyState* copy = store.find_copy(volume);
-  if (copy != nullptr && number <= std::max(copy->promise, copy->fill_fence)) return false;
+  if (copy != nullptr && !is_bug_seeded("release_is_not_fenced")) {
+    if (number <= copy->promise) return false;
+    if (number <= copy->fill_fence && !is_bug_seeded("release_ignores_fill_numbers")) return false;
+  }
   get_replica(volume).end_role();
   replicas_.erase(volume);
-  store.release_copy(volume, number);
+  store.release_copy(volume, is_bug_seeded("release_forgets_promise") ? Epoch{} : number);
   log_event(LogLevel::kInfo, "copy_released", "volume={} number={}", volume, number);
   return true;
 }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -155,6 +156,7 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
     is_position_saved_ = false;
   }
   if (is_position_saved_) return;
+  if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   // A log from before a view or a release would misjudge the copies. Those write to the store
   // anyway.
   const bool changes_copies = !message.views().empty() || !message.releases().empty();

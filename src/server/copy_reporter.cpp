@@ -1,5 +1,6 @@
 #include "server/copy_reporter.h"
 
+#include "common/seeded_bug.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -26,7 +27,8 @@ void CopyReporter::maintain() {
     session_ = host_.get_control_session();
     next_report_time_ = next_full_report_time_ = now + add_jitter(runtime, kFirstReportDelay);
   }
-  if (session_ == 0 || now < next_report_time_) return;
+  if (session_ == 0 || now < next_report_time_ || is_bug_seeded("orphan_copies_are_not_reported"))
+    return;
   next_report_time_ = now + kReportInterval;
   if (now >= next_full_report_time_) {
     next_full_report_time_ = now + kFullReportInterval;

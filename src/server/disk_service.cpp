@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -54,7 +55,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
     disk_monitor_.record_failure();
     update_condition();
     // A restart clears an I/O error, but would meet the same damaged metadata again.
-    if (error.code == ErrorCode::kDamaged) retire_disk(error.message);
+    if (error.code == ErrorCode::kDamaged && !is_bug_seeded("damaged_metadata_is_not_quarantined"))
+      retire_disk(error.message);
   };
   store_.set_handlers({on_progress, on_failed});
   tick_timer_->start(add_jitter(runtime, kHeartbeatInterval));
@@ -124,7 +126,8 @@ void DiskService::send_reply(const PendingRequest& request, ClientReply reply, B
   const auto replica = replicas_.get_replicas().find(request.header.volume);
   if (replica != replicas_.get_replicas().end()) {
     const DiskId partner = replica->second.get_view().get_partner(store_.get_disk_id());
-    reply.is_congested = links_.is_congested(partner) ? 1 : 0;
+    reply.is_congested =
+        links_.is_congested(partner) && !is_bug_seeded("congestion_is_not_reported") ? 1 : 0;
   }
   statistics_.record_reply(request, reply.status, now);
   clients_.send_reply(request.session, reply, std::move(payload));

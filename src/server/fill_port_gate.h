@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/seeded_bug.h"
 #include "common/units.h"
 
 namespace buddy {
@@ -9,7 +10,9 @@ namespace buddy {
 // knows that the budget is not 0.
 class FillPortGate {
  public:
-  bool is_open(MonotonicTime now) const { return is_open_ && now <= expiry_; }
+  bool is_open(MonotonicTime now) const {
+    return (is_open_ && now <= expiry_) || is_bug_seeded("fill_port_is_always_open");
+  }
 
   // Call every kHeartbeatInterval, and when the settings arrive. After a pause of the process
   // `is_budget_available` may be outdated, so the gate stays closed until the next call.

@@ -1,6 +1,7 @@
 #include "control/admin/request_ticket.h"
 
 #include <set>
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -73,6 +74,7 @@ Result<> check_ticket(const ClusterState& state, const proto::AdminRequest& requ
   }
   std::set<std::string> subjects = {make_subject(request)};
   for (const proto::VolumeSpecification& volume : request.create_volumes().volumes()) {
+    if (is_bug_seeded("creation_is_repeated_after_deletion")) continue;
     subjects.insert(make_existence_subject(volume.name()));
   }
   subjects.erase("");

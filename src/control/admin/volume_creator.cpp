@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/quantities.h"
+#include "common/seeded_bug.h"
 #include "control/state/snapshot.h"
 #include "rpc/validation.h"
 
@@ -55,7 +56,8 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     *volume_entry.mutable_specification() = *volume.specification;
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
-    if (&volume == &volumes->back()) *entry.mutable_request() = record;
+    if (&volume == &volumes->back() && !is_bug_seeded("creation_is_repeated_after_deletion"))
+      *entry.mutable_request() = record;
     record_volume(std::move(entry), volume.pair);
     reserved_names_.insert(volume.specification->name());
   }

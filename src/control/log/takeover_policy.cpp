@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -84,7 +85,9 @@ void TakeoverPolicy::record_new_leader(MonotonicTime now, size_t volume_count) {
 
 void TakeoverPolicy::record_append(MonotonicTime now) {
   if (now - std::exchange(append_time_, now) >= kSilenceTimeout) series_start_time_ = now;
-  if (now - series_start_time_ >= kSteadyPeriod) return_count_ = 0;
+  if (now - series_start_time_ >= kSteadyPeriod &&
+      !is_bug_seeded("steady_leader_keeps_overload_timeout"))
+    return_count_ = 0;
 }
 
 void TakeoverPolicy::record_contention(MonotonicTime now) {
@@ -102,7 +105,8 @@ bool TakeoverPolicy::is_leader_silent(MonotonicTime read_start_time, MonotonicTi
   const Duration timeout = get_timeout(now, evidence) + 2 * (now - read_start_time);
   Duration slow_log_timeout =
       get_doubled_timeout(slow_read_times_, now - kSlowReadWindow, 0, kMaxSlowReadCount);
-  if (!slow_read_times_.empty() && now - slow_read_times_.back() >= kLogRecoveryPeriod) {
+  if (!slow_read_times_.empty() && now - slow_read_times_.back() >= kLogRecoveryPeriod &&
+      !is_bug_seeded("recovered_log_delays_takeover")) {
     slow_log_timeout = std::min(slow_log_timeout, kMaxTimeout);
   }
   if (evidence == FleetEvidence::kNone) return silence_ >= std::max(timeout, slow_log_timeout);
@@ -124,7 +128,9 @@ Duration TakeoverPolicy::get_timeout(MonotonicTime now, FleetEvidence evidence) 
       {get_doubled_timeout(contention_times_, now - kContentionWindow, 2, kMaxContentionCount),
        get_silence_factor(evidence) * longest_silence_,
        progress_time_ < new_leader_end_time_ ? new_leader_timeout_ : 0s});
-  const Duration max_timeout = std::max(kMaxTimeout, new_leader_timeout_);
+  const Duration max_timeout = is_bug_seeded("slow_leader_delays_takeover")
+                                   ? timeout
+                                   : std::max(kMaxTimeout, new_leader_timeout_);
   return std::max(std::min(timeout, max_timeout), get_overload_timeout()) +
          kStaggerInterval * controller_index_;
 }
@@ -132,7 +138,9 @@ Duration TakeoverPolicy::get_timeout(MonotonicTime now, FleetEvidence evidence) 
 Duration TakeoverPolicy::get_overload_timeout() const {
   if (return_count_ <= kFreeReturnCount) return 0s;
   const size_t doubling_count = std::min(return_count_ - kFreeReturnCount, kMaxDoublingCount);
-  return std::min(std::max(new_leader_timeout_, kMinOverloadTimeout) * (1 << doubling_count),
+  const Duration min_timeout =
+      is_bug_seeded("few_returns_delay_takeover") ? kSilenceTimeout : kMinOverloadTimeout;
+  return std::min(std::max(new_leader_timeout_, min_timeout) * (1 << doubling_count),
                   kMaxOverloadTimeout);
 }
 

@@ -1,5 +1,6 @@
 #include "control/placement/placement.h"
 
+#include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
 
 namespace buddy {
@@ -207,7 +208,8 @@ bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& i
   return server.disks.size() > 1 && std::ranges::any_of(server.disks, [&](DiskId id) {
            const Disk& disk = context_.get_disk(id);
            return is_slow_or_hung(context_.monitor.get_status(disk).condition) ||
-                  (!disk.is_lost && !is_allowed(disk));
+                  (!disk.is_lost && !is_allowed(disk) &&
+                   !is_bug_seeded("loops_of_unreachable_server_are_candidates"));
          });
 }
 
@@ -227,7 +229,9 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
     const int penalty =
         get_separation_penalty(server, *proposer.server) +
         (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
-        (is_failing ? kOnFailingServer : 0) + (is_on_probation(disk) ? kIsOnProbation : 0) +
+        (is_failing && !is_bug_seeded("loops_of_failing_server_are_candidates") ? kOnFailingServer
+                                                                                : 0) +
+        (is_on_probation(disk) ? kIsOnProbation : 0) +
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
         (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);

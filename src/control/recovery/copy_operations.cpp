@@ -1,6 +1,7 @@
 #include "control/recovery/copy_operations.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -111,7 +112,9 @@ bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
     return false;
   }
   context_.get_activity(id).grant.reset();
-  for (const FillKey& key : find_fills(id, disk_id)) end_fill(key, FillOutcome::kVoided);
+  if (!is_bug_seeded("release_keeps_fills")) {
+    for (const FillKey& key : find_fills(id, disk_id)) end_fill(key, FillOutcome::kVoided);
+  }
 
   const Disk& disk = context_.get_disk(disk_id);
   proto::LogEntry entry;
@@ -176,6 +179,7 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
 }
 
 void CopyOperations::cancel_fill(VolumeId volume, Epoch number) {
+  if (is_bug_seeded("release_keeps_fills")) return;
   if (fills_.contains({volume, number})) erase_fill({volume, number});
 }
 

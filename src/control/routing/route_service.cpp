@@ -1,5 +1,6 @@
 #include "control/routing/route_service.h"
 
+#include "common/seeded_bug.h"
 #include "control/state/prefetch.h"
 #include "rpc/validation.h"
 
@@ -30,7 +31,9 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
   if (validate_name("zone", request.zone())) session.zone = request.zone();
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
-  if (!request.names().empty()) {
+  if (is_bug_seeded("name_lookup_is_not_confirmed")) {
+    answer_lookups(connection, request.names());
+  } else if (!request.names().empty()) {
     // A successor may have created or deleted a volume. The next append proves that there is none.
     context_.queue.call_when_applied(
         [this, connection, names = request.names()] { answer_lookups(connection, names); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 #include "rpc/range_codec.h"
 
@@ -11,14 +12,21 @@ bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) 
   const VolumeId volume{order.volume()};
   Store& store = host.get_store();
   const CopyState* copy = store.find_copy(volume);
-  if (copy != nullptr && Epoch{order.number()} < copy->promise) return false;
+  if (copy != nullptr && Epoch{order.number()} < copy->promise &&
+      !is_bug_seeded("fill_source_is_not_fenced"))
+    return false;
+  if (is_bug_seeded("log_end_is_not_checked") && copy != nullptr && copy->exists) {
+    store.advance_watermark(volume, std::min(order.keep_through(), copy->get_last_sequence()));
+    return true;
+  }
   if (copy == nullptr || !copy->exists || copy->get_last_sequence() < order.keep_through()) {
     host.retire_disk(fmt::format("volume {}: the copy is missing or ends below keep_through {}",
                                  volume, order.keep_through()));
     return false;
   }
   if (static_cast<size_t>(order.ranges_size()) > kMaxFillRanges) return false;
-  store.advance_watermark(volume, order.keep_through());
+  if (!is_bug_seeded("fill_ignores_keep_through"))
+    store.advance_watermark(volume, order.keep_through());
   return true;
 }
 
@@ -62,6 +70,10 @@ void FillSource::handle_scan(ScanResult result) {
     }
     result.next_block = damaged->first_block;
     result.extents.erase(damaged, result.extents.end());
+  }
+  if (is_bug_seeded("fill_omits_tombstones")) {
+    std::erase_if(result.extents,
+                  [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
   }
   set_chunk(result.extents, result.next_block);
 }

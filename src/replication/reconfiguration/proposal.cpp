@@ -1,5 +1,6 @@
 #include "replication/reconfiguration/proposal.h"
 
+#include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
 
@@ -57,7 +58,8 @@ void Proposal::advance(MonotonicTime lease_end) {
     }
   }
   if (step_ == Step::kAwaitingSync &&
-      host_.get_store().get_durable_position() >= promise_position_) {
+      (host_.get_store().get_durable_position() >= promise_position_ ||
+       is_bug_seeded("commit_precedes_proposer_sync"))) {
     step_ = Step::kAwaitingLeaseEnd;
   }
   // A member that has accepted the prepare has released its lease.
@@ -75,12 +77,15 @@ void Proposal::advance(MonotonicTime lease_end) {
 void Proposal::send_prepare() {
   const CopyState& copy = *host_.get_store().find_copy(volume_);
   sent_session_ = link_->get_session();
+  const Sequence keep_through =
+      is_bug_seeded("prepare_ignores_keep_through") ? 0 : grant_.keep_through();
   link_->send(
       Prepare{.volume = volume_,
               .epoch = get_epoch(),
               .start_sequence = start_sequence_,
-              .keep_through = grant_.is_other_member() ? start_sequence_ : grant_.keep_through(),
-              .attach_generation = copy.attachment.generation,
+              .keep_through = grant_.is_other_member() ? start_sequence_ : keep_through,
+              .attach_generation =
+                  is_bug_seeded("prepare_omits_attachment") ? 0 : copy.attachment.generation,
               .attached_client = copy.attachment.client,
               .is_other_member = grant_.is_other_member() ? 1U : 0U,
               .is_proposer_restarted = is_restarted_ ? 1U : 0U},

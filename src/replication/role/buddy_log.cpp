@@ -1,4 +1,5 @@
 #include "replication/role/buddy_log.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 
@@ -11,6 +12,7 @@ BuddyLog::BuddyLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_
       prepare_position_(host.get_store().get_position()),
       log_(host, volume) {
   host_.notify_when_durable(volume_);
+  if (is_bug_seeded("prepare_is_answered_before_durable")) send_prepare_reply();
 }
 
 void BuddyLog::handle_repeated_prepare() {
@@ -33,6 +35,8 @@ void BuddyLog::handle_append(Sequence watermark, LogEntry entry) {
   }
   if (backlog_.empty() && log_.check_writable(entry.data.size())) {
     log_.append(std::move(entry));
+    if (is_bug_seeded("buddy_replies_before_durable"))
+      link_->send(AppendReply{volume_, epoch_, sequence});
   } else {
     backlog_.push_back(std::move(entry));
   }

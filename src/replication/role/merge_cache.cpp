@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "common/seeded_bug.h"
 #include "replication/block_range.h"
 
 namespace buddy {
@@ -46,6 +47,11 @@ Buffer MergeCache::merge(const ClientRequest& write, Buffer data) const {
   const BlockRange range = get_block_range(write);
   Buffer merged = Buffer::allocate(range.block_count * kBlockBytes);
   for (const uint64_t block : partial_blocks) {
+    if (is_bug_seeded("partial_write_is_not_merged")) {
+      std::fill_n(merged.data() + (block - range.first_block) * kBlockBytes, kBlockBytes,
+                  std::byte{});
+      continue;
+    }
     copy_bytes(bases_.at(block).content.span(),
                merged.data() + (block - range.first_block) * kBlockBytes);
   }

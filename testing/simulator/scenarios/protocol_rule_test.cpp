@@ -1,5 +1,5 @@
-// Counterexamples to simpler versions of the protocol. testing/simulator/seeded_bugs.toml removes
-// the rule that each one needs.
+// Counterexamples to simpler versions of the protocol. A seeded bug removes the rule that each one
+// needs.
 
 #include <gmock/gmock.h>
 
