@@ -8,7 +8,7 @@ build_packages=(
 )
 # What `buddy cluster` and `buddy drill` run.
 runtime_packages=(
-  etcd-server iproute2 mount nftables python3 python3-matplotlib python3-numpy util-linux
+  e2fsprogs etcd-server iproute2 mount nftables python3 python3-matplotlib python3-numpy util-linux
 )
 lint_packages=(clang-format clang-tidy-22 flake8 git libclang-rt-22-dev mypy)
 test_packages=(

@@ -88,6 +88,16 @@ def run_report(tmp_path, records):
     return run
 
 
+def test_compares_with_the_reference_run_and_counts_late_suspicions(run_report, records):
+    records["a/bench.json"]["timeline"][25][1] = [2, 30]
+    records["reference/bench.json"] = make_bench_result([])
+    records["reference/bench.json"]["timeline"][30][1] = [1, 30]
+    records["a/run.json"] = {"suspicion_times": [10.7, 20.5, 26]}
+    _, values = run_report()
+    assert values["against no fault, affected"] == 4
+    assert values["False suspicions after the heal"] == 1
+
+
 def test_merges_machines_and_passes_correct_run(run_report, records):
     records["b/bench.json"]["timeline"][25][1] = [2, 30]
     broken, values = run_report()

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from .commands import AdminClient, Document, DrillError, read_text
+from .disks import remove_cgroups
 from .isolation import fork_from_init, run_isolated
 from .samplers import LinkSampler, read_status, record_samples
 from .scenario import Scenario, load_scenario
@@ -31,11 +32,14 @@ def run_drill(arguments: argparse.Namespace) -> bool:
         fork_from_init()
         from .runner import DrillRunner
 
-        DrillRunner(scenario, arguments.isolated_directory, arguments.output).run_scenario()
+        DrillRunner(
+            scenario, arguments.isolated_directory, arguments.output, arguments.isolated_reference
+        ).run_scenario()
         return True
 
     # Imported first, so that a missing package does not cost a whole run.
     from . import report  # noqa: F401
+    from .measurements import REFERENCE_DIRECTORY
 
     output_directory = arguments.output or Path(
         "drill-results", f"{scenario.name}-{time.strftime('%Y%m%d-%H%M%S')}"
@@ -43,15 +47,27 @@ def run_drill(arguments: argparse.Namespace) -> bool:
     output_directory.mkdir(parents=True, exist_ok=True)
     if any(output_directory.iterdir()):
         raise DrillError(f"the output directory {output_directory} is not empty")
+    if scenario.reference:
+        print("The reference run, without faults:", flush=True)
+        (output_directory / REFERENCE_DIRECTORY).mkdir()
+        run_cluster(arguments, output_directory / REFERENCE_DIRECTORY, ["--isolated-reference"])
+        print("The run with faults:", flush=True)
+    run_cluster(arguments, output_directory, [])
+    return report_directories([output_directory], scenario, {}, output_directory)
+
+
+def run_cluster(arguments: argparse.Namespace, output_directory: Path, options: list[str]) -> None:
     with tempfile.TemporaryDirectory(prefix="buddy-drill-", dir=arguments.work_directory) as work:
-        status = run_isolated(
-            ["run", str(arguments.scenario), f"--output={output_directory}"]
-            + [f"--isolated-directory={Path(work).resolve()}"]
-            + [f"--set={override}" for override in arguments.set]
-        )
+        try:
+            status = run_isolated(
+                ["run", str(arguments.scenario), f"--output={output_directory}", *options]
+                + [f"--isolated-directory={Path(work).resolve()}"]
+                + [f"--set={override}" for override in arguments.set]
+            )
+        finally:
+            remove_cgroups(Path(work))
     if status != 0:
         raise DrillError(f"the drill did not finish; any logs are in {output_directory}")
-    return report_directories([output_directory], scenario, {}, output_directory)
 
 
 def report_directories(
@@ -133,6 +149,7 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("scenario", type=Path, help="a TOML file, such as those in scenarios/")
     run.add_argument("--work-directory", type=Path, help="where the cluster keeps its data")
     run.add_argument("--isolated-directory", type=Path, help=argparse.SUPPRESS)
+    run.add_argument("--isolated-reference", action="store_true", help=argparse.SUPPRESS)
 
     report = commands.add_parser("report", help="merge and check the records of any machines")
     report.set_defaults(function=report_run)

@@ -10,7 +10,15 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from .commands import Document, DrillError, get_buddy_path
-from .measurements import GRID_SECONDS, GROUPS, SCOPES, WINDOW_SECONDS, Array, Measurements
+from .measurements import (
+    GRID_SECONDS,
+    GROUPS,
+    SCOPES,
+    WINDOW_SECONDS,
+    Array,
+    BenchRecords,
+    Measurements,
+)
 from .samplers import is_healthy
 from .scenario import Scenario
 
@@ -19,6 +27,11 @@ WARM_UP_SECONDS = 2
 # A fault may come early, and it also stalls the requests that were due just before it.
 FAULT_TIME_MARGIN_SECONDS = 3
 HEAL_TIME_FACTOR = 1.25
+# The write p99 is calm if it is within either of these.
+MAX_P99_RATIO = 1.2
+P99_TARGET_MS = 5
+# A suspicion this soon after the heal may still be due to the fault.
+DETECTION_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -139,32 +152,44 @@ def measure_failover(measurements: Measurements) -> Iterator[Figure]:
     yield Figure("failover_seconds", "Failover of all volumes, by status", seconds, "s")
 
 
-def find_worst_p99_ms(measurements: Measurements, group: int, start: float, end: float) -> float:
+def find_worst_p99_ms(bench: BenchRecords, group: int, start: float, end: float) -> float:
     """Returns 0 if the period has no writes."""
-    windows = measurements.bench.compute_p99_ms(group, start, end, WINDOW_SECONDS)
+    windows = bench.compute_p99_ms(group, start, end, WINDOW_SECONDS)
     return float(np.nan_to_num(windows).max(initial=0))
 
 
 def measure_latency(measurements: Measurements) -> Iterator[Figure]:
-    run = measurements.run
+    run, bench, reference = measurements.run, measurements.bench, measurements.reference
     period = "after the heal" if run.heal_time is not None else "worst window"
+    start = run.heal_time if run.heal_time is not None else WARM_UP_SECONDS
     baseline_end = (run.fault_time or 0) - FAULT_TIME_MARGIN_SECONDS
     for group, name in enumerate(GROUPS):
-        start = run.heal_time if run.heal_time is not None else WARM_UP_SECONDS
-        p99 = find_worst_p99_ms(measurements, group, start, math.inf)
+        p99 = find_worst_p99_ms(bench, group, start, math.inf)
         if p99 == 0:
             continue
-        yield Figure("write_p99_ms", f"Write p99 {period}, {name}", p99, "ms")
         # Without a list of affected volumes, all of them count as unaffected before the fault.
         baselines = (
-            find_worst_p99_ms(measurements, index, WARM_UP_SECONDS, baseline_end)
+            find_worst_p99_ms(reference, index, start, math.inf)
+            if reference
+            else find_worst_p99_ms(bench, index, WARM_UP_SECONDS, baseline_end)
             for index in (group, 0)
         )
-        if baseline := next((value for value in baselines if value > 0), None):
-            notes = [f"{baseline:.2f} ms before the fault"]
-            yield Figure(
-                "write_p99_ratio", f"  against no fault, {name}", p99 / baseline, "x", notes
-            )
+        baseline = next((value for value in baselines if value > 0), 0)
+        threshold = max(MAX_P99_RATIO * baseline, P99_TARGET_MS)
+        yield Figure("write_p99_ms", f"Write p99 {period}, {name}", p99, "ms", [], threshold)
+        if baseline:
+            origin = "in the reference run" if reference else "before the fault"
+            notes = [f"{baseline:.2f} ms {origin}"]
+            title = f"  against no fault, {name}"
+            yield Figure("write_p99_ratio", title, p99 / baseline, "x", notes, threshold / baseline)
+
+
+def measure_suspicions(measurements: Measurements) -> Iterator[Figure]:
+    run = measurements.run
+    if run.suspicion_times is not None:
+        start = 0 if run.heal_time is None else run.heal_time + DETECTION_SECONDS
+        count = sum(time > start for time in run.suspicion_times)
+        yield Figure("false_suspicions", "False suspicions after the heal", count)
 
 
 def measure_budget(measurements: Measurements) -> Iterator[Figure]:
@@ -232,7 +257,14 @@ def measure_recovery(measurements: Measurements) -> Iterator[Figure]:
 
 def evaluate_run(measurements: Measurements, scenario: Scenario) -> list[Verdict]:
     verdicts = [Verdict(figure, 0, is_required=True) for figure in measure_failures(measurements)]
-    measures = (measure_stalls, measure_failover, measure_budget, measure_latency, measure_recovery)
+    measures = (
+        measure_stalls,
+        measure_failover,
+        measure_budget,
+        measure_latency,
+        measure_suspicions,
+        measure_recovery,
+    )
     figures = [figure for measure in measures for figure in measure(measurements)]
     for thresholds, is_required in ((scenario.get_limits(), True), (scenario.get_goals(), False)):
         for figure in figures:

@@ -4,6 +4,8 @@ import contextlib
 import os
 import shutil
 import time
+from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 from . import network
@@ -20,12 +22,23 @@ def is_running(pid: int) -> bool:
     return Path(f"/proc/{pid}").exists()
 
 
+def list_threads(pid: int) -> list[int]:
+    return [int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()]
+
+
+def pin_process(pid: int, cores: list[int]) -> None:
+    for thread in list_threads(pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, cores)
+
+
 class LocalCluster:
     def __init__(self, directory: Path, table: ClusterTable) -> None:
         """Writes the configuration and creates the network, but starts no process."""
         self.directory = directory
         self._should_prioritize_control = table.prioritize_control
         self._pids: dict[str, int] = {}
+        self._server_limits: list[Callable[[str, int], None]] = []
         # Administrators, like the clients, are outside every zone.
         self.admin = AdminClient(network.get_launcher(OUTSIDE_CLIENT.host))
         os.environ["BUDDY_CONFIG"] = str(directory / "cluster.toml")
@@ -63,6 +76,21 @@ class LocalCluster:
         self._run_cluster_command("start", *(process.name for process in processes))
         self._update_pids(processes)
 
+    def limit_servers(self, apply_limit: Callable[[str, int], None]) -> None:
+        """Calls apply_limit with each server's name and process id, also after a restart."""
+        self._server_limits.append(apply_limit)
+        for server in self.servers:
+            apply_limit(server.name, self._pids[server.name])
+
+    def limit_server_cores(self, core_count: int) -> None:
+        """Confines the servers to core_count cores, and the drill's later processes to the rest."""
+        cores = sorted(os.sched_getaffinity(0))
+        if core_count >= len(cores):
+            raise DrillError(f"cluster.server_cores is {core_count}, expected under {len(cores)}")
+        for pid in (os.getpid(), *self._pids.values()):
+            pin_process(pid, cores[:-core_count])
+        self.limit_servers(lambda _, pid: pin_process(pid, cores[-core_count:]))
+
     def send_signal(self, processes: list[Process], signal_number: int) -> None:
         for process in processes:
             if process.name in self._pids:
@@ -86,12 +114,21 @@ class LocalCluster:
         """Returns the processes that have exited although the drill did not stop them."""
         return sorted(name for name, pid in self._pids.items() if not is_running(pid))
 
+    def list_suspicion_times(self) -> list[float]:
+        """Returns the Unix times at which a server logged that a peer was unreachable."""
+        return sorted(
+            datetime.fromisoformat(line.split()[0]).timestamp()
+            for path in (self.directory / "logs").iterdir()
+            for line in path.read_text(errors="replace").splitlines()
+            if " peer_unreachable " in line
+        )
+
     def apply_control_priority(self, pid: int) -> None:
         """Stands in for the dedicated cores of a control-plane or client machine."""
         if self._should_prioritize_control:
-            for thread in Path(f"/proc/{pid}/task").iterdir():
+            for thread in list_threads(pid):
                 with contextlib.suppress(ProcessLookupError):
-                    os.setpriority(os.PRIO_PROCESS, int(thread.name), CONTROL_NICENESS)
+                    os.setpriority(os.PRIO_PROCESS, thread, CONTROL_NICENESS)
             # Where the scheduler groups by session, only the group's niceness counts.
             with contextlib.suppress(FileNotFoundError):
                 Path(f"/proc/{pid}/autogroup").write_text(str(CONTROL_NICENESS))
@@ -112,5 +149,8 @@ class LocalCluster:
             if pids[process.name] is None:
                 raise DrillError(f"{process.name} exited after its start; see its log")
             self._pids[process.name] = pids[process.name]
-            if process.role != "server":
+            if process.role == "server":
+                for apply_limit in self._server_limits:
+                    apply_limit(process.name, pids[process.name])
+            else:
                 self.apply_control_priority(pids[process.name])

@@ -18,6 +18,7 @@ GRID_SECONDS = 0.5
 # A lowered budget takes effect when the leases of the old one expire.
 BUDGET_CHANGE_SECONDS = 3
 BENCH_FORMAT_VERSION = 1
+REFERENCE_DIRECTORY = "reference"
 
 
 def read_samples(path: Path) -> list[Document]:
@@ -26,11 +27,13 @@ def read_samples(path: Path) -> list[Document]:
 
 
 def find_files(directories: list[Path], pattern: str) -> list[Path]:
+    """Skips the records of a reference run."""
     return sorted(
         path
         for directory in directories
         for suffix in ("", ".gz")
         for path in directory.rglob(pattern + suffix)
+        if REFERENCE_DIRECTORY not in path.relative_to(directory).parts
     )
 
 
@@ -201,6 +204,7 @@ class RunDescription:
     affected_volumes: list[str] | None = None
     exempt_volumes: list[str] = field(default_factory=list)
     crashed_processes: list[str] | None = None
+    suspicion_times: list[float] | None = None
 
 
 class Measurements:
@@ -212,6 +216,9 @@ class Measurements:
         self.links = LinkRecords(
             find_files(directories, "links*.jsonl"), self.bench.start_time, self.end_seconds
         )
+        reference_directories = [directory / REFERENCE_DIRECTORY for directory in directories]
+        reference_paths = find_files(reference_directories, "bench*.json")
+        self.reference = BenchRecords(reference_paths, None) if reference_paths else None
         self.history_paths = find_files(directories, "*.history")
 
     def compute_budget_use(self, scope: str, seconds: float) -> Array:

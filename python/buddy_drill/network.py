@@ -23,6 +23,10 @@ MAC_ADDRESS = "02:00:00:00:00:01"
 LINK_OPTIONS = f"address {MAC_ADDRESS} mtu 9000 numtxqueues 1 numrxqueues 1"
 # IPv4, and TCP with timestamps.
 HEADER_BYTES = 52
+# Of the routing rules that select a shared link.
+ZONE_PRIORITY = 10
+RACK_PRIORITY = 20
+FIRST_ROUTING_TABLE = 1000
 COUNTER_PATTERN = re.compile(r"([\d.]+)(?: \. ([\d.]+))? counter packets (\d+) bytes (\d+)")
 
 
@@ -105,29 +109,43 @@ def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
                 for host in server_hosts
             ],
         )
-    if links.zone:
-        for index, prefix in enumerate(sorted({get_prefix(host, 2) for host in server_hosts})):
-            shape_zone_link(index + 1, f"{prefix}/16", links)
+    run_batch(
+        ["ip"],
+        ["rule add priority 1 iif lo lookup main", f"rule add priority {RACK_PRIORITY} nop"],
+    )
+    numbers = itertools.count(1)
+    for rate, octet_count, priority in (
+        (links.zone, 2, ZONE_PRIORITY),
+        (links.rack, 3, RACK_PRIORITY),
+    ):
+        prefixes = {get_prefix(host, octet_count) for host in server_hosts}
+        for prefix in sorted(prefixes) if rate else ():
+            interface = add_shared_link(next(numbers), f"{prefix}/{8 * octet_count}", priority)
+            run_batch(["tc"], [format_shaping_command(interface, rate, links.queue_delay)])
 
 
-def shape_zone_link(number: int, subnet: str, links: LinksTable) -> None:
-    """Routes what enters the zone through a shaped veth pair whose ends are both in the router."""
-    ingress, egress = f"zone{number}-in", f"zone{number}-out"
-    next_hop = f"10.255.255.{number}"
+def add_shared_link(number: int, subnet: str, priority: int) -> str:
+    """Routes what enters `subnet` through a veth pair whose ends are both in the router.
+
+    Returns the interface to shape. A packet crosses its zone's link before its rack's.
+    """
+    ingress, egress = f"link{number}-in", f"link{number}-out"
+    next_hop = f"10.254.{number // 250}.{number % 250 + 1}"
+    table = FIRST_ROUTING_TABLE + number
+    next_step = f"goto {RACK_PRIORITY}" if priority == ZONE_PRIORITY else "lookup main"
     run_batch(
         ["ip"],
         [
             f"link add name {ingress} {LINK_OPTIONS} type veth peer name {egress} {LINK_OPTIONS}",
             *format_link_commands(ingress, next_hop),
             *format_link_commands(egress, next_hop),
-            f"route add default via {next_hop} dev {ingress} onlink table {number}",
-            f"rule add priority 1 iif {egress} lookup main",
-            f"rule add priority 1 iif lo to {subnet} lookup main",
-            f"rule add priority 1 from {subnet} to {subnet} lookup main",
-            f"rule add priority 2 to {subnet} lookup {number}",
+            f"route add default via {next_hop} dev {ingress} onlink table {table}",
+            f"rule add priority 1 iif {egress} {next_step}",
+            f"rule add priority {priority} from {subnet} to {subnet} {next_step}",
+            f"rule add priority {priority + 1} to {subnet} lookup {table}",
         ],
     )
-    run_batch(["tc"], [format_shaping_command(ingress, links.zone, links.queue_delay)])
+    return ingress
 
 
 class Partition:

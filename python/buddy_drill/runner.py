@@ -14,11 +14,12 @@ from pathlib import Path
 
 from . import network
 from .commands import DrillError, get_buddy_path, run_program
+from .disks import ThrottledDisks, mount_tmpfs
 from .faults import FaultInjector, Step, get_outage_period, plan_steps
 from .local_cluster import OUTSIDE_CLIENT, LocalCluster
 from .measurements import read_samples
 from .samplers import LinkSampler, is_healthy, read_status, record_samples
-from .scenario import Scenario
+from .scenario import DisksTable, Scenario
 from .stall_conditions import Placement, find_affected_volumes, find_exempt_volumes
 from .topology import Process, TargetSelector
 
@@ -40,17 +41,25 @@ def announce_phase(description: str) -> Iterator[None]:
 
 
 class DrillRunner:
-    def __init__(self, scenario: Scenario, work_directory: Path, output_directory: Path) -> None:
+    def __init__(
+        self, scenario: Scenario, work_directory: Path, output_directory: Path, is_reference: bool
+    ) -> None:
+        """A reference run plans the faults, to find the affected volumes, but injects none."""
         self._scenario = scenario
+        self._is_reference = is_reference
+        self._core_count = len(os.sched_getaffinity(0))
         self._output_directory = output_directory
-        if scenario.cluster.tmpfs:
-            run_program(["mount", "-t", "tmpfs", "-o", "size=80%", "drill", work_directory])
+        self._disks = None
+        if scenario.disks != DisksTable():
+            self._disks = ThrottledDisks(scenario.disks, work_directory)
+        elif scenario.cluster.tmpfs:
+            mount_tmpfs(work_directory)
         with announce_phase("Creating the network"):
             self._cluster = LocalCluster(work_directory, scenario.cluster)
         self._admin = self._cluster.admin
         is_in_zones = scenario.load.clients_in_zones
         self._clients = self._cluster.zone_clients if is_in_zones else [OUTSIDE_CLIENT]
-        self._file_system = run_program(["findmnt", "-no", "FSTYPE", "-T", work_directory]).strip()
+        self._file_systems = run_program(["findmnt", "-no", "FSTYPE", "-T", work_directory]).split()
 
     def run_scenario(self) -> None:
         try:
@@ -77,6 +86,10 @@ class DrillRunner:
         with announce_phase("Prefilling them"):
             self._admin.run_command(*self._get_bench_command(), "--prefill", "--duration=0")
         network.shape_links(scenario.links, [server.host for server in self._cluster.servers])
+        if self._disks:
+            self._cluster.limit_servers(self._disks.throttle_process)
+        if scenario.cluster.server_cores:
+            self._cluster.limit_server_cores(scenario.cluster.server_cores)
         for command in scenario.cluster.commands:
             self._admin.run_command(*shlex.split(command))
 
@@ -103,7 +116,9 @@ class DrillRunner:
         with self._record_cluster_samples():
             for bench in benches:
                 print(start_time, file=bench.stdin, flush=True)
-            injector.run_steps(steps)
+            injector.run_steps(
+                [step for step in steps if not (self._is_reference and step.event.is_fault())]
+            )
             time.sleep(max(start_time + scenario.load.duration - time.time(), 0))
             with announce_phase("Verifying every volume"):
                 for bench in benches:
@@ -114,12 +129,13 @@ class DrillRunner:
         fault_time, heal_time = get_outage_period(steps) if steps else (None, None)
         description = {
             "environment": f"{scenario.cluster.servers} servers on one machine with"
-            f" {len(os.sched_getaffinity(0))} cores, data on {self._file_system}",
+            f" {self._core_count} cores, data on {' on '.join(reversed(self._file_systems))}",
             "fault_time": fault_time,
             "heal_time": heal_time,
             "hold_down_seconds": hold_down_seconds,
             "events": injector.log,
             "exempt_volumes": sorted(self._find_exempt_volumes(placement, steps, start_time)),
+            "suspicion_times": [item - start_time for item in self._cluster.list_suspicion_times()],
             "crashed_processes": self._cluster.find_crashed_names(),
         }
         (self._output_directory / "run.json").write_text(json.dumps(description))

@@ -1,6 +1,7 @@
 """The scenario file. docs/drills.md describes each key."""
 
 import dataclasses
+import re
 import tomllib
 import typing
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ DEFAULT_GOALS: Thresholds = {
     "stall_seconds": 2,
     "stall_p99_seconds": 1.5,
     "failover_seconds": False,
+    "false_suspicions": 0,
     "write_p99_ms": 5,
     "write_p99_ratio": 1.2,
     "heal_seconds": True,
@@ -37,6 +39,8 @@ class ClusterTable:
     servers: int = 9
     tmpfs: bool = False
     prioritize_control: bool = False
+    # All servers share this many cores after the prefill. 0 leaves them every core.
+    server_cores: int = 0
     # Further arguments of `buddy cluster up`.
     arguments: list[str] = field(default_factory=list)
     # Administrative commands to run after the prefill.
@@ -67,9 +71,18 @@ class LinksTable:
     """Rates as tc reads them, such as "1gbit". An empty rate leaves the link unshaped."""
 
     server: str = ""
+    rack: str = ""
     zone: str = ""
     # The longest wait in a shaped link's queue, beyond which packets are dropped.
     queue_delay: str = "100ms"
+
+
+@dataclass(frozen=True)
+class DisksTable:
+    """Each server's limits, for reads and for writes separately. 0 is unlimited."""
+
+    operations_per_second: int = 0
+    bytes_per_second: int = 0
 
 
 @dataclass(frozen=True)
@@ -87,16 +100,23 @@ class Event:
     one_by_one: bool = False
     period: float = 0
 
+    def is_fault(self) -> bool:
+        """A command without targets, such as a second load, is none."""
+        return bool(self.targets)
+
 
 @dataclass(frozen=True)
 class Scenario:
     name: str = ""
     description: str = ""
     seed: int = 1
+    # Runs the same load without the faults first, and compares the latencies with that run's.
+    reference: bool = False
     cluster: ClusterTable = ClusterTable()
     volumes: VolumesTable = VolumesTable()
     load: LoadTable = LoadTable()
     links: LinksTable = LinksTable()
+    disks: DisksTable = DisksTable()
     events: list[Event] = field(default_factory=list)
     limits: Thresholds = field(default_factory=dict)
     goals: Thresholds = field(default_factory=dict)
@@ -149,6 +169,14 @@ def validate_event(event: Event) -> None:
         raise DrillError(f"{prefix} has period {event.period}, expected more than its duration")
 
 
+def validate_links(links: LinksTable) -> None:
+    """tc would read "100mbps" as megabytes per second."""
+    for key in ("server", "rack", "zone"):
+        rate = getattr(links, key)
+        if rate and not re.fullmatch(r"\d+(\.\d+)?[kmgt]?bit", rate):
+            raise DrillError(f'links.{key} is {rate!r}, expected a rate such as "100mbit"')
+
+
 def apply_override(document: Document, override: str) -> None:
     """Applies "load.rate=500". A number selects an array element, as in "events.0.at=5"."""
     path, _, text = override.partition("=")
@@ -193,6 +221,7 @@ def load_scenario(path: Path, overrides: list[str]) -> Scenario:
         for override in overrides:
             apply_override(document, override)
         scenario = convert_table(document, Scenario, "")
+        validate_links(scenario.links)
         for event in scenario.events:
             validate_event(event)
     except (OSError, UnicodeError, tomllib.TOMLDecodeError, DrillError) as error:
