@@ -71,6 +71,15 @@ TEST_F(SimulatedNetworkTest, LimitsBandwidth) {
   EXPECT_NEAR(server.received.size(), kMiB, 64 * kKiB);
 }
 
+TEST_F(SimulatedNetworkTest, SlowestUplinkLimitsEachDirection) {
+  network.add_uplink({&client_host}, kMiB).inbound.bytes_per_second = 4 * kMiB;
+  network.add_uplink({&server_host}, 2 * kMiB);
+  for (const RecordingEnd* end : {&client, &server}) end->send_text(std::string(4 * kMiB, 'x'));
+  world.run_for(1s);
+  EXPECT_NEAR(server.received.size(), kMiB, 64 * kKiB);
+  EXPECT_NEAR(client.received.size(), 2 * kMiB, 64 * kKiB);
+}
+
 TEST_F(SimulatedNetworkTest, DeliversBytesOfClosedStreamAfterHeal) {
   network.block_link(client_host, server_host);
   client.send_text("late");

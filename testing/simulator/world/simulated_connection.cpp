@@ -175,11 +175,12 @@ void SimulatedConnection::push_segment(End& end, size_t size_bytes) {
   const LinkConditions& conditions = end.link.conditions;
   Duration arrival_time = queue_.get_time();
   if (conditions.bytes_per_second != 0) {
-    Duration& busy_until =
-        conditions.is_queue_shared ? network_.shared_queue_busy_until_ : end.link.busy_until;
-    arrival_time = std::max(arrival_time, busy_until) +
-                   Duration(size_bytes * 1'000'000'000 / conditions.bytes_per_second);
-    busy_until = arrival_time;
+    NetworkQueue& queue = conditions.is_queue_shared ? network_.shared_queue_ : end.link.own_queue;
+    queue.bytes_per_second = conditions.bytes_per_second;
+    arrival_time = queue.enqueue_bytes(queue_.get_time(), size_bytes);
+  }
+  for (NetworkQueue* queue : end.link.shared_queues) {
+    arrival_time = std::max(arrival_time, queue->enqueue_bytes(queue_.get_time(), size_bytes));
   }
   arrival_time += generate_delay(end);
   end.segments.push_back({arrival_time, size_bytes});

@@ -47,6 +47,19 @@ SimulatedNetwork::Link& SimulatedNetwork::get_link(const SimulatedHost& source,
   return iterator->second;
 }
 
+SimulatedNetwork::Uplink& SimulatedNetwork::add_uplink(
+    const std::vector<const SimulatedHost*>& hosts, uint64_t bytes_per_second) {
+  Uplink& uplink = uplinks_.emplace_back(Uplink{{bytes_per_second}, {bytes_per_second}});
+  for (const auto& [name, other] : hosts_) {
+    if (std::ranges::count(hosts, other) > 0) continue;
+    for (const SimulatedHost* host : hosts) {
+      get_link(*host, *other).shared_queues.push_back(&uplink.outbound);
+      get_link(*other, *host).shared_queues.push_back(&uplink.inbound);
+    }
+  }
+  return uplink;
+}
+
 void SimulatedNetwork::block_link(const SimulatedHost& source, const SimulatedHost& destination) {
   ++get_link(source, destination).block_count;
 }

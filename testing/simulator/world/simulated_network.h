@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -26,6 +28,21 @@ struct LinkConditions {
   double split_probability = 0.1;
 };
 
+// A rate limit with an unbounded FIFO queue, such as a host's interface or a zone's uplink.
+struct NetworkQueue {
+  // Returns when the bytes will have passed.
+  Duration enqueue_bytes(Duration now, uint64_t size_bytes) {
+    busy_until =
+        std::max(now, busy_until) + Duration(size_bytes * 1'000'000'000 / bytes_per_second);
+    total_bytes += size_bytes;
+    return busy_until;
+  }
+
+  uint64_t bytes_per_second = 0;  // Positive. It may be changed.
+  Duration busy_until{};
+  uint64_t total_bytes = 0;
+};
+
 // One direction of one connection.
 struct StreamIdentity {
   uint64_t connection_number;
@@ -45,7 +62,9 @@ class SimulatedNetwork {
     LinkConditions conditions;
     // Partitions may overlap, so they are counted.
     int block_count = 0;
-    Duration busy_until{};
+    NetworkQueue own_queue;
+    // A segment enters all of these at once, and arrives when it has passed the slowest.
+    std::vector<NetworkQueue*> shared_queues;
     std::map<std::string, uint64_t> bytes_by_port;
   };
 
@@ -59,6 +78,14 @@ class SimulatedNetwork {
   void set_send_observer(StreamObserver observer) { send_observer_ = std::move(observer); }
   void set_link_observer(StreamObserver observer) { link_observer_ = std::move(observer); }
   Link& get_link(const SimulatedHost& source, const SimulatedHost& destination);
+
+  struct Uplink {
+    NetworkQueue outbound;
+    NetworkQueue inbound;
+  };
+  // Limits the traffic between `hosts` and all other existing hosts, in each direction. The result
+  // lives as long as the network.
+  Uplink& add_uplink(const std::vector<const SimulatedHost*>& hosts, uint64_t bytes_per_second);
 
   // Drops the packets of one direction, until a matching unblock_link or heal_partitions.
   void block_link(const SimulatedHost& source, const SimulatedHost& destination);
@@ -91,7 +118,8 @@ class SimulatedNetwork {
 
   EventQueue& queue_;
   LinkConditions default_conditions_;
-  Duration shared_queue_busy_until_{};
+  NetworkQueue shared_queue_;
+  std::deque<Uplink> uplinks_;
   Duration max_retransmission_timeout_ = 400ms;
   StreamObserver send_observer_;
   StreamObserver link_observer_;
