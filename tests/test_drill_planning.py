@@ -25,10 +25,11 @@ def plan_steps(*events):
     return faults.plan_steps(Scenario(events=list(events)), selector)
 
 
-def find_exempt_volumes(*events, healthy_times=()):
+def find_exempt_periods(*events, healthy_times=()):
     clients = dict.fromkeys(PLACEMENT, CLIENT)
     steps = plan_steps(*events)
-    return stall_conditions.find_exempt_volumes(PLACEMENT, clients, steps, healthy_times)
+    periods = stall_conditions.find_exempt_periods(PLACEMENT, clients, steps, healthy_times)
+    return {(name, item.start, item.end) for item in periods for name in item.volumes}
 
 
 def test_every_shipped_scenario_loads():
@@ -62,11 +63,21 @@ def test_one_by_one_event_becomes_one_step_per_target():
 def test_only_double_failures_are_exempt():
     first = Event(5, "partition", ["leader-zone"], duration=10)
     second = Event(20, "kill", ["s1"], duration=10)
-    assert find_exempt_volumes(first) == set()
-    assert find_exempt_volumes(first, second) == {"v01"}
-    assert find_exempt_volumes(first, second, healthy_times=[4, 18]) == set()
-    assert find_exempt_volumes(first, Event(20, "terminate", ["s1"])) == set()
-    assert find_exempt_volumes(first, Event(10, "kill", ["c1"])) == set(PLACEMENT)
+    assert find_exempt_periods(first) == set()
+    assert find_exempt_periods(first, second) == {("v01", 20, 30)}
+    assert find_exempt_periods(first, second, healthy_times=[4, 18]) == set()
+    assert find_exempt_periods(first, Event(20, "terminate", ["s1"])) == set()
+    assert find_exempt_periods(first, Event(6, "kill", ["s1"], duration=2)) == {("v01", 6, 15)}
+    assert find_exempt_periods(Event(5, "kill", ["s0", "s1"])) == {("v01", 5, None)}
+
+
+def test_control_outage_exempts_only_disturbed_volumes_and_only_while_it_lasts():
+    outage = Event(10, "kill", ["c0", "c1"], duration=5)
+    assert find_exempt_periods(outage, Event(20, "kill", ["s0"])) == set()
+    assert find_exempt_periods(outage, Event(3, "kill", ["s0"])) == {
+        ("v01", 10, 15),
+        ("v02", 10, 15),
+    }
 
 
 def test_socket_counters_attribute_bytes_to_links(monkeypatch):

@@ -135,6 +135,19 @@ def test_exempt_volume_must_resume_after_heal(run_report, records):
     assert run_report()[0] == {"resume_seconds"}
 
 
+@pytest.mark.parametrize(
+    "long_stalls, expected",
+    [([[6, 24]], set()), ([[4, 22]], {"stall_seconds"}), ([[10, 21], [30, 36]], {"stall_seconds"})],
+)
+def test_stall_bound_applies_outside_of_exempt_periods(run_report, records, long_stalls, expected):
+    period = {"start": 10, "end": 20, "volumes": ["v0"]}
+    records["a/run.json"] = {"exempt_volumes": ["v0"], "exempt_periods": [period]}
+    start, end = long_stalls[0]
+    records["a/bench.json"] = make_bench_result([["v0", 1, (end - start) * 1000, start * 1000, 0]])
+    records["a/bench.json"]["long_stalls"] = {"v0": long_stalls}
+    assert run_report()[0] == expected
+
+
 def test_unavailable_volume_without_probe_breaks_failover_limit(run_report, records, tmp_path):
     scenario_path = tmp_path / "scenario.toml"
     scenario_path.write_text("[limits]\nfailover_seconds = 5\n")

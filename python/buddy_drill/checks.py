@@ -5,7 +5,7 @@ import json
 import math
 import subprocess
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -18,9 +18,11 @@ from .measurements import (
     Array,
     BenchRecords,
     Measurements,
+    VolumeRecord,
 )
 from .samplers import is_healthy
 from .scenario import Scenario
+from .stall_conditions import ExemptPeriod, get_longest_covered_part
 
 # Connections open and caches fill in the first seconds of a load.
 WARM_UP_SECONDS = 2
@@ -101,13 +103,27 @@ def measure_failures(measurements: Measurements) -> Iterator[Figure]:
     yield Figure("unhealthy_volumes", "Unhealthy volumes at the end", unhealthy_count)
 
 
+def list_partly_covered_volumes(measurements: Measurements) -> Iterator[VolumeRecord]:
+    """Yields each volume that has exempt periods, with its longest stall outside of them."""
+    periods: dict[str, list[ExemptPeriod]] = {}
+    for period in (ExemptPeriod(**fields) for fields in measurements.run.exempt_periods):
+        for name in period.volumes:
+            periods.setdefault(name, []).append(period)
+    for volume in measurements.bench.volumes:
+        if volume.name in periods:
+            longest = (volume.stall_start, volume.stall_start + volume.stall_seconds)
+            stalls = [longest, *measurements.bench.long_stalls.get(volume.name, [])]
+            start, end = get_longest_covered_part(stalls, periods[volume.name])
+            yield replace(volume, stall_start=start, stall_seconds=end - start)
+
+
 def measure_stalls(measurements: Measurements) -> Iterator[Figure]:
     run = measurements.run
     exempt_names = set(run.exempt_volumes)
     volumes = measurements.bench.volumes
     covered = [volume for volume in volumes if volume.name not in exempt_names]
-    if covered:
-        worst = max(covered, key=lambda volume: volume.stall_seconds)
+    if checked := [*covered, *list_partly_covered_volumes(measurements)]:
+        worst = max(checked, key=lambda volume: volume.stall_seconds)
         notes = [
             f"{worst.name} at {worst.stall_start:.1f} s",
             f"{len(volumes) - len(covered):,} of {len(volumes):,} volumes outside the conditions",

@@ -78,6 +78,11 @@ class BenchRecords:
         if affected_volumes is not None:
             names = set(affected_volumes)
             self.volumes = [replace(item, is_affected=item.name in names) for item in self.volumes]
+        self.long_stalls: dict[str, list[tuple[float, float]]] = {
+            name: stalls
+            for result in self.results
+            for name, stalls in result.get("long_stalls", {}).items()
+        }
         self._bounds_ms = np.array(first["bucket_bounds_microseconds"]) / 1000
         sample_count = len(first["timeline"])
         self.times = np.arange(sample_count) * self.sample_seconds
@@ -203,6 +208,8 @@ class RunDescription:
     events: list[Document] = field(default_factory=list)
     affected_volumes: list[str] | None = None
     exempt_volumes: list[str] = field(default_factory=list)
+    # The fields of each ExemptPeriod. An exempt volume that none lists is exempt throughout.
+    exempt_periods: list[Document] = field(default_factory=list)
     crashed_processes: list[str] | None = None
     suspicion_times: list[float] | None = None
 

@@ -20,7 +20,7 @@ from .local_cluster import OUTSIDE_CLIENT, LocalCluster
 from .measurements import read_samples
 from .samplers import LinkSampler, is_healthy, read_status, record_samples
 from .scenario import DisksTable, Scenario
-from .stall_conditions import Placement, find_affected_volumes, find_exempt_volumes
+from .stall_conditions import ExemptPeriod, Placement, find_affected_volumes, find_exempt_periods
 from .topology import Process, TargetSelector
 
 VOLUME_PREFIX = "drill-"
@@ -127,6 +127,7 @@ class DrillRunner:
                 self._wait_until_healthy()
 
         fault_time, heal_time = get_outage_period(steps) if steps else (None, None)
+        periods = self._find_exempt_periods(placement, steps, start_time)
         description = {
             "environment": f"{scenario.cluster.servers} servers on one machine with"
             f" {self._core_count} cores, data on {' on '.join(reversed(self._file_systems))}",
@@ -134,7 +135,8 @@ class DrillRunner:
             "heal_time": heal_time,
             "hold_down_seconds": hold_down_seconds,
             "events": injector.log,
-            "exempt_volumes": sorted(self._find_exempt_volumes(placement, steps, start_time)),
+            "exempt_volumes": sorted({name for period in periods for name in period.volumes}),
+            "exempt_periods": [vars(period) for period in periods],
             "suspicion_times": [item - start_time for item in self._cluster.list_suspicion_times()],
             "crashed_processes": self._cluster.find_crashed_names(),
         }
@@ -234,13 +236,13 @@ class DrillRunner:
         ]
         (self._output_directory / "unhealthy.json").write_text(json.dumps(details, indent=2))
 
-    def _find_exempt_volumes(
+    def _find_exempt_periods(
         self, placement: Placement, steps: list[Step], start_time: float
-    ) -> set[str]:
+    ) -> list[ExemptPeriod]:
         clients = {
             f"{VOLUME_PREFIX}{index}": self._clients[index % len(self._clients)]
             for index in range(self._scenario.volumes.count)
         }
         samples = read_samples(self._output_directory / "status.jsonl")
         healthy_times = [item["start_time"] - start_time for item in samples if is_healthy(item)]
-        return find_exempt_volumes(placement, clients, steps, healthy_times)
+        return find_exempt_periods(placement, clients, steps, healthy_times)

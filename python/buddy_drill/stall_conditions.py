@@ -1,11 +1,25 @@
-"""Finds the volumes that faults affect, and those to which the stall bound does not apply."""
+"""Finds the volumes that faults affect, and the periods in which the stall bound does not apply."""
+
+import math
+from dataclasses import dataclass
 
 from .faults import Step
 from .topology import Process
 
 # The primary and the buddy of each volume before the load.
 Placement = dict[str, tuple[str, str]]
+# A start and an end, in seconds from the start of the load.
+Interval = tuple[float, float]
 CONTROL_MAJORITY = 2
+STALL_BOUND_SECONDS = 5
+
+
+@dataclass(frozen=True)
+class ExemptPeriod:
+    start: float
+    # None if the conditions never return.
+    end: float | None
+    volumes: list[str]
 
 
 def find_affected_volumes(placement: Placement, steps: list[Step]) -> set[str]:
@@ -13,37 +27,74 @@ def find_affected_volumes(placement: Placement, steps: list[Step]) -> set[str]:
     return {volume for volume, members in placement.items() if not servers.isdisjoint(members)}
 
 
-def find_exempt_volumes(
+def get_end_time(step: Step) -> float:
+    return step.at + (step.event.duration or math.inf)
+
+
+def find_exempt_periods(
     placement: Placement,
     clients: dict[str, Process],
     steps: list[Step],
     healthy_times: list[float],
-) -> set[str]:
-    """Returns the volumes that were outside the conditions of the stall bound at some time.
+) -> list[ExemptPeriod]:
+    """Returns when which volumes were outside the conditions of the stall bound.
 
-    That is so if the volume's client was cut off, if two control-plane members were down at once,
-    or if one of its members failed before the cluster had recovered from the failure of the other.
     `healthy_times` are the times at which every volume was seen to be healthy.
     """
-    exempt = set()
+    periods = []
     faults = [step for step in steps if step.is_unplanned()]
+
+    def add_period(start: float, end: float, volumes: set[str]) -> None:
+        if volumes:
+            periods.append(ExemptPeriod(start, end if end < math.inf else None, sorted(volumes)))
+
     for fault in faults:
-        absent: set[Process] = set()
-        unrecovered_names: set[str] = set()
-        for earlier in (step for step in faults if step.at <= fault.at):
-            end = earlier.at + (earlier.event.duration or float("inf"))
-            if end > fault.at:
-                absent.update(earlier.targets)
-            if not any(end < healthy_time < fault.at for healthy_time in healthy_times):
-                unrecovered_names |= earlier.get_server_names()
-        control_zones = {target.zone for target in absent if target.role in ("controller", "etcd")}
-        if len(control_zones) >= CONTROL_MAJORITY:
-            return set(placement)
-        is_cut = fault.event.action in ("partition", "power-off")
-        cut_off = set(fault.targets) if is_cut else set()
-        exempt |= {
-            volume
-            for volume, members in placement.items()
-            if unrecovered_names.issuperset(members) or clients[volume] in cut_off
-        }
-    return exempt
+        started = [step for step in faults if step.at <= fault.at]
+        if fault.event.action in ("partition", "power-off"):
+            cut_off = set(fault.targets)
+            volumes = {volume for volume in placement if clients[volume] in cut_off}
+            add_period(fault.at, get_end_time(fault), volumes)
+        for earlier in started:
+            if any(get_end_time(earlier) < time < fault.at for time in healthy_times):
+                continue
+            # After a completed failover, only the second member holds every write.
+            is_replaced = fault.at - earlier.at > STALL_BOUND_SECONDS
+            end = max(get_end_time(fault), 0 if is_replaced else get_end_time(earlier))
+            add_period(fault.at, end, find_double_failures(placement, earlier, fault))
+        # A pair that no step has disturbed needs no control plane.
+        if (end := find_control_return_time(started)) > fault.at:
+            disturbing = [step for step in steps if step.at < end]
+            add_period(fault.at, end, find_affected_volumes(placement, disturbing))
+    return periods
+
+
+def find_double_failures(placement: Placement, first: Step, second: Step) -> set[str]:
+    """Returns the volumes of which `first` takes one member and `second` the other."""
+    first_names, second_names = first.get_server_names(), second.get_server_names()
+    return {
+        volume
+        for volume, members in placement.items()
+        if any(a in first_names and b in second_names for a, b in (members, members[::-1]))
+    }
+
+
+def find_control_return_time(faults: list[Step]) -> float:
+    """Returns the time from which `faults` leave a majority of the control-plane members up."""
+    zone_ends: dict[str, float] = {}
+    for fault in faults:
+        for target in fault.targets:
+            if target.role in ("controller", "etcd"):
+                zone_ends[target.zone] = max(zone_ends.get(target.zone, 0), get_end_time(fault))
+    ends = sorted(zone_ends.values())
+    return ends[-CONTROL_MAJORITY] if len(ends) >= CONTROL_MAJORITY else 0
+
+
+def get_longest_covered_part(stalls: list[Interval], periods: list[ExemptPeriod]) -> Interval:
+    """Returns the longest part of any of `stalls` that lies outside of all `periods`."""
+    parts = [(0.0, 0.0)]
+    for start, end in stalls:
+        for period in sorted(periods, key=lambda period: period.start):
+            parts.append((start, min(end, period.start)))
+            start = max(start, math.inf if period.end is None else period.end)
+        parts.append((start, end))
+    return max(parts, key=lambda part: part[1] - part[0])

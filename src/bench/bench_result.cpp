@@ -69,6 +69,16 @@ Json encode_volumes(const BenchResult& result) {
   return volumes;
 }
 
+Json encode_listed_stalls(const BenchResult& result) {
+  Json stalls = Json::object();
+  for (const VolumeResult& volume : result.volumes) {
+    for (const auto& [start, end] : volume.listed_stalls) {
+      stalls[volume.name].push_back({to_seconds(start), to_seconds(end)});
+    }
+  }
+  return stalls;
+}
+
 std::string format_latency_row(const char* title, const LatencyHistogram& histogram,
                                Duration duration) {
   std::string row = fmt::format("{:<10} {:>10} {:>10.0f}", title, histogram.get_count(),
@@ -142,6 +152,7 @@ std::string format_bench_json(const BenchResult& result) {
                          {"bucket_bounds_microseconds", bucket_bounds},
                          {"sample_seconds", to_seconds(result.sample_interval)},
                          {"timeline", encode_timeline(result)},
+                         {"long_stalls", encode_listed_stalls(result)},
                          {"volumes", encode_volumes(result)}};
   return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }

@@ -12,6 +12,8 @@ namespace buddy {
 
 // A wait of this length shows in the timeline as a stalled volume.
 inline constexpr Duration kLongStall = 500ms;
+// Each stall of this length is listed, since a volume's longest stall would hide its others.
+inline constexpr Duration kMinListedStall = 5s;
 // The latency goal applies to writes up to this size.
 inline constexpr uint64_t kMaxSmallWriteBytes = 16 * kKiB;
 
@@ -24,12 +26,20 @@ struct FailureList {
   void merge(const FailureList& other);
 };
 
+// Offsets from the start of the load.
+struct StallInterval {
+  Duration start{};
+  Duration end{};
+};
+
 struct VolumeResult {
   std::string name;
   bool is_affected = false;
   // The longest wait of a request, and when it began, as an offset from the start of the load.
   Duration longest_stall{};
   Duration stall_start{};
+  // Those of at least kMinListedStall, in order. Overlapping ones are merged.
+  std::vector<StallInterval> listed_stalls;
   uint64_t changed_bytes = 0;
   // It is among the volumes that are probed after each fault time.
   bool is_probed = false;

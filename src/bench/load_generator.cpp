@@ -198,6 +198,14 @@ void LoadGenerator::record_stall(VolumeLoad& load, MonotonicTime start, Monotoni
     load.result.stall_start = start - start_time_;
   }
   if (end - start < kLongStall) return;
+  if (end - start >= kMinListedStall) {
+    std::vector<StallInterval>& stalls = load.result.listed_stalls;
+    StallInterval stall{start - start_time_, end - start_time_};
+    for (; !stalls.empty() && stalls.back().end > stall.start; stalls.pop_back()) {
+      stall.start = std::min(stall.start, stalls.back().start);
+    }
+    stalls.push_back(stall);
+  }
   if (!options_.affected_volumes) load.result.is_affected = true;
   load.next_stalled_sample = std::max(load.next_stalled_sample, get_sample_index(start));
   for (; load.next_stalled_sample <= get_sample_index(end); ++load.next_stalled_sample) {

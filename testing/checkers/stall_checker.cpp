@@ -1,26 +1,38 @@
 #include "checkers/stall_checker.h"
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "checkers/violation.h"
+#include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// A link or a disk that is slower than this counts as faulty.
-constexpr Duration kMaxHealthyLatency = 20ms;
+// The limits that docs/promises.md states for a working link, disk and control log.
+constexpr Duration kMaxRoundTrip = 400ms;
+constexpr Duration kMaxDiskLatency = 100ms;
+constexpr Duration kMaxLogLatency = 300ms;
 
-bool is_healthy(const SimulatedNetwork::Link& link) {
+// The longest time that a packet sent at `now` can take. Retransmissions have no bound.
+std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Duration now) {
   const LinkConditions& conditions = link.conditions;
-  return link.block_count == 0 && conditions.loss_probability == 0 &&
-         conditions.bytes_per_second == 0 && conditions.maximum_delay <= kMaxHealthyLatency;
+  if (link.block_count > 0 || conditions.loss_probability > 0 || conditions.is_queue_shared) {
+    return std::nullopt;
+  }
+  Duration busy_until = std::max(now, link.own_queue.busy_until);
+  for (const NetworkQueue* queue : link.shared_queues) {
+    busy_until = std::max(busy_until, queue->busy_until);
+  }
+  return busy_until - now + conditions.maximum_delay;
 }
 
-bool is_healthy(const DiskConditions& conditions) {
+bool is_working(const DiskConditions& conditions) {
   return !conditions.is_full && !conditions.is_hung && conditions.error_probability == 0 &&
-         conditions.maximum_latency <= kMaxHealthyLatency;
+         conditions.maximum_latency <= kMaxDiskLatency;
 }
 
 }  // namespace
@@ -30,11 +42,16 @@ StallChecker::StallChecker(Deployment& deployment)
   deployment.add_state_observer([this] { record_configurations(); });
   deployment.get_frame_monitor().add_observer(
       [this](const ObservedFrame& frame) { record_promise(frame); });
+  deployment.get_frame_monitor().add_observer(
+      [this](const ObservedFrame& frame) { check_directives(frame); });
   poll_event_.start(kPollInterval);
 }
 
 void StallChecker::record_configurations() {
   for (const auto& [id, volume] : deployment_.get_state().volumes) {
+    std::set<DiskId> disks{volume.primary, volume.buddy};
+    std::erase_if(disks, [&record = volume](DiskId disk) { return !record.is_complete(disk); });
+    if (!disks.empty()) complete_disks_[id] = std::move(disks);
     if (std::exchange(epochs_[id], volume.epoch) == volume.epoch) continue;
     ++deployment_.get_observations().counters["control.configuration"];
   }
@@ -48,6 +65,31 @@ void StallChecker::record_promise(const ObservedFrame& frame) {
       deployment_.get_world().get_time();
 }
 
+// The recipient of a directive becomes the primary. Only the first directive of an epoch is
+// checked, because a repetition may follow the fill that completed the other member.
+void StallChecker::check_directives(const ObservedFrame& frame) {
+  if (frame.type != FrameType::kControllerMessage) return;
+  const SimulatedController* leader = deployment_.find_leader();
+  if (leader == nullptr || &leader->get_host() != &frame.stream.source) return;
+  const auto message = frame.decode_message<proto::ControllerMessage>();
+  for (const proto::Directive& directive : message.directives()) {
+    const Volume* volume = deployment_.get_state().volumes.find(VolumeId{directive.volume()});
+    if (volume == nullptr || volume->epoch != Epoch{directive.epoch()} ||
+        !directed_epochs_.emplace(volume->id, volume->epoch).second) {
+      continue;
+    }
+    const bool is_to_primary =
+        &deployment_.get_server(volume->primary).get_host() == &frame.stream.destination;
+    const DiskId proposer = is_to_primary ? volume->primary : volume->buddy;
+    if (volume->is_complete(proposer) || !volume->is_complete(volume->get_other_member(proposer))) {
+      continue;
+    }
+    deployment_.get_observations().record_result(make_violation(
+        "planned stall: a directive asks the incomplete {} to replace a complete member ({})",
+        frame.stream.destination.get_name(), describe_volume(deployment_.get_state(), *volume)));
+  }
+}
+
 void StallChecker::poll() {
   poll_event_.start(kPollInterval);
   const Duration now = deployment_.get_world().get_time();
@@ -56,9 +98,9 @@ void StallChecker::poll() {
     for (const auto& [id, attachment] : client.get_attachments()) {
       const Volume* volume = deployment_.get_state().volumes.find(id);
       if (volume == nullptr || !attachment.get_stall_start_time()) continue;
-      for (const DiskId member : {volume->primary, volume->buddy}) {
-        if (!are_conditions_met(client, *volume, member)) continue;
-        const Path path{client.get_host().get_index(), id, member};
+      for (const Copy& copy : volume->copies) {
+        if (!are_conditions_met(client, *volume, copy)) continue;
+        const Path path{client.get_host().get_index(), id, copy.disk};
         const auto previous = previous_times.find(path);
         const Duration start_time = previous == previous_times.end() ? now : previous->second;
         conditions_start_times_.emplace(path, start_time);
@@ -82,18 +124,18 @@ Result<> StallChecker::check_stall(const SimulatedClient& client, const Volume& 
 }
 
 bool StallChecker::are_conditions_met(const SimulatedClient& client, const Volume& volume,
-                                      DiskId member) {
-  if (!volume.is_complete(member) || !is_usable(member)) return false;
-  const SimulatedServer& server = deployment_.get_server(member);
+                                      const Copy& copy) {
+  if (!complete_disks_[volume.id].contains(copy.disk) || !is_usable(copy.disk)) return false;
+  const SimulatedServer& server = deployment_.get_server(copy.disk);
   return is_connected(client, server) && reaches_control_plane(client) &&
-         reaches_control_plane(server) && reaches_partner(server, volume, member);
+         reaches_control_plane(server) && reaches_partner(server, volume, copy.disk);
 }
 
 // Any controller that can append may be the leader, so all of those must be reachable.
 bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
   SimulatedLog& log = deployment_.get_log();
   const LogConditions& conditions = log.get_conditions();
-  if (conditions.error_probability > 0 || conditions.maximum_latency > kMaxHealthyLatency) {
+  if (conditions.error_probability > 0 || conditions.maximum_latency > kMaxLogLatency) {
     return false;
   }
   bool has_controller = false;
@@ -106,37 +148,48 @@ bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
 }
 
 bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& volume,
-                                   DiskId member) {
-  const auto is_candidate = [&](DiskId disk) {
-    const SimulatedServer& other = deployment_.get_server(disk);
-    return &other != &server && is_usable(disk) && is_connected(server, other) &&
+                                   DiskId disk) {
+  const auto is_candidate = [&](DiskId candidate) {
+    const SimulatedServer& other = deployment_.get_server(candidate);
+    return &other != &server && is_usable(candidate) && is_connected(server, other) &&
            reaches_control_plane(other);
   };
   const ClusterState& state = deployment_.get_state();
-  const DiskId partner = volume.get_other_member(member);
-  if (is_candidate(partner)) return true;
-  // The commit can follow a restart by any time, so only the promise tells which process made it.
+  const auto may_replace_partner = [&](DiskId member) {
+    return !is_restarted(deployment_.get_server(member), volume) ||
+           state.disks.find(volume.get_other_member(member))->is_lost;
+  };
+  if (!volume.is_member(disk)) {
+    return std::ranges::any_of(std::array{volume.primary, volume.buddy}, [&](DiskId member) {
+      return is_candidate(member) && may_replace_partner(member);
+    });
+  }
+  if (is_candidate(volume.get_other_member(disk))) return true;
+  return may_replace_partner(disk) && std::ranges::any_of(state.disks, [&](const auto& entry) {
+           return is_candidate(entry.first);
+         });
+}
+
+// The commit can follow a restart by any time, so only the promise tells which process made it.
+bool StallChecker::is_restarted(const SimulatedServer& server, const Volume& volume) const {
   const auto promise = promise_times_.find({server.get_host().get_index(), volume.epoch});
-  const bool is_restarted =
-      promise == promise_times_.end() || promise->second <= server.get_start_time();
-  if (is_restarted && !state.disks.find(partner)->is_lost) return false;
-  return std::ranges::any_of(state.disks, [&](const auto& entry) {
-    return entry.second.server->mode == proto::MODE_ACTIVE && is_candidate(entry.first);
-  });
+  return promise == promise_times_.end() || promise->second <= server.get_start_time();
 }
 
 bool StallChecker::is_usable(DiskId disk) {
   const SimulatedServer& server = deployment_.get_server(disk);
   return !deployment_.get_state().disks.find(disk)->is_lost &&
          !deployment_.get_observations().damaged_disks.contains(disk) &&
-         !server.is_shutting_down() && is_healthy(server.get_host().get_disk().get_conditions());
+         !server.is_shutting_down() && is_working(server.get_host().get_disk().get_conditions());
 }
 
 bool StallChecker::is_connected(const SimulatedProcess& first, const SimulatedProcess& second) {
   SimulatedNetwork& network = deployment_.get_network();
-  return first.is_responsive() && second.is_responsive() &&
-         is_healthy(network.get_link(first.get_host(), second.get_host())) &&
-         is_healthy(network.get_link(second.get_host(), first.get_host()));
+  const Duration now = deployment_.get_world().get_time();
+  const auto forward = get_max_delay(network.get_link(first.get_host(), second.get_host()), now);
+  const auto reverse = get_max_delay(network.get_link(second.get_host(), first.get_host()), now);
+  return first.is_responsive() && second.is_responsive() && forward && reverse &&
+         *forward + *reverse <= kMaxRoundTrip;
 }
 
 }  // namespace buddy

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "simulator/cluster/deployment.h"
@@ -9,9 +10,8 @@ namespace buddy {
 
 // Checks that no request waits longer than the stall bound while the bound's conditions hold and no
 // further fault begins. The conditions are derived from the simulated network and the control log:
-// the client reaches a complete member; both reach the control plane; and that member reaches a
-// healthy server, which must be its partner if it has restarted since it promised the current
-// epoch.
+// the client reaches a complete copy; both reach the control plane; and that copy reaches a working
+// server with which it may pair. Also checks that no directive can stop a serving volume.
 class StallChecker {
  public:
   static constexpr Duration kStallBound = 5s;
@@ -22,25 +22,31 @@ class StallChecker {
   Duration get_longest_stall() const { return longest_stall_; }
 
  private:
-  // A client's host index, a volume and a member.
+  // A client's host index, a volume and a copy.
   using Path = std::tuple<size_t, VolumeId, DiskId>;
 
   void record_configurations();
   void record_promise(const ObservedFrame& frame);
+  void check_directives(const ObservedFrame& frame);
   void poll();
   Result<> check_stall(const SimulatedClient& client, const Volume& volume,
                        Duration conditions_start_time);
-  bool are_conditions_met(const SimulatedClient& client, const Volume& volume, DiskId member);
+  bool are_conditions_met(const SimulatedClient& client, const Volume& volume, const Copy& copy);
   bool reaches_control_plane(const SimulatedProcess& process);
-  bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId member);
+  bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
+  bool is_restarted(const SimulatedServer& server, const Volume& volume) const;
   bool is_usable(DiskId disk);
   bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second);
 
   Deployment& deployment_;
   EventQueue::Event poll_event_;
   std::map<VolumeId, Epoch> epochs_;
+  // The complete members of the last configuration that had one. No write has been acknowledged
+  // since, so they are complete copies even if they have been replaced.
+  std::map<VolumeId, std::set<DiskId>> complete_disks_;
   // When a server, by host index, last sent or accepted the prepare of an epoch.
   std::map<std::pair<size_t, Epoch>, Duration> promise_times_;
+  std::set<std::pair<VolumeId, Epoch>> directed_epochs_;
   std::map<Path, Duration> conditions_start_times_;
   Duration longest_stall_{};
 };

@@ -12,6 +12,8 @@ constexpr Duration kMinBackoff = 200ms;
 constexpr Duration kMaxBackoff = 20s;
 // A little longer than the core repeats a directive.
 constexpr Duration kDirectiveTimeout = 6s;
+// Several attempts to restore service fit in the stall bound.
+constexpr Duration kRestorationDirectiveTimeout = 1s;
 // Each directive pauses its volume until the commit. Bounding those in flight keeps the commits
 // fast, and so the pauses short. One that has been ignored for kRecentDirectiveAge is not counted.
 constexpr size_t kMinDirectiveLimit = 256;
@@ -26,6 +28,16 @@ constexpr uint64_t kMinEarlyReturnBytes = kMiB;
 bool is_early_return(const VolumePlan& plan) {
   return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kReplay &&
          plan.estimated_bytes >= kMinEarlyReturnBytes;
+}
+
+// Such a step copies nothing, and may be all that an unavailable volume needs. It waits neither for
+// admission nor for the back-off of an earlier step.
+bool is_restoration_directive(const VolumePlan& plan) {
+  return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kUnavailable;
+}
+
+Duration get_directive_timeout(const VolumePlan& plan) {
+  return is_restoration_directive(plan) ? kRestorationDirectiveTimeout : kDirectiveTimeout;
 }
 
 }  // namespace
@@ -66,6 +78,9 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_retur
   set_wait_reason(task, is_waiting ? std::optional(plan.wait_reason) : std::nullopt);
   if (is_waiting || plan.step == PlanStep::kNone) {
     queue_.remove(id);
+  } else if (is_restoration_directive(plan)) {
+    task.backoff_end_time = {};
+    take_step(*volume, task, plan, now);
   } else if (now < task.backoff_end_time) {
     schedule_retry(id, task.backoff_end_time);
   } else if (!task.fill) {
@@ -135,8 +150,11 @@ void PlanExecutor::cancel_fill(VolumeId volume, VolumeTask& task, MonotonicTime 
 void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
                              MonotonicTime now) {
   if (task.directive_epoch != Epoch{} && plan.step == PlanStep::kReconfigure) {
-    const MonotonicTime deadline = task.directive_time + kDirectiveTimeout;
-    return now < deadline ? schedule_retry(volume.id, deadline) : back_off(volume.id, task, now);
+    const MonotonicTime deadline = task.directive_time + get_directive_timeout(plan);
+    if (now < deadline) return schedule_retry(volume.id, deadline);
+    back_off(volume.id, task, now);
+    if (is_restoration_directive(plan)) schedule_retry(volume.id, now);
+    return;
   }
   // A source refuses a fill whose number is below that of a grant that it has since accepted.
   if (context_.is_volume_busy(volume.id)) return schedule_retry(volume.id, now + kBusyRetryDelay);
@@ -180,7 +198,7 @@ bool PlanExecutor::send_directive(const Volume& volume, VolumeTask& task, const 
   task.directive_time = now;
   if (volume.is_member(plan.candidate)) task.renewal_epoch = volume.epoch;
   recent_directives_[volume.id] = now;
-  schedule_retry(volume.id, now + kDirectiveTimeout);
+  schedule_retry(volume.id, now + get_directive_timeout(plan));
   ++counters_.directives;
   return true;
 }

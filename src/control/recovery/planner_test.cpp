@@ -239,6 +239,30 @@ TEST_F(PlannerTest, PrimaryLostDuringGapIsRestoredFromSeveralSources) {
   EXPECT_TRUE(volume_.is_complete(kB));
 }
 
+TEST_F(PlannerTest, CompleteMemberThatOnlyTheLeaderMissesIsNotReplaced) {
+  replace_buddy();
+  set_reachable(kB, true);
+  set_reachable(kA, false);
+  run_for(1min);
+  EXPECT_TRUE(is_at_rest());
+  EXPECT_THAT(explain_volume(), HasSubstr("server-1 to return or be replaced"));
+}
+
+TEST_F(PlannerTest, CompleteRetainedCopyRejoinsWithoutAdmissionAndThroughEitherMember) {
+  std::vector<Volume*> volumes;
+  for (int count = 0; count < 50; ++count) {
+    Volume& volume = *volumes.emplace_back(&add_volume(kA, kB));
+    reconfigure(volume, kA, kC, 900);
+    reconfigure(volume, kA, kB, 1500);
+    reconfigure(volume, kB, kC, 1600);
+  }
+  run_for();
+  EXPECT_TRUE(fills.empty());
+  for (const Volume* volume : volumes) EXPECT_EQ(directives[volume->id], (SentDirective{kB, kA}));
+  run_for(1s);
+  for (const Volume* volume : volumes) EXPECT_EQ(directives[volume->id], (SentDirective{kC, kA}));
+}
+
 TEST_F(PlannerTest, WritesWithOneSurvivingCopyDoNotAwaitTheOldBuddy) {
   replace_buddy();
   lose_disk(kC);

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "common/seeded_bug.h"
+
 namespace buddy {
 namespace {
 
@@ -28,7 +30,8 @@ class VolumePlanner {
     if (survivor == DiskId{}) return plan_service_restoration();
 
     const DiskId other = volume_.get_other_member(survivor);
-    const bool is_pair_complete = volume_.is_complete(other) && get_disk(other).is_readable &&
+    const bool is_pair_complete = volume_.is_complete(other) && is_reserved(other) &&
+                                  get_disk(other).is_readable &&
                                   get_disk(other).availability != Availability::kExpired;
     VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
     plan.released_disk = choose_release(plan, is_pair_complete);
@@ -53,9 +56,10 @@ class VolumePlanner {
     return !context_.get_state().is_same_server(member, partner);
   }
 
-  // A reachable member that can pair with `target`, or 0.
+  // A reachable member that can pair with `target`, or 0. After failures, the members alternate.
   DiskId choose_proposer(DiskId target) const {
-    for (const DiskId member : {volume_.primary, volume_.buddy}) {
+    const DiskId first = hints_.failure_count % 2 == 0 ? volume_.primary : volume_.buddy;
+    for (const DiskId member : {first, volume_.get_other_member(first)}) {
       if (get_disk(member).is_readable && (member == target || can_pair(member, target)))
         return member;
     }
@@ -99,7 +103,8 @@ class VolumePlanner {
   DiskId choose_survivor() const {
     const auto get_rank = [&](DiskId disk) {
       return std::tuple(volume_.is_complete(disk) && get_disk(disk).is_readable,
-                        get_disk(disk).is_writable, !get_disk(disk).is_draining, !is_leaving(disk));
+                        get_disk(disk).is_writable, !get_disk(disk).is_draining, !is_leaving(disk),
+                        is_reserved(disk));
     };
     const DiskId best =
         get_rank(volume_.buddy) > get_rank(volume_.primary) ? volume_.buddy : volume_.primary;
@@ -159,25 +164,32 @@ class VolumePlanner {
     }
 
     SequenceRanges reachable_coverage;
-    std::optional<std::tuple<bool, bool, uint64_t, DiskId>> best;
+    std::optional<std::tuple<bool, uint64_t, bool, DiskId>> best;
     for (const Copy& copy : volume_.copies) {
       if (!get_disk(copy.disk).is_readable) continue;
       reachable_coverage.add(copy.coverage);
       if (!get_disk(copy.disk).is_writable || !has_space(copy.disk)) continue;
       if (choose_proposer(copy.disk) == DiskId{}) continue;
-      const std::tuple rank(!has_base_data(copy), !volume_.is_member(copy.disk),
-                            get_missing_sequence_count(copy.disk), copy.disk);
+      if (is_bug_seeded("planner_ignores_complete_copy") && get_gap(copy.disk).empty()) continue;
+      const std::tuple rank(!has_base_data(copy), get_gap(copy.disk).count_sequences(),
+                            !volume_.is_member(copy.disk), copy.disk);
       if (!best || rank < *best) best = rank;
     }
     if (!reachable_coverage.is_complete()) return make_wait(WaitReason::kMissingData);
     if (!best) return make_wait(WaitReason::kNoSpace);
     const DiskId target = std::get<DiskId>(*best);
-    return plan_completion(choose_proposer(target), target, FillPriority::kUnavailable);
+    const DiskId proposer = choose_proposer(target);
+    // A complete member that only this leader misses still serves. If its partner misses it too,
+    // that partner replaces it without a directive.
+    const DiskId replaced = volume_.get_other_member(proposer);
+    if (!volume_.is_member(target) && volume_.is_complete(replaced) &&
+        !is_bug_seeded("planner_replaces_complete_member")) {
+      return make_wait(WaitReason::kNewBuddy, replaced);
+    }
+    return plan_completion(proposer, target, FillPriority::kUnavailable);
   }
 
-  uint64_t get_missing_sequence_count(DiskId disk) const { return get_gap(disk).count_sequences(); }
-
-  // The survivor serves, but the other member is incomplete or absent.
+  // The survivor serves, but the other member is incomplete, absent or without a reservation.
   VolumePlan plan_repair(DiskId survivor) const {
     const DiskId buddy = volume_.get_other_member(survivor);
     // The survivor replaces a failed buddy by itself, unless only the controller misses that buddy.

@@ -69,7 +69,8 @@ proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume
 
   const auto& copies = volume.copies;
   if (copies.size() == 2 && copies[0].disk == volume.primary &&
-      volume.is_complete(volume.primary) && volume.is_complete(volume.buddy)) {
+      volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
+      std::ranges::all_of(copies, &Copy::is_reserved)) {
     return entry;
   }
   for (const Copy& copy : copies) {

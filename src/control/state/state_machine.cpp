@@ -241,8 +241,11 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   }
 
   if (entry.copies().empty() && !entry.has_no_copies()) {
-    add_coverage(volume, *primary, SequenceRanges::make_complete());
-    add_coverage(volume, *buddy, SequenceRanges::make_complete());
+    for (Disk* disk : {primary, buddy}) {
+      if (disk->is_lost) continue;
+      add_coverage(volume, *disk, SequenceRanges::make_complete());
+      reserve_copy(volume, volume.copies.back(), *disk);
+    }
   }
   for (const proto::CopyEntry& copy_entry : entry.copies()) {
     Disk* disk = find_disk(copy_entry.disk());
@@ -392,10 +395,7 @@ void StateMachine::reserve_copy(const Volume& volume, Copy& copy, Disk& disk) {
 }
 
 void StateMachine::add_coverage(Volume& volume, Disk& disk, const SequenceRanges& ranges) {
-  if (disk.is_lost) return;
-  Copy& copy = get_or_add_copy(volume, disk);
-  copy.coverage.add(ranges);
-  if (copy.coverage.is_complete()) reserve_copy(volume, copy, disk);
+  if (!disk.is_lost) get_or_add_copy(volume, disk).coverage.add(ranges);
 }
 
 void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {

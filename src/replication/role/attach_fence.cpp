@@ -16,7 +16,11 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, PresenceFuncti
       copy_(copy),
       get_presence_(std::move(get_presence)),
       start_time_(runtime.get_time()),
-      newest_(copy.attachment) {}
+      newest_(copy.attachment) {
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kAttach) newest_ = entry.attachment;
+  }
+}
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;

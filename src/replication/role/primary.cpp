@@ -55,7 +55,7 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                  std::shared_ptr<PeerLink> link, uint64_t joined_session)
     : host_(host),
       view_(view),
-      log_(host, volume, view.epoch, std::move(link), joined_session),
+      log_(host, volume, view, std::move(link), joined_session),
       fence_(host.get_runtime(), log_.get_copy(),
              [&host](ClientId client) { return host.get_client_presence(client); }),
       reader_(host, volume, view),

@@ -4,17 +4,18 @@
 
 namespace buddy {
 
-PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, Epoch epoch,
+PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                        std::shared_ptr<PeerLink> link, uint64_t joined_session)
     : volume_(volume),
-      epoch_(epoch),
+      view_(view),
+      epoch_(view.epoch),
       link_(std::move(link)),
       log_(host, volume),
       joined_session_(joined_session),
       join_request_session_(joined_session),
       buddy_durable_sequence_(log_.get_durable_sequence()),
       sent_watermark_(get_copy().watermark) {
-  log_.commit_through(buddy_durable_sequence_);
+  commit_entries();
 }
 
 bool PrimaryLog::can_append(uint64_t data_bytes) {
@@ -46,10 +47,11 @@ void PrimaryLog::handle_append_reply(const AppendReply& reply) {
 }
 
 void PrimaryLog::handle_store_progress() {
-  if (log_.update_durable_sequence()) log_.commit_through(buddy_durable_sequence_);
+  if (log_.update_durable_sequence()) commit_entries();
 }
 
 void PrimaryLog::poll() {
+  commit_entries();
   const uint64_t session = link_->get_session();
   if (session != 0 && session != join_request_session_) {
     join_request_session_ = session;
@@ -69,7 +71,13 @@ void PrimaryLog::send_entry(const LogEntry& entry) {
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {
   buddy_durable_sequence_ =
       std::max(buddy_durable_sequence_, std::min(durable_sequence, get_copy().get_last_sequence()));
-  log_.commit_through(buddy_durable_sequence_);
+  commit_entries();
+}
+
+// While the primary has a gap, the tail stays uncommitted. Further configurations then have the
+// same start_sequence, so a replaced complete member can rejoin without a fill.
+void PrimaryLog::commit_entries() {
+  if (view_.is_primary_complete) log_.commit_through(buddy_durable_sequence_);
 }
 
 }  // namespace buddy

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "replication/role/local_log.h"
+#include "replication/volume_view.h"
 #include "rpc/peer_messages.h"
 
 namespace buddy {
@@ -12,9 +13,9 @@ namespace buddy {
 class PrimaryLog {
  public:
   // The configuration is committed, so the tail is durable on both members. The buddy accepted the
-  // prepare in the link session `joined_session`.
-  PrimaryLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_ptr<PeerLink> link,
-             uint64_t joined_session);
+  // prepare in the link session `joined_session`. `view` is the replica's, and follows the fills.
+  PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
+             std::shared_ptr<PeerLink> link, uint64_t joined_session);
 
   VolumeId get_volume() const { return volume_; }
   Epoch get_epoch() const { return epoch_; }
@@ -40,8 +41,10 @@ class PrimaryLog {
   bool is_joined() const { return joined_session_ != 0 && joined_session_ == link_->get_session(); }
   void send_entry(const LogEntry& entry);
   void record_buddy_progress(Sequence durable_sequence);
+  void commit_entries();
 
   const VolumeId volume_;
+  const VolumeView& view_;
   const Epoch epoch_;
   const std::shared_ptr<PeerLink> link_;
   LocalLog log_;

@@ -91,9 +91,12 @@ void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& pe
   SimulatedServer& server = select_server(process);
   const Duration duration = generate_duration();
   const uint64_t number = fault_count_++;
+  Duration& last_fault_time = cluster_.get_observations().last_fault_time;
+  const Duration previous_fault_time = last_fault_time;
   cluster_.record_fault(
       kind.name, fmt::format("{} peer={} server={} number={} seconds={:.3f}", process.get_name(),
                              peer.get_name(), server.get_name(), number, to_seconds(duration)));
+  if (!kind.restarts_stall_clock) last_fault_time = previous_fault_time;
   if (FaultRepair repair = kind.inject({cluster_, random_, process, peer, server})) {
     repairs_.emplace(number, std::move(repair));
     cluster_.get_world().schedule(duration, [this, number] { repair_fault(number); });

@@ -27,6 +27,8 @@ struct FaultKind {
   uint32_t weight;
   // A fault that destroys data does nothing unless the cluster has full redundancy.
   FaultRepair (*inject)(const FaultTarget& target);
+  // False for a routine operation, which does not excuse a stall.
+  bool restarts_stall_clock = true;
 };
 
 // Faults of the network, processes, clocks and the control log.

@@ -104,15 +104,15 @@ FaultRepair toggle_attachment(const FaultTarget& target) {
 }
 
 constexpr FaultKind kOperations[] = {
-    {"drain", 3, drain_server},
-    {"maintenance", 1, begin_maintenance},
+    {"drain", 3, drain_server, false},
+    {"maintenance", 1, begin_maintenance, false},
     {"remove_attempt", 1, remove_server},
-    {"add_server", 1, add_server},
-    {"budget_change", 1, change_budget},
-    {"create", 2, create_volume},
-    {"resize", 1, resize_volume},
-    {"delete", 1, delete_volume},
-    {"attach_or_detach", 8, toggle_attachment},
+    {"add_server", 1, add_server, false},
+    {"budget_change", 1, change_budget, false},
+    {"create", 2, create_volume, false},
+    {"resize", 1, resize_volume, false},
+    {"delete", 1, delete_volume, false},
+    {"attach_or_detach", 8, toggle_attachment, false},
 };
 
 }  // namespace

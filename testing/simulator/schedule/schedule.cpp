@@ -20,7 +20,8 @@ Value select_value(Random& random, std::initializer_list<Value> values) {
 proto::ClusterSettings generate_settings(Random& random) {
   proto::ClusterSettings settings;
   const auto budget = select_value(random, {64 * kKiB, 256 * kKiB, kMiB, 100 * kMiB});
-  settings.set_server_bytes_per_second(budget);
+  // The workload's gaps are small. Paused re-copy stands for those that outlast the stall bound.
+  settings.set_server_bytes_per_second(random.generate_bool(0.2) ? 0 : budget);
   settings.set_rack_bytes_per_second(budget * random.generate_between(1, 3));
   settings.set_zone_bytes_per_second(budget * random.generate_between(1, 4));
   const auto wait_seconds = select_value(random, {1U, 4U, 10U, 900U});
