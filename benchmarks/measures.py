@@ -6,9 +6,10 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import Any
 
 from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_command,
                      read_kernel_thread_cpu_seconds, read_process_counter, read_process_cpu_seconds,
@@ -20,6 +21,9 @@ RANDOM_READS = ("--pattern", "random", "--write-fraction", 0)
 SEQUENTIAL_1M = ("--pattern", "sequential", "--block-size", "1M", "--queue-depth", 16)
 LIGHT_RATE = 200
 NBD_REQUEST_METRIC = "buddy_gateway_requests_total"
+
+# The arguments of run_fio after the URI.
+FioJob = tuple[Any, ...]
 
 
 def print_figures(name: str, figures: Figures, *keys: str) -> None:
@@ -55,6 +59,9 @@ class Benchmark:
                 ("read_qd128", "randread", "4k", 128, ["iops"]),
                 ("write_qd1", "randwrite", "4k", 1, ["p50_ms", "p99_ms"])):
             print_figures(name, run_fio(uri, pattern, block_size, depth, *self.time_limit), *keys)
+        for name, distribution in (("write_uniform", "random"), ("write_zipf", "zipf:0.99")):
+            print_figures(name, run_fio(uri, "randwrite", "4k", 128, *self.time_limit,
+                                        f"--random_distribution={distribution}"), "iops", "p99_ms")
         self.run_sustained_writes(uri, server_pids)
 
     def run_sustained_writes(self, uri: str, server_pids: list[int]) -> None:
@@ -175,6 +182,53 @@ class Benchmark:
                 print_figures(f"beside_{pattern}", {
                     "p99_ms": native["p99_ms"], "nbd_p99_ms": light.result()["p99_ms"],
                     "heavy_mib_s": heavy.result()["mib_s"]})
+
+    def measure_neighbors(self) -> None:
+        """p99 of light NBD volumes, alone and beside databases, bulk writers and a backup scan"""
+        light_jobs: list[FioJob] = [("randwrite", "4k", 1, f"--rate_iops={LIGHT_RATE}")] * 3
+        heavy_jobs: dict[str, list[FioJob]] = {
+            "database": [("randwrite", "16k", 8, "--rate_iops=2000"),
+                         ("randread", "16k", 8, "--rate_iops=4000")] * 2,
+            "bulk": [("write", "1M", 8)] * 2,
+            "backup": [("randread", "1M", 8)]}
+        with self.start_cluster() as cluster, ThreadPoolExecutor(16) as executor:
+            def create_jobs(name: str, jobs: list[FioJob]) -> list[tuple[str, FioJob]]:
+                uris = [cluster.create_volume(f"{name}{index}", self.size_bytes // 8)
+                        for index in range(len(jobs))]
+                for uri in uris:
+                    run_fio(uri, "write", "1M", 16)
+                return list(zip(uris, jobs))
+
+            def start_jobs(jobs: list[tuple[str, FioJob]]) -> list[Future[Figures]]:
+                return [executor.submit(run_fio, uri, *job, *self.time_limit) for uri, job in jobs]
+
+            def get_p99_ms(runs: list[Future[Figures]]) -> float:
+                return max(run.result()["p99_ms"] for run in runs)
+
+            light = create_jobs("light", light_jobs)
+            heavy = {name: create_jobs(name, jobs) for name, jobs in heavy_jobs.items()}
+            figures = {"alone_p99_ms": get_p99_ms(start_jobs(light))}
+            heavy_runs = {name: start_jobs(jobs) for name, jobs in heavy.items()}
+            figures["p99_ms"] = get_p99_ms(start_jobs(light))
+            for name, runs in heavy_runs.items():
+                figures[f"{name}_mib_s"] = sum(run.result()["mib_s"] for run in runs)
+            print_figures("neighbors", figures)
+            for uri, _ in light + heavy["database"] + heavy["bulk"]:
+                run_fio(uri, "read", "1M", 16)
+
+    def measure_gateway(self) -> None:
+        """4 KiB random I/O on 24 volumes through one gateway, with 12 servers in tmpfs"""
+        with start_cluster(self.options.buddy, self.options.scaling_directory,
+                           "--servers", 12) as cluster, ThreadPoolExecutor(24) as executor:
+            uris = [cluster.create_volume(f"small{index}", "64M") for index in range(24)]
+
+            def run_jobs(*job: Any) -> float:
+                return sum(executor.map(lambda uri: run_fio(uri, *job)["iops"], uris))
+
+            run_jobs("write", "1M", 4)
+            print_figures("gateway", {
+                "writes_s": run_jobs("randwrite", "4k", 64, *self.time_limit),
+                "reads_s": run_jobs("randread", "4k", 64, *self.time_limit)})
 
     def measure_fill(self) -> None:
         """write p99 beside a full copy at the default budget, then a full copy with no budget"""
