@@ -261,34 +261,26 @@ TEST_F(ProtocolRuleTest, DelayedBuddyReplyDoesNotLetDeposedPrimaryAcknowledge) {
   expect_convergence();
 }
 
-TEST_F(ProtocolRuleTest, LeaseEndsBeforeFailoverAtExtremeClockDrift) {
+TEST_F(ProtocolRuleTest, PrimaryWhoseClockWasFrozenServesNoStaleRead) {
   start_cluster();
-  old_primary->get_host().set_clock_drift(-40'000);
-  old_buddy->get_host().set_clock_drift(40'000);
-  isolate_from_controllers(*old_primary);
-  isolate_from_controllers(get_client());
-  // A stopping primary is replaced without a failure timeout. The buddy's request is held back
-  // until
-  // just after its last echo, so that the lease and the wait start together and its Leave is lost.
-  const SimulatedHost& leader = cluster->find_leader()->get_host();
-  get_network().block_link(old_buddy->get_host(), leader);
-  old_primary->shut_down();
-  cluster->run_for(1ms);
-  bool has_echoed = false;
-  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
-    has_echoed |= frame.type == FrameType::kPeerHeartbeat &&
-                  &frame.stream.source == &old_buddy->get_host() &&
-                  &frame.stream.destination == &old_primary->get_host();
-  });
-  ASSERT_TRUE(cluster->run_until([&] { return has_echoed; }));
-  get_network().block_link(old_primary->get_host(), old_buddy->get_host());
-  cluster->run_for(1ms);
-  partition_processes(*old_primary, *old_buddy);
-  get_network().unblock_link(old_buddy->get_host(), leader);
-  for (int count = 0; count < 200; ++count) {
-    submit_request(Kind::kRead, 3);
-    cluster->run_for(5ms);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  // The primary and its client share a hypervisor, and neither learns what happens meanwhile.
+  cluster->isolate_process(*old_primary);
+  cluster->isolate_process(get_client());
+  for (SimulatedHost* host : {&old_primary->get_host(), &get_client().get_host()}) host->freeze();
+  ASSERT_TRUE(cluster->run_until([&] { return &get_primary() == old_buddy; }));
+  ASSERT_TRUE(cluster->attach_volume(volume, /*client_index=*/1));
+  bool is_written = false;
+  get_client(1).submit_request(volume, Kind::kWrite, 3 * kSectorsPerBlock, kSectorsPerBlock,
+                               [&](const Result<>& result) { is_written = result.has_value(); });
+  ASSERT_TRUE(cluster->run_until([&] { return is_written; }));
+
+  for (int count = 0; count < 2; ++count) {
+    get_network().unblock_link(old_primary->get_host(), get_client().get_host());
+    get_network().unblock_link(get_client().get_host(), old_primary->get_host());
   }
+  for (SimulatedHost* host : {&old_primary->get_host(), &get_client().get_host()}) host->resume();
+  EXPECT_FALSE(cluster->execute_io(volume, Kind::kRead, 3 * kSectorsPerBlock, kSectorsPerBlock));
   expect_convergence();
 }
 

@@ -139,6 +139,25 @@ FaultRepair pause_process(const FaultTarget& target) {
   return [&host = target.process.get_host()] { host.resume(); };
 }
 
+// Pauses the virtual machines of the process and of some others. Packets are either buffered for
+// them or dropped.
+FaultRepair freeze_hosts(const FaultTarget& target) {
+  const double probability = target.random.generate_bool(0.5) ? 0 : 0.4;
+  std::vector<SimulatedHost*> hosts;
+  std::set<size_t> indexes;
+  for (const SimulatedProcess* process : target.cluster.list_processes()) {
+    if (process != &target.process && !target.random.generate_bool(probability)) continue;
+    hosts.push_back(&process->get_host());
+    indexes.insert(process->get_host().get_index());
+    process->get_host().freeze();
+  }
+  if (target.random.generate_bool(0.5)) indexes.clear();
+  return [hosts, heal = split_hosts(target, indexes)] {
+    heal();
+    for (SimulatedHost* host : hosts) host->resume();
+  };
+}
+
 FaultRepair kill_process(const FaultTarget& target) {
   target.process.kill();
   return [&process = target.process] { process.start(); };
@@ -175,7 +194,7 @@ FaultRepair shut_down_server(const FaultTarget& target) {
 }
 
 FaultRepair change_clock_drift(const FaultTarget& target) {
-  // Opposite extremes are the worst case for a lease.
+  // Opposite extremes are the worst case for a rate lease.
   const int64_t drift =
       target.random.generate_bool(0.5) ? kMaxDriftPartsPerMillion : -kMaxDriftPartsPerMillion;
   target.process.get_host().set_clock_drift(drift);
@@ -227,6 +246,7 @@ constexpr FaultKind kFaults[] = {
     {"low_bandwidth", 1, limit_bandwidth},
     {"reset", 4, reset_connections},
     {"pause", 8, pause_process},
+    {"freeze", 5, freeze_hosts},
     {"kill", 6, kill_process},
     {"power_loss", 8, cut_power},
     {"power_loss_of_many", 1, cut_power_of_many},

@@ -62,13 +62,30 @@ void SimulatedHost::lose_power() {
   network_.drop_connections(*this);
 }
 
+void SimulatedHost::freeze() {
+  pause();
+  update_clock_reference();
+  is_clock_frozen_ = true;
+}
+
+void SimulatedHost::resume() {
+  if (is_clock_frozen_) update_clock_reference();
+  is_clock_frozen_ = false;
+  queue_.resume_group(group_);
+}
+
 void SimulatedHost::set_clock_drift(int64_t parts_per_million) {
-  reference_clock_ = get_time();
-  reference_time_ = queue_.get_time();
+  update_clock_reference();
   drift_parts_per_million_ = parts_per_million;
 }
 
+void SimulatedHost::update_clock_reference() {
+  reference_clock_ = get_time();
+  reference_time_ = queue_.get_time();
+}
+
 MonotonicTime SimulatedHost::get_time() {
+  if (is_clock_frozen_) return reference_clock_;
   return reference_clock_ + scale_duration(queue_.get_time() - reference_time_,
                                            kMillion + drift_parts_per_million_, kMillion);
 }

@@ -25,7 +25,9 @@ class SimulatedHost final : public Runtime {
 
   // Like SIGSTOP and SIGCONT: the clock, the kernel and the disk keep running.
   void pause() { queue_.pause_group(group_); }
-  void resume() { queue_.resume_group(group_); }
+  // Like the pause of a virtual machine: the clock stops too, until resume().
+  void freeze();
+  void resume();
   bool is_paused() const { return group_.is_paused(); }
 
   // Tears unsynced writes. Peers notice nothing until they send to the restored host.
@@ -49,6 +51,8 @@ class SimulatedHost final : public Runtime {
  private:
   class HostTimer;
 
+  void update_clock_reference();
+
   EventQueue& queue_;
   SimulatedNetwork& network_;
   std::string name_;
@@ -61,6 +65,7 @@ class SimulatedHost final : public Runtime {
   MonotonicTime reference_clock_;
   Duration reference_time_;
   int64_t drift_parts_per_million_ = 0;
+  bool is_clock_frozen_ = false;
 };
 
 }  // namespace buddy
