@@ -2,13 +2,12 @@
  * Acknowledgement of writes across reconfigurations and crashes, for Spin. scripts/check-model
  * explores every state, and then removes one rule at a time.
  *
- * One client writes the values 1..WRITE_COUNT to one block, retries each until it succeeds, and
- * reads in between. A write succeeds on the primary's reply after the commit. With
- * DIRECT_ACKNOWLEDGEMENT it also succeeds once each member has reported it durable.
+ * One client writes the values 1..WRITE_COUNT to one block, and retries each until the primary has
+ * committed it. Another reads once, from any server that acts as a primary.
  *
- * A sent message is a variable that stays set, so it arrives after any delay or never. A prepare
- * carries the proposer's whole log, which stands for the tail and the fill. The lease is reduced to
- * its guarantee: only the primary of the committed epoch serves reads. Writes need no lease.
+ * A sent message is a variable that stays set, so it arrives after any delay or never. There is no
+ * clock, so every pause is covered. A prepare carries the proposer's whole log, which stands for the
+ * tail and the fill.
  */
 
 #define SERVER_COUNT 3
@@ -54,14 +53,21 @@ typedef Epoch {
 typedef Attempt {
   byte epoch;
   byte value;
-  bool has_primary_report;
-  bool has_buddy_report;
   bool has_reply
+}
+
+typedef Read {
+  bool has_arrived;
+  byte server;
+  byte epoch;
+  byte minimum_value;    /* Acknowledged before the read arrived. */
+  bool is_confirmed
 }
 
 Server servers[SERVER_COUNT];
 Epoch epochs[EPOCH_COUNT];
 Attempt attempts[ATTEMPT_COUNT];
+Read query;
 byte committed_epoch;
 byte granted_epoch;
 byte attempt_count;
@@ -81,14 +87,39 @@ hidden byte entry_index;
 
 /* Each macro is a rule, or with its REMOVE_ option the mistake that the rule prevents. */
 
-#ifdef REMOVE_READ_BARRIER
-#define MAY_READ true
+#ifdef REMOVE_READ_CONFIRMATION
+#define IS_READ_CONFIRMED true
 #else
-#define MAY_READ (SELF.watermark == SELF.log.length)
+#define IS_READ_CONFIRMED query.is_confirmed
 #endif
 
-#ifdef REMOVE_PRIMARY_KEEPS_TAIL
-#define PROPOSED_LENGTH (SELF.role == PRIMARY -> SELF.watermark : SELF.log.length)
+/* The mistake is a lease under a frozen clock: a confirmation from before the read counts. */
+#ifdef REMOVE_CONFIRMATION_AFTER_ARRIVAL
+#define MAY_CONFIRM true
+#else
+#define MAY_CONFIRM query.has_arrived
+#endif
+
+#ifdef REMOVE_PRIMARY_SYNC
+#define IS_NEXT_ENTRY_DURABLE_HERE (SELF.watermark < SELF.log.length)
+#else
+#define IS_NEXT_ENTRY_DURABLE_HERE (SELF.watermark < SELF.durable_length)
+#endif
+
+#ifdef REMOVE_BUDDY_SYNC
+#define IS_NEXT_ENTRY_DURABLE_ON_BUDDY true
+#else
+#define IS_NEXT_ENTRY_DURABLE_ON_BUDDY (SELF.watermark < ROLE_EPOCH.buddy_length)
+#endif
+
+#ifdef REMOVE_CONNECTION_NUMBER
+#define IS_LATEST_ATTEMPT true
+#else
+#define IS_LATEST_ATTEMPT (attempt >= TARGET.lowest_attempt)
+#endif
+
+#ifdef REMOVE_PROPOSER_KEEPS_TAIL
+#define PROPOSED_LENGTH SELF.watermark
 #else
 #define PROPOSED_LENGTH SELF.log.length
 #endif
@@ -105,20 +136,6 @@ hidden byte entry_index;
 #define MAY_COMMIT true
 #else
 #define MAY_COMMIT (SELF.durable_promise == SELF.promise)
-#endif
-
-#if !defined(DIRECT_ACKNOWLEDGEMENT)
-#define HAS_BOTH_REPORTS false
-#elif defined(REMOVE_PRIMARY_REPORT)
-#define HAS_BOTH_REPORTS LAST.has_buddy_report
-#elif defined(REMOVE_BUDDY_REPORT)
-#define HAS_BOTH_REPORTS LAST.has_primary_report
-#elif defined(REMOVE_SAME_ATTEMPT)
-#define PREVIOUS attempts[attempt_count - 2]
-#define HAS_BOTH_REPORTS (LAST.has_buddy_report && (LAST.has_primary_report || \
-  (attempt_count > 1 && PREVIOUS.value == LAST.value && PREVIOUS.has_primary_report)))
-#else
-#define HAS_BOTH_REPORTS (LAST.has_primary_report && LAST.has_buddy_report)
 #endif
 
 inline copy_log(target, source, count) {
@@ -155,15 +172,12 @@ inline propose(candidate) {
   end_role(SELF, PROPOSER)
 }
 
-/* Makes the next entry durable. A member reports it if it was appended in its epoch. */
+/* Makes the next entry durable. The buddy reports it if it was appended in its epoch. */
 inline sync_entry() {
   entry_index = SELF.log.entries[SELF.durable_length];
   SELF.durable_length++;
   if
-  :: SELF.role == PRIMARY && attempts[entry_index].epoch == SELF.promise ->
-     attempts[entry_index].has_primary_report = true
   :: IS_BUDDY && attempts[entry_index].epoch == BUDDY_EPOCH ->
-     attempts[entry_index].has_buddy_report = true;
      epochs[BUDDY_EPOCH].buddy_length = SELF.durable_length
   :: else
   fi
@@ -185,14 +199,27 @@ end:
        append_entry(SELF.log, epochs[BUDDY_EPOCH].log.entries[SELF.log.length])
      }
   :: d_step {
-       SELF.role == PRIMARY && SELF.watermark < SELF.durable_length &&
-       SELF.watermark < ROLE_EPOCH.buddy_length ->
+       SELF.role == PRIMARY && IS_NEXT_ENTRY_DURABLE_HERE && IS_NEXT_ENTRY_DURABLE_ON_BUDDY ->
        attempts[SELF.log.entries[SELF.watermark]].has_reply = true;
        SELF.watermark++
      }
   :: d_step {
-       SELF.role == PRIMARY && SELF.promise == committed_epoch && !is_write_pending && MAY_READ ->
-       assert(GET_VALUE(self, SELF.watermark) == acknowledged_value)
+       SELF.role == PRIMARY && !query.has_arrived ->
+       query.has_arrived = true;
+       query.server = self;
+       query.is_confirmed = query.is_confirmed && query.epoch == SELF.promise;
+       query.epoch = SELF.promise;
+       query.minimum_value = acknowledged_value
+     }
+  :: d_step {
+       IS_BUDDY && MAY_CONFIRM && (!query.has_arrived || query.epoch == BUDDY_EPOCH) ->
+       query.epoch = BUDDY_EPOCH;
+       query.is_confirmed = true
+     }
+  :: d_step {
+       query.has_arrived && query.server == self && SELF.role == PRIMARY &&
+       SELF.promise == query.epoch && IS_READ_CONFIRMED ->
+       assert(GET_VALUE(self, SELF.watermark) >= query.minimum_value)
      }
   :: d_step { MAY_PROPOSE -> propose((self + 1) % SERVER_COUNT) }
   :: d_step { MAY_PROPOSE -> propose((self + 2) % SERVER_COUNT) }
@@ -245,7 +272,7 @@ proctype deliver_request(byte attempt) {
 end:
   d_step {
     attempt < attempt_count && TARGET.role == PRIMARY &&
-    TARGET.promise == attempts[attempt].epoch && attempt >= TARGET.lowest_attempt ->
+    TARGET.promise == attempts[attempt].epoch && IS_LATEST_ATTEMPT ->
     TARGET.lowest_attempt = attempt;
     append_entry(TARGET.log, attempt);
     append_entry(epochs[attempts[attempt].epoch].log, attempt)
@@ -263,7 +290,7 @@ end:
        is_write_pending = true
      }
   :: d_step {
-       is_write_pending && (LAST.has_reply || HAS_BOTH_REPORTS) ->
+       is_write_pending && LAST.has_reply ->
        acknowledged_value = LAST.value;
        is_write_pending = false
      }

@@ -21,11 +21,11 @@ class PeerLink {
   bool is_connecting() const { return get_session() == 0 && is_reachable(); }
   virtual proto::ServerCondition get_condition() const = 0;
 
-  // Whether the peer's lease to this server is valid now. If not, asks for a renewal, and the
-  // replicas are polled when it arrives. It covers only the volumes joined in this session.
-  virtual bool check_lease() = 0;
-  // When every lease that this server has granted to the peer so far will have expired.
-  virtual MonotonicTime get_granted_lease_end() const = 0;
+  // Sends a heartbeat at the end of this loop iteration, and notifies the replica of `volume` when
+  // get_echoed_number() has reached the result. Every Leave that the peer has sent in the current
+  // session before this call has then arrived.
+  virtual uint64_t request_echo(VolumeId volume) = 0;
+  virtual uint64_t get_echoed_number() const = 0;
 
   // Discards the frame if there is no session.
   template <PackedStruct Header>

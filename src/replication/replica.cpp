@@ -1,5 +1,6 @@
 #include "replication/replica.h"
 
+#include "common/check.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
@@ -49,13 +50,18 @@ void record_view(Store& store, const proto::VolumeView& view) {
 
 }  // namespace
 
-// An earlier process may have granted a lease just before it ended.
+template <typename Role>
+Role* Replica::find_role(const PeerLink& link, Epoch epoch) {
+  Role* role = find_role<Role>();
+  return role != nullptr && role->get_epoch() == epoch && &role->get_link() == &link ? role
+                                                                                     : nullptr;
+}
+
 Replica::Replica(ReplicaHost& host, VolumeId volume)
     : host_(host),
       volume_(volume),
       disk_(host.get_store().get_disk_id()),
-      requester_(host, volume),
-      granted_lease_end_(host.get_start_time() + add_drift_margin(kLeaseDuration)) {}
+      requester_(host, volume) {}
 
 bool Replica::is_disposable() const {
   if (is_member() || has_role() || waiting_prepare_) return false;
@@ -65,20 +71,20 @@ bool Replica::is_disposable() const {
 
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
-  if (primary_ && !is_handover) return primary_->handle_request(std::move(request));
-  const ReplyStatus status = primary_ ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
+  if (is_primary() && !is_handover) return find_role<Primary>()->handle_request(std::move(request));
+  const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
-  if (is_handover && buddy_) {
+  if (is_handover && find_role<BuddyLog>() != nullptr) {
     handover_end_ = request.arrival_time + kOptionalProposalTimeout;
     poll();
   }
 }
 
 void Replica::handle_store_progress() {
-  if (primary_) primary_->handle_store_progress();
-  if (buddy_) buddy_->handle_store_progress();
+  if (auto* primary = find_role<Primary>()) primary->handle_store_progress();
+  if (auto* buddy = find_role<BuddyLog>()) buddy->handle_store_progress();
   if (waiting_prepare_) try_accept_prepare();
-  if (proposal_) poll();
+  if (find_role<Proposal>() != nullptr) poll();
 }
 
 void Replica::poll() {
@@ -94,14 +100,15 @@ void Replica::poll() {
     if (!received->link->is_reachable()) requester_.record_candidate_failure(received->link);
     handle_grant(received->message);
   }
-  if (primary_) primary_->poll();
-  if (proposal_) advance_proposal();
-  if (proposal_) return;
+  if (auto* primary = find_role<Primary>()) primary->poll();
+  if (auto* proposal = find_role<Proposal>()) advance_proposal(*proposal);
+  if (find_role<Proposal>() != nullptr) return;
 
   const MonotonicTime now = host_.get_runtime().get_time();
   // A prepare that was never committed leaves a candidate that receives no further message.
-  if (buddy_ && !is_member() && !buddy_->get_link().is_reachable() &&
-      now > buddy_->get_start_time() + 1min) {
+  if (const auto* buddy = find_role<BuddyLog>(); buddy != nullptr && !is_member() &&
+                                                 !buddy->get_link().is_reachable() &&
+                                                 now > buddy->get_start_time() + 1min) {
     end_role();
   }
   const auto reason = get_proposal_reason(now);
@@ -121,19 +128,16 @@ void Replica::poll() {
 
 void Replica::end_role() {
   const Leave leave{volume_, get_role_epoch()};
-  if (primary_) {
-    primary_->refuse_all_requests();
-    primary_->get_link().send_urgent(leave);
-  } else if (buddy_) {
-    granted_lease_end_ = std::max(granted_lease_end_, buddy_->get_link().get_granted_lease_end());
-    buddy_->get_link().send_urgent(leave);
-  } else if (proposal_) {
-    proposal_->get_link()->send_urgent(leave);
-    if (proposal_->get_step() != Proposal::Step::kCommitting) abandon_grant(leave.epoch);
+  if (auto* primary = find_role<Primary>()) {
+    primary->refuse_all_requests();
+    primary->get_link().send_urgent(leave);
+  } else if (const auto* buddy = find_role<BuddyLog>()) {
+    if (!is_bug_seeded("buddy_leaves_silently")) buddy->get_link().send_urgent(leave);
+  } else if (const auto* proposal = find_role<Proposal>()) {
+    proposal->get_link().send_urgent(leave);
+    if (proposal->get_step() != Proposal::Step::kCommitting) abandon_grant(leave.epoch);
   }
-  primary_.reset();
-  buddy_.reset();
-  proposal_.reset();
+  role_.emplace<std::monostate>();
 }
 
 void Replica::handle_view(const proto::VolumeView& message) {
@@ -166,14 +170,17 @@ void Replica::handle_view(const proto::VolumeView& message) {
     unconfirmed_epochs_.clear();
   }
 
-  if (proposal_ && proposal_->get_epoch() == view_.epoch && !is_deleted) {
-    primary_ = std::make_unique<Primary>(host_, volume_, view_, proposal_->get_link(),
-                                         proposal_->get_joined_session());
-    proposal_.reset();
+  const auto* proposal = find_role<Proposal>();
+  if (proposal != nullptr && proposal->get_epoch() == view_.epoch && !is_deleted) {
+    CHECK(proposal->get_step() == Proposal::Step::kCommitting);
+    CHECK_EQ(view_.primary, disk_);
+    CHECK_EQ(view_.buddy, proposal->get_link().get_peer());
+    const uint64_t joined_session = proposal->get_joined_session();
+    role_.emplace<Primary>(host_, volume_, view_, partner_link_, joined_session);
     log_event(LogLevel::kInfo, "primary_started", "volume={} epoch={} buddy={:016x} complete={}",
               volume_, view_.epoch, view_.buddy, view_.is_primary_complete);
   } else if (is_deleted || get_role_epoch() < view_.epoch ||
-             (proposal_ && (is_new_epoch || !is_member()))) {
+             (proposal != nullptr && (is_new_epoch || !is_member()))) {
     end_role();
   }
   poll();
@@ -199,7 +206,7 @@ void Replica::handle_grant(const proto::Grant& grant) {
   // A prepare would only time out, while a working candidate may appear.
   const bool is_candidate_hung =
       link->get_condition() == proto::CONDITION_HUNG_DISK && link->is_reachable();
-  if (epoch <= get_promise() || is_candidate_hung) {
+  if (epoch <= std::max(get_promise(), view_.epoch) || is_candidate_hung) {
     abandon_grant(epoch);
     requester_.delay_next_attempt(kHeartbeatInterval);
   } else if (!link->is_reachable()) {
@@ -209,18 +216,19 @@ void Replica::handle_grant(const proto::Grant& grant) {
     end_role();
     waiting_prepare_.reset();
     record_role_epoch(epoch);
-    proposal_ = std::make_unique<Proposal>(host_, grant, std::move(link), is_restarted_);
+    role_.emplace<Proposal>(host_, grant, std::move(link), is_restarted_);
   }
   poll();
 }
 
 void Replica::handle_refusal(const proto::Refusal& refusal) {
-  if (proposal_ && proposal_->get_attempt() == refusal.attempt()) {
+  if (const auto* proposal = find_role<Proposal>();
+      proposal != nullptr && proposal->get_attempt() == refusal.attempt()) {
     // Earlier, it is the late answer to a repeated request.
-    if (proposal_->get_step() != Proposal::Step::kCommitting) return;
+    if (proposal->get_step() != Proposal::Step::kCommitting) return;
     // A disk reports itself as slow too late for a second slow prepare to fit in the stall bound.
-    if (proposal_->has_slow_member()) {
-      requester_.record_candidate_failure(proposal_->get_link());
+    if (proposal->has_slow_member()) {
+      requester_.record_candidate_failure(proposal->get_shared_link());
     }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
@@ -239,7 +247,8 @@ void Replica::handle_directive(const proto::Directive& directive) {
 
 void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
                              std::vector<LogEntry> tail) {
-  if (is_buddy_of(*link, prepare.epoch)) return buddy_->handle_repeated_prepare();
+  if (auto* buddy = find_role<BuddyLog>(*link, prepare.epoch))
+    return buddy->handle_repeated_prepare();
   if (waiting_prepare_ && waiting_prepare_->header.epoch > prepare.epoch) return;
   waiting_prepare_ =
       std::make_unique<ReceivedPrepare>(ReceivedPrepare{std::move(link), prepare, std::move(tail)});
@@ -247,48 +256,43 @@ void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prep
 }
 
 void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry) {
-  if (is_buddy_of(link, append.epoch)) buddy_->handle_append(append.watermark, std::move(entry));
+  if (auto* buddy = find_role<BuddyLog>(link, append.epoch))
+    buddy->handle_append(append.watermark, std::move(entry));
 }
 
 void Replica::handle_message(PeerLink& link, const PrepareReply& reply) {
-  if (!proposal_ || proposal_->get_epoch() != reply.epoch || proposal_->get_link().get() != &link) {
-    return;
-  }
-  proposal_->handle_prepare_reply(reply);
+  auto* proposal = find_role<Proposal>(link, reply.epoch);
+  if (proposal == nullptr) return;
+  proposal->handle_prepare_reply(reply);
   poll();
 }
 
 void Replica::handle_message(PeerLink& link, const Join& join) {
-  if (is_buddy_of(link, join.epoch)) return buddy_->handle_join();
+  if (auto* buddy = find_role<BuddyLog>(link, join.epoch)) return buddy->handle_join();
   link.send_urgent(Leave{volume_, join.epoch});
 }
 
 void Replica::handle_message(PeerLink& link, const JoinReply& reply) {
-  if (is_primary_of(link, reply.epoch)) primary_->handle_join_reply(reply);
+  if (auto* primary = find_role<Primary>(link, reply.epoch)) primary->handle_join_reply(reply);
 }
 
-void Replica::handle_message(PeerLink& link, const Leave& leave) {
+void Replica::handle_message(PeerLink& /*link*/, const Leave& leave) {
   const bool ends_role = has_role() && get_role_epoch() == leave.epoch;
   if (ends_role) {
     end_role();
     // A healthy partner leaves in order to propose, so it goes first.
     if (has_healthy_partner()) yield_end_ = host_.get_runtime().get_time() + kFailureTimeout;
   }
-  link.send_urgent(LeaveReply{volume_, leave.epoch});
-  handle_message(link, LeaveReply{volume_, leave.epoch});
-}
-
-void Replica::handle_message(PeerLink& link, const LeaveReply& reply) {
-  if (&link == partner_link_.get() && reply.epoch == view_.epoch) partner_left_epoch_ = reply.epoch;
   poll();
 }
 
 void Replica::handle_message(PeerLink& link, const AppendReply& reply) {
-  if (is_primary_of(link, reply.epoch)) primary_->handle_append_reply(reply);
+  if (auto* primary = find_role<Primary>(link, reply.epoch)) primary->handle_append_reply(reply);
 }
 
 void Replica::handle_message(PeerLink& link, const Watermark& watermark) {
-  if (is_buddy_of(link, watermark.epoch)) buddy_->handle_watermark(watermark.watermark);
+  if (auto* buddy = find_role<BuddyLog>(link, watermark.epoch))
+    buddy->handle_watermark(watermark.watermark);
 }
 
 Epoch Replica::get_promise() const {
@@ -301,6 +305,8 @@ Epoch Replica::get_role_epoch() const {
 }
 
 void Replica::record_role_epoch(Epoch epoch) {
+  CHECK(!has_role());
+  CHECK_LT(view_.epoch, epoch);
   last_role_epoch_ = epoch;
   if (!is_restarted_) return;
   if (unconfirmed_epochs_.size() == kMaxUnconfirmedEpochCount) {
@@ -308,14 +314,6 @@ void Replica::record_role_epoch(Epoch epoch) {
   }
   if (is_bug_seeded("restarted_member_forgets_its_promises")) unconfirmed_epochs_.clear();
   unconfirmed_epochs_.push_back(epoch);
-}
-
-bool Replica::is_primary_of(const PeerLink& link, Epoch epoch) const {
-  return primary_ && last_role_epoch_ == epoch && &primary_->get_link() == &link;
-}
-
-bool Replica::is_buddy_of(const PeerLink& link, Epoch epoch) const {
-  return buddy_ && last_role_epoch_ == epoch && &buddy_->get_link() == &link;
 }
 
 std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
@@ -326,11 +324,13 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
     const bool is_starter = view_.primary == disk_ || view_.is_partner_lost;
     return is_starter ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
   }
-  const bool is_awaiting_commit = buddy_ && last_role_epoch_ > view_.epoch;
+  const auto* buddy = find_role<BuddyLog>();
+  const auto* primary = find_role<Primary>();
+  const bool is_awaiting_commit = buddy != nullptr && last_role_epoch_ > view_.epoch;
   const bool is_self_healthy = host_.get_condition() == proto::CONDITION_HEALTHY;
-  if (is_awaiting_commit && buddy_->get_link().is_reachable() &&
-      !(is_self_healthy && is_slow_or_hung(buddy_->get_link().get_condition())) &&
-      now < buddy_->get_prepare_durable_time().value_or(now) + kCommitWaitTimeout) {
+  if (is_awaiting_commit && buddy->get_link().is_reachable() &&
+      !(is_self_healthy && is_slow_or_hung(buddy->get_link().get_condition())) &&
+      now < buddy->get_prepare_durable_time().value_or(now) + kCommitWaitTimeout) {
     return std::nullopt;
   }
   if (view_.is_partner_lost || !has_reachable_partner()) return proto::REASON_REPLACE_PARTNER;
@@ -341,18 +341,18 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
         is_partner_healthy && !requester_.is_excluded(partner_link_->get_peer());
     return is_partner_usable ? proto::REASON_RENEW_PAIR : proto::REASON_REPLACE_PARTNER;
   }
-  if (buddy_ && view_.is_buddy_complete && !view_.is_primary_complete) {
+  if (buddy != nullptr && view_.is_buddy_complete && !view_.is_primary_complete) {
     return proto::REASON_BECOME_COMPLETE_PRIMARY;
   }
   // The client has no service, so this does not wait for a slow member's recovery or replacement.
-  if (buddy_ && view_.is_buddy_complete && now < handover_end_ &&
+  if (buddy != nullptr && view_.is_buddy_complete && now < handover_end_ &&
       accepts_new_roles(host_.get_condition()) &&
       accepts_new_roles(partner_link_->get_condition())) {
     return proto::REASON_CLIENT_HANDOVER;
   }
   const bool is_slow_buddy_blocking =
-      primary_ && partner_link_->get_condition() == proto::CONDITION_SLOW_DISK &&
-      primary_->is_blocked_by_buddy(now - kSlowBuddyTimeout);
+      primary != nullptr && partner_link_->get_condition() == proto::CONDITION_SLOW_DISK &&
+      primary->is_blocked_by_buddy(now - kSlowBuddyTimeout);
   const bool is_partner_blocking = is_slow_buddy_blocking ||
                                    partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
                                    partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
@@ -364,19 +364,17 @@ std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime 
   return std::nullopt;
 }
 
-void Replica::advance_proposal() {
-  proposal_->advance(get_partner_lease_end());
-  switch (proposal_->get_step()) {
-    case Proposal::Step::kAwaitingLeaseEnd:
-      return schedule_poll(get_partner_lease_end());
+void Replica::advance_proposal(Proposal& proposal) {
+  proposal.advance();
+  switch (proposal.get_step()) {
     case Proposal::Step::kCommitting:
       // In a planned handover, the commit is most of the stall.
       if (has_reachable_partner()) host_.expedite_control_batch();
       return;
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
-                volume_, last_role_epoch_, proposal_->get_link()->get_peer());
-      requester_.record_candidate_failure(proposal_->get_link());
+                volume_, last_role_epoch_, proposal.get_link().get_peer());
+      requester_.record_candidate_failure(proposal.get_shared_link());
       return end_role();
     case Proposal::Step::kCandidateHasLongerLog:
       end_role();
@@ -392,11 +390,6 @@ void Replica::abandon_grant(Epoch epoch) {
   grant.set_epoch(to_integer(epoch));
 }
 
-MonotonicTime Replica::get_partner_lease_end() const {
-  const bool may_hold_lease = view_.buddy == disk_ && partner_left_epoch_ != view_.epoch;
-  return may_hold_lease ? granted_lease_end_ : MonotonicTime::min();
-}
-
 void Replica::try_accept_prepare() {
   Store& store = host_.get_store();
   std::unique_ptr<ReceivedPrepare> received = std::move(waiting_prepare_);
@@ -405,7 +398,8 @@ void Replica::try_accept_prepare() {
     received->link->send_urgent(PrepareReply{volume_, prepare.epoch, outcome});
   };
   const proto::ServerCondition condition = host_.get_condition();
-  if (prepare.epoch <= get_promise() || condition == proto::CONDITION_FAILED_DISK ||
+  if (prepare.epoch <= std::max(get_promise(), view_.epoch) ||
+      condition == proto::CONDITION_FAILED_DISK ||
       (!accepts_new_roles(condition) && prepare.is_other_member == 0)) {
     return refuse(PrepareOutcome::kRefused);
   }
@@ -445,7 +439,7 @@ void Replica::try_accept_prepare() {
                                  {prepare.attach_generation, prepare.attached_client},
                                  std::move(received->tail)});
   record_role_epoch(prepare.epoch);
-  buddy_ = std::make_unique<BuddyLog>(host_, volume_, prepare.epoch, received->link);
+  role_.emplace<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }
 
 void Replica::schedule_poll(MonotonicTime time) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "replication/reconfiguration/grant_requester.h"
@@ -25,14 +26,14 @@ class Replica {
 
   const VolumeView& get_view() const { return view_; }
   bool is_member() const { return view_.has_member(disk_); }
-  bool is_primary() const { return primary_ != nullptr; }
-  bool has_role() const { return primary_ || buddy_ || proposal_; }
+  bool is_primary() const { return find_role<Primary>() != nullptr; }
+  bool has_role() const { return !std::holds_alternative<std::monostate>(role_); }
   bool has_reachable_partner() const { return partner_link_ && partner_link_->is_reachable(); }
   // The other member could take over this server's role.
   bool has_healthy_partner() const {
     return has_reachable_partner() && partner_link_->get_condition() == proto::CONDITION_HEALTHY;
   }
-  // Nothing is lost by destroying it: there is no copy, so it has granted no lease.
+  // Nothing is lost by destroying it: there is no copy.
   bool is_disposable() const;
 
   void handle_request(PendingRequest request);
@@ -54,7 +55,7 @@ class Replica {
   void handle_message(PeerLink& link, const Join& join);
   void handle_message(PeerLink& link, const JoinReply& reply);
   void handle_message(PeerLink& link, const Leave& leave);
-  void handle_message(PeerLink& link, const LeaveReply& reply);
+
   void handle_message(PeerLink& link, const AppendReply& reply);
   void handle_message(PeerLink& link, const Watermark& watermark);
 
@@ -70,16 +71,27 @@ class Replica {
     proto::Grant message;
   };
 
+  // Null unless the replica has that role.
+  template <typename Role>
+  Role* find_role() {
+    return std::get_if<Role>(&role_);
+  }
+  template <typename Role>
+  const Role* find_role() const {
+    return std::get_if<Role>(&role_);
+  }
+  // The same, unless the role belongs to another link or epoch.
+  template <typename Role>
+  Role* find_role(const PeerLink& link, Epoch epoch);
+
   Epoch get_promise() const;
   Epoch get_role_epoch() const;
   void record_role_epoch(Epoch epoch);
-  bool is_primary_of(const PeerLink& link, Epoch epoch) const;
-  bool is_buddy_of(const PeerLink& link, Epoch epoch) const;
 
   std::optional<proto::ProposalReason> get_proposal_reason(MonotonicTime now) const;
-  void advance_proposal();
+  void advance_proposal(Proposal& proposal);
   void abandon_grant(Epoch epoch);
-  MonotonicTime get_partner_lease_end() const;
+
   void try_accept_prepare();
   void schedule_poll(MonotonicTime time);
 
@@ -89,10 +101,7 @@ class Replica {
   VolumeView view_;
   std::shared_ptr<PeerLink> partner_link_;  // To the other member in view_.
 
-  // At most one of the three is set.
-  std::unique_ptr<Primary> primary_;
-  std::unique_ptr<BuddyLog> buddy_;
-  std::unique_ptr<Proposal> proposal_;
+  std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 
   GrantRequester requester_;
   std::unique_ptr<ReceivedGrant> waiting_grant_;      // For a session with the candidate.
@@ -106,10 +115,6 @@ class Replica {
   // only after further promises.
   std::vector<Epoch> unconfirmed_epochs_;
   Epoch last_role_epoch_{};
-  // The end of every lease that this server granted as a buddy of this volume.
-  MonotonicTime granted_lease_end_;
-  // The other member has permanently left this epoch.
-  Epoch partner_left_epoch_{};
   MonotonicTime directive_end_{};
   MonotonicTime handover_end_{};
   // Until then the other member proposes first, as long as it is healthy.

@@ -62,8 +62,7 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
       return deliver_message<JoinReply>(*link, frame);
     case FrameType::kLeave:
       return deliver_message<Leave>(*link, frame);
-    case FrameType::kLeaveReply:
-      return deliver_message<LeaveReply>(*link, frame);
+
     default:
       return false;
   }

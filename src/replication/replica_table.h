@@ -24,6 +24,8 @@ class ReplicaTable {
   // Returns whether the copy was deleted. A delayed release is refused.
   bool release_copy(VolumeId volume, Epoch number);
   void handle_store_progress();
+  // Something that the replica waits for has happened in the store or on a link.
+  void notify_replica(VolumeId volume);
   void poll();
 
   void notify_when_durable(VolumeId volume);
@@ -32,7 +34,7 @@ class ReplicaTable {
 
  private:
   Replica& get_replica(VolumeId volume);
-  void notify_replica(VolumeId volume);
+
   template <typename Message>
   bool deliver_message(PeerLink& link, const Frame& frame);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The protocol on the link between two servers. There is one frame per volume and step; the channel
-// batches them. Heartbeats, joins, leaves and prepare replies are urgent frames, and leases rely on
+// batches them. Heartbeats, joins, leaves and prepare replies are urgent frames, and reads rely on
 // their mutual order: a Leave arrives before every heartbeat that was sent after it.
 
 #include <cstdint>
@@ -20,13 +20,14 @@ struct PeerHello {
 
 struct PeerHeartbeat {
   static constexpr FrameType kType = FrameType::kPeerHeartbeat;
+  uint64_t number = 0;    // Counts the sender's heartbeats to this peer, from 1.
   int64_t sent_time = 0;  // The sender's monotonic clock, in nanoseconds.
-  // The latest sent_time received on this channel. It renews the receiver's lease.
+  // Of the latest heartbeat that was received on this channel, or 0.
+  uint64_t echoed_number = 0;
   int64_t echoed_time = 0;
   uint32_t condition = 0;  // A proto::ServerCondition.
-  uint16_t has_echo = 0;
-  uint8_t requests_reply = 0;
-  uint8_t needs_link = 0;
+  uint16_t requests_reply = 0;
+  uint16_t needs_link = 0;
 };
 
 // Primary to buddy: continue `epoch` on this channel.
@@ -48,13 +49,6 @@ struct JoinReply {
 // The sender will never act in `epoch` again.
 struct Leave {
   static constexpr FrameType kType = FrameType::kLeave;
-  VolumeId volume{};
-  Epoch epoch{};
-};
-
-// Neither will the receiver of the Leave, so its lease need not be waited out.
-struct LeaveReply {
-  static constexpr FrameType kType = FrameType::kLeaveReply;
   VolumeId volume{};
   Epoch epoch{};
 };

@@ -10,8 +10,6 @@ namespace buddy {
 inline constexpr Duration kHeartbeatInterval = 200ms;
 // Silence after which a peer counts as unreachable.
 inline constexpr Duration kFailureTimeout = 700ms;
-// A primary's lease, from when it sent the heartbeat that the buddy echoed.
-inline constexpr Duration kLeaseDuration = 600ms;
 
 // A server reports its copies to the leader: first after registering, then those that changed, and
 // at the longer interval all of them.

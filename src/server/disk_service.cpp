@@ -139,7 +139,8 @@ LinkContext DiskService::make_link_context() {
           .disk = store_.get_disk_id(),
           .on_frame = [this](const std::shared_ptr<PeerLink>& link,
                              Frame& frame) { return replicas_.handle_peer_frame(link, frame); },
-          .on_change = [this] { schedule_poll(); }};
+          .on_change = [this] { schedule_poll(); },
+          .on_echo = [this](VolumeId volume) { replicas_.notify_replica(volume); }};
 }
 
 ControlSession::Handlers DiskService::make_control_handlers() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -11,13 +12,11 @@ namespace {
 // A silent channel is reopened, because TCP's own retransmissions back off for minutes.
 constexpr Duration kSilentChannelTimeout = 2s;
 constexpr Duration kMaxConnectDelay = 2s;
-// With a longer round trip the lease lapses between heartbeats, although the peer is never silent.
-constexpr Duration kMaxRoundTrip = kLeaseDuration - kHeartbeatInterval;
+constexpr Duration kMaxRoundTrip = 400ms;
 // A peer is unreachable if no round trip has been within kMaxRoundTrip for this long.
 constexpr Duration kSlowLinkTimeout = 2 * kFailureTimeout;
 constexpr Duration kUnusedTimeout = 10s;
-// A heartbeat joins other frames after this interval, which saves its own packet and keeps the
-// lease of a busy link fresh.
+// A heartbeat joins other frames after this interval, which saves its own packet.
 constexpr Duration kPiggybackInterval = kHeartbeatInterval / 3;
 // Heartbeats pause after this silence, so that the peer also notices a one-way cut. A shorter one
 // would let a delay below kFailureTimeout make the peer suspect this disk.
@@ -31,12 +30,14 @@ Link::Link(LinkContext& context, DiskId peer)
       peer_(peer),
       connect_delay_(kHeartbeatInterval),
       suspicion_time_(context.runtime.get_time() + kFailureTimeout),
-      last_needed_time_(context.runtime.get_time()) {}
+      last_needed_time_(context.runtime.get_time()),
+      echo_request_timer_(context.runtime.create_timer([this] { send_heartbeat(true); })) {}
 
-bool Link::check_lease() {
-  if (context_.runtime.get_time() < lease_end_) return true;
-  if (!std::exchange(is_lease_awaited_, true)) send_heartbeat(true);
-  return false;
+uint64_t Link::request_echo(VolumeId volume) {
+  if (!echo_request_timer_->is_started()) echo_request_timer_->start(Duration::zero());
+  const std::pair waiter(heartbeat_count_ + 1, volume);
+  if (echo_waiters_.empty() || echo_waiters_.back() != waiter) echo_waiters_.push_back(waiter);
+  return is_bug_seeded("earlier_heartbeat_confirms_read") ? heartbeat_count_ : waiter.first;
 }
 
 MonotonicTime Link::get_suspicion_time() const {
@@ -98,7 +99,7 @@ void Link::maintain(const std::string& address, bool is_needed) {
   // acknowledgement, which saves one packet in four.
   const bool is_initiator = context_.disk < peer_;
   if (now >= last_heartbeat_time_ + (is_initiator ? kHeartbeatInterval / 2 : kReplyOverdueTime)) {
-    send_heartbeat(is_initiator || is_lease_awaited_);
+    send_heartbeat(is_initiator);
   }
 }
 
@@ -123,10 +124,12 @@ void Link::update_reachability() {
 void Link::send_heartbeat(bool requests_reply) {
   if (session_ == 0) return;
   last_heartbeat_time_ = context_.runtime.get_time();
-  const PeerHeartbeat heartbeat{.sent_time = last_heartbeat_time_.time_since_epoch().count(),
-                                .echoed_time = time_to_echo_.value_or(0),
+  const PeerHeartbeat heartbeat{.number = ++heartbeat_count_,
+                                .sent_time = last_heartbeat_time_.time_since_epoch().count(),
+                                .echoed_number = received_heartbeat_.number,
+                                .echoed_time = received_heartbeat_.sent_time,
                                 .condition = static_cast<uint32_t>(context_.condition),
-                                .has_echo = time_to_echo_.has_value(),
+
                                 .requests_reply = requests_reply,
                                 .needs_link = is_needed_};
   connection_->get_channel().send(heartbeat, {}, Priority::kUrgent);
@@ -149,7 +152,7 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
     if (is_valid) start_session();
   } else if (frame.type == FrameType::kPeerHeartbeat) {
     PeerHeartbeat heartbeat;
-    is_valid = frame.decode_header(heartbeat) &&
+    is_valid = frame.decode_header(heartbeat) && heartbeat.echoed_number <= heartbeat_count_ &&
                proto::ServerCondition_IsValid(static_cast<int>(heartbeat.condition));
     if (is_valid) handle_heartbeat(heartbeat);
   } else {
@@ -179,18 +182,16 @@ void Link::close_connection() {
   suspicion_time_ = get_suspicion_time();
   connection_.reset();
   session_ = 0;
-  time_to_echo_.reset();
-  lease_end_ = MonotonicTime::min();
+  received_heartbeat_ = {};
 }
 
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   const MonotonicTime now = context_.runtime.get_time();
-  time_to_echo_ = heartbeat.sent_time;
-  granted_lease_end_ = now + add_drift_margin(kLeaseDuration);
+  received_heartbeat_ = heartbeat;
   bool has_recovered = false;
-  if (heartbeat.has_echo != 0) {
+  if (heartbeat.echoed_number != 0) {
     const MonotonicTime sent_time = std::min(MonotonicTime(Duration(heartbeat.echoed_time)), now);
-    lease_end_ = sent_time + kLeaseDuration;
+
     is_echo_late_ = now > sent_time + kMaxRoundTrip;
     if (is_echo_late_) {
       last_congestion_time_ = now;
@@ -207,8 +208,14 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
 
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
   const bool has_condition_changed = std::exchange(peer_condition_, condition) != condition;
-  const bool has_lease_arrived = now < lease_end_ && std::exchange(is_lease_awaited_, false);
-  if (has_recovered || has_condition_changed || has_lease_arrived) context_.on_change();
+  if (has_recovered || has_condition_changed) context_.on_change();
+
+  echoed_number_ = std::max(echoed_number_, heartbeat.echoed_number);
+  while (!echo_waiters_.empty() && echo_waiters_.front().first <= echoed_number_) {
+    const VolumeId volume = echo_waiters_.front().second;
+    echo_waiters_.pop_front();
+    context_.on_echo(volume);
+  }
 }
 
 }  // namespace buddy

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "replication/peer_link.h"
@@ -19,14 +19,14 @@ struct LinkContext {
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
-  // A session began, a lease that was asked for arrived, or reachability or a condition changed.
-  // It must not call back into the link.
+  // A session began, or reachability or a condition changed. It must not call back into the link.
   std::function<void()> on_change;
+  // See PeerLink::request_echo.
+  std::function<void(VolumeId)> on_echo;
 };
 
-// The channel to one peer, its heartbeats, both leases and the failure detector. Any received byte
-// counts as a sign of life, so a busy link is not a dead one, unless its round trip stays too long
-// to sustain the lease.
+// The channel to one peer, its heartbeats and the failure detector. Any received byte counts as a
+// sign of life, so a busy link is not a dead one, unless its round trip stays too long.
 class Link final : public PeerLink,
                    public std::enable_shared_from_this<Link>,
                    private Connection::Handler {
@@ -37,8 +37,8 @@ class Link final : public PeerLink,
   uint64_t get_session() const override { return session_; }
   bool is_reachable() const override { return is_reachable_; }
   proto::ServerCondition get_condition() const override { return peer_condition_; }
-  bool check_lease() override;
-  MonotonicTime get_granted_lease_end() const override { return granted_lease_end_; }
+  uint64_t request_echo(VolumeId volume) override;
+  uint64_t get_echoed_number() const override { return echoed_number_; }
 
   // The latest round trip was so long that the peer becomes unreachable if it stays so.
   bool is_congested() const { return is_echo_late_; }
@@ -83,14 +83,15 @@ class Link final : public PeerLink,
   MonotonicTime last_needed_time_;
 
   MonotonicTime last_heartbeat_time_{};
-  std::optional<int64_t> time_to_echo_;
-  MonotonicTime lease_end_ = MonotonicTime::min();
-  bool is_lease_awaited_ = false;
+  uint64_t heartbeat_count_ = 0;
+  uint64_t echoed_number_ = 0;
+  PeerHeartbeat received_heartbeat_;  // The latest of this session.
+  std::deque<std::pair<uint64_t, VolumeId>> echo_waiters_;
+  std::unique_ptr<Timer> echo_request_timer_;
   bool is_echo_late_ = false;
   MonotonicTime last_congestion_time_ = MonotonicTime::min();
   // When the peer becomes unreachable if every echo until then is late.
   MonotonicTime echo_deadline_{};
-  MonotonicTime granted_lease_end_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

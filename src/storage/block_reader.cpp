@@ -1,4 +1,5 @@
 #include "storage/block_reader.h"
+#include "common/seeded_bug.h"
 
 namespace buddy::storage {
 namespace {
@@ -222,7 +223,8 @@ Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries) {
   for (size_t index = 0; index < entries.size(); ++index) {
     BlockEntry& entry = entries[index];
     const ByteSpan block = data.span().subspan(index * kBlockBytes, kBlockBytes);
-    if (entry.has_data() && compute_block_checksum(block) != entry.get_checksum()) {
+    if (entry.has_data() && compute_block_checksum(block) != entry.get_checksum() &&
+        !is_bug_seeded("read_skips_checksum")) {
       entry = BlockEntry::make_damaged(entry.get_version());
       ++damaged_block_count_;
     }

@@ -1,4 +1,5 @@
 #include "storage/checkpoint.h"
+#include "common/seeded_bug.h"
 
 namespace buddy::storage {
 namespace {
@@ -151,7 +152,7 @@ Task<> write_checkpoint(Engine& engine) {
   manifest.table_pages = engine.table_pages;
   const std::vector<BlockPointer> manifest_pages = co_await write_manifest(engine, manifest);
   co_await engine.writer.flush();
-  co_await engine.device.sync();
+  if (!is_bug_seeded("checkpoint_is_not_synced")) co_await engine.device.sync();
 
   engine.superblock.log_start = log_start;
   engine.superblock.manifest = manifest_pages.back();

@@ -1,6 +1,7 @@
 #include "storage/log_writer.h"
 
 #include "common/check.h"
+#include "common/seeded_bug.h"
 
 namespace buddy::storage {
 namespace {
@@ -117,7 +118,8 @@ Task<> LogWriter::write_batch(Batch& batch) {
   confirmed_position_ = durable_position_;
   std::vector<Buffer> buffers(kMetadataCopies, encode_batch_header(batch.header, log_secret_));
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
-  co_await device_.write(batch.location, std::move(buffers), /*is_durable=*/true);
+  co_await device_.write(batch.location, std::move(buffers),
+                         /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
 
   batch.is_durable = true;
   if (batch.starts_maintenance) pool_.start_maintenance();

@@ -8,6 +8,16 @@ namespace buddy {
 ReplyChecker::ReplyChecker(Deployment& deployment) : deployment_(deployment) {
   deployment.get_frame_monitor().add_observer(
       [this](const ObservedFrame& frame) { handle_frame(frame); });
+  deployment.add_state_observer([this] { record_primaries(); });
+}
+
+void ReplyChecker::record_primaries() {
+  const ClusterState& state = deployment_.get_state();
+  for (const auto& [id, volume] : state.volumes) {
+    const Disk* primary = state.disks.find(volume.primary);
+    if (primary == nullptr || !(primary->is_lost || volume.is_complete(primary->id))) continue;
+    complete_primaries_[{id, volume.epoch}] = primary->address;
+  }
 }
 
 void ReplyChecker::handle_frame(const ObservedFrame& frame) {
@@ -17,24 +27,28 @@ void ReplyChecker::handle_frame(const ObservedFrame& frame) {
     const auto write = frame.payload.empty()
                            ? std::nullopt
                            : identify_sector(frame.payload, request->offset_bytes / kSectorBytes);
-    requests_[{connection, request->request_id}] = {*request, write.value_or(WriteId{})};
+    const Volume* volume = deployment_.get_state().volumes.find(request->volume);
+    requests_[{connection, request->request_id}] = {*request, write.value_or(WriteId{}),
+                                                    volume == nullptr ? Epoch{} : volume->epoch};
   } else if (const auto reply = frame.decode_header<ClientReply>()) {
     const auto node = requests_.extract({connection, reply->request_id});
     if (!node || reply->status != ReplyStatus::kOk) return;
-    deployment_.get_observations().record_result(check_reply(frame.stream, node.mapped()));
+    deployment_.get_observations().record_result(check_reply(frame.stream, node.mapped(), *reply));
   }
 }
 
-Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenRequest& seen) {
+Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenRequest& seen,
+                                   const ClientReply& reply) {
   const ClusterState& state = deployment_.get_state();
   const Volume* volume = state.volumes.find(seen.request.volume);
   if (volume == nullptr) return {};
-  const Disk& primary = *state.disks.find(volume->primary);
-  const bool is_complete = primary.is_lost || volume->is_complete(primary.id);
-  if (primary.address != stream.source.get_name() + ":" + stream.port || !is_complete) {
-    return make_violation("one primary: {} served volume {}, but epoch {} has the {} primary {}",
-                          stream.source.get_name(), volume->id, volume->epoch,
-                          is_complete ? "complete" : "incomplete", primary.address);
+  const auto primary = complete_primaries_.find({volume->id, reply.epoch});
+  if (reply.epoch < seen.current_epoch || primary == complete_primaries_.end() ||
+      primary->second != stream.source.get_name() + ":" + stream.port) {
+    return make_violation(
+        "one primary: {} served volume {} in epoch {}, but is not the complete primary of that "
+        "epoch, or epoch {} preceded the request",
+        stream.source.get_name(), volume->id, reply.epoch, seen.current_epoch);
   }
   // A write of an earlier epoch was made durable on the members of that epoch.
   if (seen.write == WriteId{} || seen.request.epoch != volume->epoch ||

@@ -8,7 +8,8 @@
 namespace buddy {
 
 // Watches the servers' successful replies on the wire, before any client can discard them.
-// Invariant 4 is checked for each, and invariant 1 for a sample of the writes.
+// Each must come from the complete primary of an epoch that was current at some time after the
+// request was sent. A sample of the writes must be durable on both current members.
 class ReplyChecker {
  public:
   explicit ReplyChecker(Deployment& deployment);
@@ -18,14 +19,19 @@ class ReplyChecker {
  private:
   struct SeenRequest {
     ClientRequest request;
-    WriteId write;  // Of its first sector.
+    WriteId write;          // Of its first sector.
+    Epoch current_epoch{};  // When it was sent.
   };
 
+  void record_primaries();
   void handle_frame(const ObservedFrame& frame);
-  Result<> check_reply(const StreamIdentity& stream, const SeenRequest& seen);
+  Result<> check_reply(const StreamIdentity& stream, const SeenRequest& seen,
+                       const ClientReply& reply);
 
   Deployment& deployment_;
   double sample_probability_ = 0.1;
+  // The address of each epoch's primary, once that has been complete.
+  std::map<std::pair<VolumeId, Epoch>, std::string> complete_primaries_;
   // By connection number and request_id.
   std::map<std::pair<uint64_t, uint64_t>, SeenRequest> requests_;
 };

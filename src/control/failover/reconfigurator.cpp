@@ -7,10 +7,10 @@
 namespace buddy {
 namespace {
 
-// One lease, a prepare and a commit.
-constexpr Duration kHoldDuration = add_drift_margin(kLeaseDuration) + 800ms;
-// When a link between two live members breaks, the primary's proposal is the cheaper one: it waits
-// out no lease and changes no route.
+// A prepare and a commit.
+constexpr Duration kHoldDuration = 1460ms;
+// When a link between two live members breaks, the primary's proposal is the cheaper one: it
+// changes no route.
 constexpr Duration kBuddyYieldDuration = 300ms;
 // An incomplete primary serves nothing, so the complete member gets much longer.
 constexpr Duration kIncompleteYieldDuration = 4 * kFailureTimeout;

@@ -1,5 +1,6 @@
 #include "replication/reconfiguration/proposal.h"
 
+#include "common/check.h"
 #include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
@@ -25,6 +26,8 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       start_time_(host.get_runtime().get_time()),
       deadline_(start_time_ + kPrepareTimeout) {
   Store& store = host_.get_store();
+  const CopyState* copy = store.find_copy(volume_);
+  CHECK(copy == nullptr || copy->promise < get_epoch());
   store.record_promise(volume_, get_epoch(), link_->get_peer());
   promise_position_ = store.get_position();
   start_sequence_ = store.find_copy(volume_)->watermark;
@@ -45,7 +48,7 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
   joined_session_ = link_->get_session();
 }
 
-void Proposal::advance(MonotonicTime lease_end) {
+void Proposal::advance() {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
     const proto::ServerCondition condition = link_->get_condition();
@@ -60,10 +63,6 @@ void Proposal::advance(MonotonicTime lease_end) {
   if (step_ == Step::kAwaitingSync &&
       (host_.get_store().get_durable_position() >= promise_position_ ||
        is_bug_seeded("commit_precedes_proposer_sync"))) {
-    step_ = Step::kAwaitingLeaseEnd;
-  }
-  // A member that has accepted the prepare has released its lease.
-  if (step_ == Step::kAwaitingLeaseEnd && (grant_.is_other_member() || now >= lease_end)) {
     step_ = Step::kCommitting;
     sent_session_ = 0;
   }
@@ -93,6 +92,9 @@ void Proposal::send_prepare() {
 }
 
 void Proposal::send_commit() {
+  const CopyState& copy = *host_.get_store().find_copy(volume_);
+  CHECK_EQ(copy.promise, get_epoch());
+  CHECK_EQ(copy.watermark, start_sequence_);
   sent_session_ = host_.get_control_session();
   proto::CommitRequest& request = *host_.get_control_batch().add_commit_requests();
   request.set_volume(grant_.volume());

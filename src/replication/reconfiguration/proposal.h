@@ -17,7 +17,7 @@ class Proposal {
   enum class Step {
     kPreparing,
     kAwaitingSync,  // The proposer's log and promise, which are written during the prepare.
-    kAwaitingLeaseEnd,
+
     kCommitting,
     kCandidateFailed,
     kCandidateHasLongerLog,
@@ -29,14 +29,15 @@ class Proposal {
   Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
   uint64_t get_attempt() const { return grant_.attempt(); }
   Step get_step() const { return step_; }
-  const std::shared_ptr<PeerLink>& get_link() const { return link_; }
+  PeerLink& get_link() const { return *link_; }
+  const std::shared_ptr<PeerLink>& get_shared_link() const { return link_; }
   uint64_t get_joined_session() const { return joined_session_; }
   // The candidate is the other member, and accepted the prepare later than kFailureTimeout.
   bool has_slow_member() const { return has_slow_member_; }
 
   void handle_prepare_reply(const PrepareReply& reply);
-  // Takes every step that is possible now. The other member may hold a lease until `lease_end`.
-  void advance(MonotonicTime lease_end);
+  // Takes every step that is possible now.
+  void advance();
 
  private:
   void send_prepare();

@@ -1,4 +1,5 @@
 #include "replication/role/buddy_log.h"
+#include "common/check.h"
 #include "common/seeded_bug.h"
 
 namespace buddy {
@@ -11,6 +12,7 @@ BuddyLog::BuddyLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_
       start_time_(host.get_runtime().get_time()),
       prepare_position_(host.get_store().get_position()),
       log_(host, volume) {
+  CHECK_EQ(log_.get_copy().promise, epoch_);
   host_.notify_when_durable(volume_);
   if (is_bug_seeded("prepare_is_answered_before_durable")) send_prepare_reply();
 }
@@ -55,6 +57,8 @@ void BuddyLog::handle_store_progress() {
     return;
   }
   if (log_.update_durable_sequence()) {
+    CHECK_EQ(log_.get_copy().promise, epoch_);
+    CHECK_LE(log_.get_durable_sequence(), log_.get_copy().get_last_sequence());
     link_->send(AppendReply{volume_, epoch_, log_.get_durable_sequence()});
   }
   store_backlog();

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/check.h"
 #include "replication/replica_host.h"
 
 namespace buddy {
@@ -29,6 +30,7 @@ class LocalLog {
   }
 
   void append(LogEntry entry) {
+    CHECK_EQ(entry.sequence, durable_sequence_ + unsynced_positions_.size() + 1);
     store_.append_entry(volume_, std::move(entry));
     unsynced_positions_.push_back(store_.get_position());
     host_.notify_when_durable(volume_);

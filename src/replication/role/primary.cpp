@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "common/seeded_bug.h"
 #include "replication/block_range.h"
 
 namespace buddy {
@@ -69,8 +71,11 @@ void Primary::handle_request(PendingRequest request) {
   if (is_query(request.header.operation)) {
     const LogEntry* entry =
         find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
-    if (entry == nullptr) return start_query(std::move(request));
-    return wait_for_commit(entry->sequence, std::move(request));
+    Waiter waiter{std::move(request), log_.request_confirmation()};
+    if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries")) {
+      return start_query(std::move(waiter));
+    }
+    return wait_for_commit({std::move(waiter), entry->sequence});
   }
   merge_cache_.acquire(request.header);
   if (!append_queue_.empty() || !try_append(request)) append_queue_.push_back(std::move(request));
@@ -93,7 +98,8 @@ void Primary::handle_store_progress() {
 
 void Primary::poll() {
   log_.poll();
-  if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() && lease_queue_.empty()) {
+  if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() &&
+      unconfirmed_replies_.empty()) {
     return;
   }
   advance_queues();
@@ -116,7 +122,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   if (!is_well_formed(request)) return ReplyStatus::kInvalidRequest;
   if (header.epoch != get_epoch()) return ReplyStatus::kWrongEpoch;
   const size_t queued_count =
-      append_queue_.size() + commit_queue_.size() + queries_.size() + lease_queue_.size();
+      append_queue_.size() + commit_queue_.size() + queries_.size() + unconfirmed_replies_.size();
   if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
@@ -135,24 +141,20 @@ void Primary::change_attachment(PendingRequest request) {
   const auto decision = fence_.decide_change(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
-    return wait_for_commit(sequence, std::move(request));
+    return wait_for_commit({{std::move(request)}, sequence});
   }
   const ReplyStatus status = std::get<ReplyStatus>(decision);
-  if (status == ReplyStatus::kOk) return send_success(std::move(request), {});
-  // A deposed primary's attachment may be outdated, and this refusal is final.
-  const bool is_unproven = status == ReplyStatus::kAttachedElsewhere && !log_.check_lease();
-  send_refusal(request, is_unproven ? ReplyStatus::kUnavailable : status);
+  // A deposed primary's attachment may be outdated, and these two replies are final.
+  if (status != ReplyStatus::kOk && status != ReplyStatus::kAttachedElsewhere) {
+    return send_refusal(request, status);
+  }
+  send_when_confirmed({std::move(request), log_.request_confirmation()}, status, {});
 }
 
 void Primary::advance_queues() {
-  while (!lease_queue_.empty() && log_.check_lease()) {
-    LeaseWaiter& waiter = lease_queue_.front();
-    host_.send_reply(waiter.request, {0, ReplyStatus::kOk, get_epoch(), waiter.attach_generation},
-                     std::move(waiter.payload));
-    lease_queue_.pop_front();
-  }
+  send_confirmed_replies();
   while (!commit_queue_.empty() && commit_queue_.front().sequence <= log_.get_copy().watermark) {
-    finish_request(std::move(commit_queue_.front().request));
+    finish_request(std::move(commit_queue_.front()));
     commit_queue_.pop_front();
   }
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
@@ -178,26 +180,29 @@ bool Primary::try_append(PendingRequest& request) {
                  .data = merge_cache_.merge(header, std::move(request.data))};
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
-  commit_queue_.push_back({log_.append(std::move(entry)), std::move(request)});
+  commit_queue_.push_back({{std::move(request)}, log_.append(std::move(entry))});
   return true;
 }
 
-void Primary::wait_for_commit(Sequence sequence, PendingRequest request) {
+void Primary::wait_for_commit(CommitWaiter waiter) {
   const auto position =
-      std::ranges::upper_bound(commit_queue_, sequence, {}, &CommitWaiter::sequence);
-  commit_queue_.insert(position, {sequence, std::move(request)});
+      std::ranges::upper_bound(commit_queue_, waiter.sequence, {}, &CommitWaiter::sequence);
+  commit_queue_.insert(position, std::move(waiter));
 }
 
-void Primary::finish_request(PendingRequest request) {
-  if (is_query(request.header.operation)) return start_query(std::move(request));
-  send_success(std::move(request), {});
+// The buddy stored the entry before it left this epoch, so every later epoch contains it.
+void Primary::finish_request(CommitWaiter waiter) {
+  log_.check_acknowledgement(waiter.sequence);
+  CHECK_EQ(view_.epoch, get_epoch());
+  if (is_query(waiter.request.header.operation)) return start_query(std::move(waiter));
+  host_.send_reply(waiter.request, make_reply(ReplyStatus::kOk), {});
 }
 
-void Primary::start_query(PendingRequest request) {
-  const ClientRequest header = request.header;
+void Primary::start_query(Waiter waiter) {
+  const ClientRequest header = waiter.request.header;
   const BlockRange range = get_block_range(header);
   const uint64_t number = ++query_count_;
-  queries_.emplace_hint(queries_.end(), number, std::move(request));
+  queries_.emplace_hint(queries_.end(), number, std::move(waiter));
   if (header.operation == Operation::kBlockStatus) {
     reader_.get_allocation(range.first_block, range.block_count,
                            [this, number](const std::vector<AllocationRun>& runs) {
@@ -216,21 +221,35 @@ void Primary::start_query(PendingRequest request) {
 void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer payload) {
   auto query = queries_.extract(query_number);
   if (query.empty()) return;
-  if (status != ReplyStatus::kOk) return send_refusal(query.mapped(), status);
-  send_success(std::move(query.mapped()), std::move(payload));
+  send_when_confirmed(std::move(query.mapped()), status, std::move(payload));
 }
 
-void Primary::send_success(PendingRequest request, Buffer payload) {
-  const uint64_t generation = log_.get_copy().attachment.generation;
-  if (lease_queue_.empty() && log_.check_lease()) {
-    host_.send_reply(request, {0, ReplyStatus::kOk, get_epoch(), generation}, std::move(payload));
-  } else {
-    lease_queue_.push_back({std::move(request), generation, std::move(payload)});
+void Primary::send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload) {
+  const auto position = std::ranges::upper_bound(unconfirmed_replies_, waiter.confirmation_number,
+                                                 {}, &Waiter::confirmation_number);
+  unconfirmed_replies_.insert(position,
+                              {std::move(waiter), make_reply(status), std::move(payload)});
+  send_confirmed_replies();
+}
+
+void Primary::send_confirmed_replies() {
+  while (!unconfirmed_replies_.empty()) {
+    UnconfirmedReply& waiter = unconfirmed_replies_.front();
+    if (!log_.is_confirmed(waiter.confirmation_number) && !is_bug_seeded("read_is_not_confirmed")) {
+      return;
+    }
+    CHECK_EQ(view_.epoch, get_epoch());
+    host_.send_reply(waiter.request, waiter.reply, std::move(waiter.payload));
+    unconfirmed_replies_.pop_front();
   }
 }
 
 void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
-  host_.send_reply(request, {0, status, get_epoch(), log_.get_copy().attachment.generation}, {});
+  host_.send_reply(request, make_reply(status), {});
+}
+
+ClientReply Primary::make_reply(ReplyStatus status) const {
+  return {0, status, get_epoch(), log_.get_copy().attachment.generation};
 }
 
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {
@@ -248,8 +267,9 @@ void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) 
     append_queue_.pop_front();
   }
   std::erase_if(commit_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
-  std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second); });
-  std::erase_if(lease_queue_, [&](const auto& waiter) { return try_refuse(waiter.request); });
+  std::erase_if(queries_, [&](const auto& query) { return try_refuse(query.second.request); });
+  std::erase_if(unconfirmed_replies_,
+                [&](const auto& waiter) { return try_refuse(waiter.request); });
 }
 
 }  // namespace buddy

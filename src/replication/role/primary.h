@@ -12,8 +12,9 @@ namespace buddy {
 // Serves client requests during one epoch.
 //
 // A write passes through the append queue, the log and the commit queue. A read first waits in the
-// commit queue for the uncommitted entries that overlap it. Every success is then sent under a
-// valid lease. A request that spends kServerHoldTimeout in these queues is refused.
+// commit queue for the uncommitted entries that overlap it. A reply that depends on no entry
+// of its own waits until the buddy has confirmed the epoch after the request's arrival. A request
+// that spends kServerHoldTimeout in these queues is refused.
 class Primary {
  public:
   // `view` outlives this object. See PrimaryLog for the other parameters.
@@ -36,14 +37,18 @@ class Primary {
   void refuse_all_requests();
 
  private:
-  struct CommitWaiter {
-    Sequence sequence = 0;
+  struct Waiter {
     PendingRequest request;
+    // See PrimaryLog::request_confirmation. Only a request without a log entry has one.
+    uint64_t confirmation_number = 0;
   };
 
-  struct LeaseWaiter {
-    PendingRequest request;
-    uint64_t attach_generation = 0;
+  struct CommitWaiter : Waiter {
+    Sequence sequence = 0;
+  };
+
+  struct UnconfirmedReply : Waiter {
+    ClientReply reply;
     Buffer payload;
   };
 
@@ -52,12 +57,14 @@ class Primary {
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
-  void wait_for_commit(Sequence sequence, PendingRequest request);
-  void finish_request(PendingRequest request);
-  void start_query(PendingRequest request);
+  void wait_for_commit(CommitWaiter waiter);
+  void finish_request(CommitWaiter waiter);
+  void start_query(Waiter waiter);
   void finish_query(uint64_t query_number, ReplyStatus status, Buffer payload);
-  void send_success(PendingRequest request, Buffer payload);
+  void send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload);
+  void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);
+  ClientReply make_reply(ReplyStatus status) const;
   void refuse_requests(MonotonicTime arrived_before, ReplyStatus status);
 
   ReplicaHost& host_;
@@ -68,10 +75,10 @@ class Primary {
   MergeCache merge_cache_;
 
   std::deque<PendingRequest> append_queue_;
-  std::deque<CommitWaiter> commit_queue_;       // Ascending by sequence.
-  std::map<uint64_t, PendingRequest> queries_;  // Reading from the store.
+  std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
+  std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
-  std::deque<LeaseWaiter> lease_queue_;
+  std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.
 };
 
 }  // namespace buddy

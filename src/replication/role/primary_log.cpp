@@ -1,5 +1,7 @@
 #include "replication/role/primary_log.h"
 
+#include "common/check.h"
+#include "common/seeded_bug.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -15,7 +17,15 @@ PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& vie
       join_request_session_(joined_session),
       buddy_durable_sequence_(log_.get_durable_sequence()),
       sent_watermark_(get_copy().watermark) {
+  CHECK_EQ(get_copy().promise, epoch_);
   commit_entries();
+}
+
+void PrimaryLog::check_acknowledgement(Sequence sequence) const {
+  CHECK_EQ(get_copy().promise, epoch_);
+  CHECK_LE(sequence, get_copy().watermark);
+  CHECK_LE(sequence, log_.get_durable_sequence());
+  CHECK_LE(sequence, buddy_durable_sequence_);
 }
 
 bool PrimaryLog::can_append(uint64_t data_bytes) {
@@ -47,6 +57,7 @@ void PrimaryLog::handle_append_reply(const AppendReply& reply) {
 }
 
 void PrimaryLog::handle_store_progress() {
+  if (is_bug_seeded("primary_commits_without_buddy")) buddy_durable_sequence_ = kMaxSequence;
   if (log_.update_durable_sequence()) commit_entries();
 }
 

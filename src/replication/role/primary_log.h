@@ -23,8 +23,14 @@ class PrimaryLog {
   const CopyState& get_copy() const { return log_.get_copy(); }
   Sequence get_local_durable_sequence() const { return log_.get_durable_sequence(); }
 
-  // While this is true, no later configuration can have been committed by the buddy.
-  bool check_lease() { return is_joined() && link_->check_lease(); }
+  // Once is_confirmed(result), the buddy was in this epoch at some time after this call, so no
+  // later epoch had been committed at the time of the call. That depends on no clock.
+  uint64_t request_confirmation() { return link_->request_echo(volume_); }
+  bool is_confirmed(uint64_t number) const {
+    return is_joined() && link_->get_echoed_number() >= number;
+  }
+  // Aborts unless the entry at `sequence` is committed, and durable on both members of this epoch.
+  void check_acknowledgement(Sequence sequence) const;
 
   // If false, an acknowledgement or store progress will follow.
   bool can_append(uint64_t data_bytes);
