@@ -257,7 +257,7 @@ void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prep
 
 void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry) {
   if (auto* buddy = find_role<BuddyLog>(link, append.epoch))
-    buddy->handle_append(append.watermark, std::move(entry));
+    buddy->handle_append(append, std::move(entry));
 }
 
 void Replica::handle_message(PeerLink& link, const PrepareReply& reply) {

@@ -11,6 +11,7 @@
 namespace buddy {
 
 class BlockRepairer;
+class DiskScheduler;
 
 // A client request together with the way back to its sender.
 struct PendingRequest {
@@ -34,6 +35,7 @@ class ReplicaHost {
 
   virtual Runtime& get_runtime() = 0;
   virtual Store& get_store() = 0;
+  virtual DiskScheduler& get_disk_scheduler() = 0;
   virtual BlockRepairer& get_repairer() = 0;
   virtual MonotonicTime get_start_time() const = 0;
   virtual proto::ServerCondition get_condition() const = 0;

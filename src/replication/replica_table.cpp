@@ -9,7 +9,6 @@ namespace buddy {
 void ReplicaTable::handle_request(PendingRequest request) {
   const auto found = replicas_.find(request.header.volume);
   if (found == replicas_.end()) return host_.send_reply(request, {0, ReplyStatus::kNotPrimary}, {});
-  contention_.record_activity(request.header.volume, request.arrival_time);
   found->second.handle_request(std::move(request));
 }
 
@@ -26,7 +25,6 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
     case FrameType::kAppend: {
       Append append;
       if (!frame.decode_header(append)) return false;
-      contention_.record_activity(append.volume, host_.get_runtime().get_time());
       auto entry = decode_entry(append.entry, std::move(frame.payload));
       if (entry) get_replica(append.volume).handle_append(*link, append, std::move(*entry));
       return entry.has_value();
@@ -96,6 +94,7 @@ bool ReplicaTable::release_copy(VolumeId volume, Epoch number) {
 }
 
 void ReplicaTable::handle_store_progress() {
+  host_.get_disk_scheduler().handle_store_progress();
   const StorePosition durable_position = host_.get_store().get_durable_position();
   while (!durability_waiters_.empty() && durability_waiters_.front().first <= durable_position) {
     const VolumeId volume = durability_waiters_.front().second;

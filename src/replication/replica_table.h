@@ -5,7 +5,6 @@
 #include <set>
 
 #include "replication/replica.h"
-#include "replication/role/contention_detector.h"
 
 namespace buddy {
 
@@ -30,7 +29,6 @@ class ReplicaTable {
 
   void notify_when_durable(VolumeId volume);
   void notify_when_writable(VolumeId volume);
-  const ContentionDetector& get_contention() const { return contention_; }
 
  private:
   Replica& get_replica(VolumeId volume);
@@ -39,10 +37,9 @@ class ReplicaTable {
   bool deliver_message(PeerLink& link, const Frame& frame);
 
   ReplicaHost& host_;
-  ContentionDetector contention_;
   std::map<VolumeId, Replica> replicas_;
   std::deque<std::pair<StorePosition, VolumeId>> durability_waiters_;
-  // In arrival order, so that a heavy writer cannot starve another volume of store capacity.
+  // The prepares that wait for store capacity, in arrival order.
   std::deque<VolumeId> capacity_waiters_;
   std::set<VolumeId> capacity_waiter_set_;
 };

@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "common/identifiers.h"
+#include "common/units.h"
 #include "rpc/frame_type.h"
 
 namespace buddy {
@@ -68,6 +69,7 @@ struct Append {
   Epoch epoch{};
   Sequence watermark = 0;
   EntryHeader entry;
+  MonotonicTime send_time{};
 };
 
 struct AppendReply {
@@ -75,6 +77,10 @@ struct AppendReply {
   VolumeId volume{};
   Epoch epoch{};
   Sequence durable_sequence = 0;
+  // The latest Append's send_time, plus the time since it arrived. The primary subtracts it from
+  // its clock to get the round trip of the network alone.
+  MonotonicTime echo_time{};
+  uint64_t is_contended = 0;  // 1 if another volume is active on the buddy's disk.
 };
 
 // Carries the watermark when no Append follows.

@@ -122,7 +122,7 @@ void DiskService::retire_disk(const std::string& reason) {
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
   const MonotonicTime now = runtime_.get_time();
-  reply.is_contended = replicas_.get_contention().is_contended(request.header.volume, now) ? 1 : 0;
+  reply.is_contended = disk_scheduler_.is_contended(request.header.volume, now) ? 1 : 0;
   const auto replica = replicas_.get_replicas().find(request.header.volume);
   if (replica != replicas_.get_replicas().end()) {
     const DiskId partner = replica->second.get_view().get_partner(store_.get_disk_id());

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "replication/disk_scheduler.h"
 #include "replication/repair/scrubber.h"
 #include "replication/replica_table.h"
 #include "server/client_sessions.h"
@@ -37,6 +38,7 @@ class DiskService final : private ReplicaHost {
  private:
   Runtime& get_runtime() override { return runtime_; }
   Store& get_store() override { return store_; }
+  DiskScheduler& get_disk_scheduler() override { return disk_scheduler_; }
   BlockRepairer& get_repairer() override { return repairer_; }
   MonotonicTime get_start_time() const override { return start_time_; }
   proto::ServerCondition get_condition() const override { return condition_; }
@@ -84,6 +86,7 @@ class DiskService final : private ReplicaHost {
   LinkTable links_;
   ClientSessions clients_;
   ControlSession control_;
+  DiskScheduler disk_scheduler_{runtime_};
   BlockRepairer repairer_;
   ReplicaTable replicas_;
   FillSender fill_sender_;

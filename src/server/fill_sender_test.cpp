@@ -1,5 +1,6 @@
 #include "server/fill_sender.h"
 
+#include "replication/disk_scheduler.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy {
@@ -9,6 +10,7 @@ class MockHost : public ReplicaHost {
  public:
   MOCK_METHOD(Runtime&, get_runtime, (), (override));
   MOCK_METHOD(Store&, get_store, (), (override));
+  MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));
   MOCK_METHOD(BlockRepairer&, get_repairer, (), (override));
   MOCK_METHOD(MonotonicTime, get_start_time, (), (const, override));
   MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));

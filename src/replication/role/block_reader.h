@@ -4,6 +4,7 @@
 
 #include "common/lifetime.h"
 #include "replication/repair/block_repairer.h"
+#include "replication/role/read_queue.h"
 #include "replication/volume_view.h"
 
 namespace buddy {
@@ -13,7 +14,7 @@ namespace buddy {
 class BlockReader {
  public:
   BlockReader(ReplicaHost& host, VolumeId volume, const VolumeView& view)
-      : host_(host), volume_(volume), view_(view) {}
+      : host_(host), volume_(volume), view_(view), queue_(host.get_disk_scheduler(), volume) {}
 
   // Calls callback(status, data). The status is kOk, kUnavailable or kDamaged.
   template <typename Callback>
@@ -31,20 +32,25 @@ class BlockReader {
                                          view_.list_other_copies(host_.get_store().get_disk_id()),
                                          lifetime_.guard(std::move(on_repaired)));
     };
-    host_.get_store().read_blocks(volume_, first_block, block_count,
-                                  lifetime_.guard(std::move(on_read)));
+    const auto start = [=, this](auto on_finished) {
+      host_.get_store().read_blocks(volume_, first_block, block_count, std::move(on_finished));
+    };
+    queue_.submit(block_count * kBlockBytes, start, std::move(on_read));
   }
 
   template <typename Callback>
   void get_allocation(uint64_t first_block, uint64_t block_count, Callback callback) {
-    host_.get_store().get_allocation(volume_, first_block, block_count,
-                                     lifetime_.guard(std::move(callback)));
+    const auto start = [=, this](auto on_finished) {
+      host_.get_store().get_allocation(volume_, first_block, block_count, std::move(on_finished));
+    };
+    queue_.submit(DiskScheduler::estimate_index_bytes(block_count), start, std::move(callback));
   }
 
  private:
   ReplicaHost& host_;
   const VolumeId volume_;
   const VolumeView& view_;
+  ReadQueue queue_;
   Lifetime lifetime_;
 };
 

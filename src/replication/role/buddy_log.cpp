@@ -11,7 +11,7 @@ BuddyLog::BuddyLog(ReplicaHost& host, VolumeId volume, Epoch epoch, std::shared_
       link_(std::move(link)),
       start_time_(host.get_runtime().get_time()),
       prepare_position_(host.get_store().get_position()),
-      log_(host, volume) {
+      log_(host, volume, [this] { store_backlog(); }) {
   CHECK_EQ(log_.get_copy().promise, epoch_);
   host_.notify_when_durable(volume_);
   if (is_bug_seeded("prepare_is_answered_before_durable")) send_prepare_reply();
@@ -27,15 +27,16 @@ void BuddyLog::handle_join() {
       JoinReply{volume_, epoch_, get_received_sequence(), log_.get_durable_sequence()});
 }
 
-void BuddyLog::handle_append(Sequence watermark, LogEntry entry) {
+void BuddyLog::handle_append(const Append& append, LogEntry entry) {
   if (!prepare_durable_time_) return;
-  log_.commit_through(watermark);
+  echo_offset_ = append.send_time - host_.get_runtime().get_time();
+  log_.commit_through(append.watermark);
   const Sequence sequence = entry.sequence;
   if (sequence != get_received_sequence() + 1 ||
       sequence - log_.get_copy().watermark > kMaxTailEntries) {
     return;
   }
-  if (backlog_.empty() && log_.check_writable(entry.data.size())) {
+  if (backlog_.empty() && log_.check_writable(entry.kind, entry.block_count)) {
     log_.append(std::move(entry));
     if (is_bug_seeded("buddy_replies_before_durable"))
       link_->send(AppendReply{volume_, epoch_, sequence});
@@ -59,7 +60,9 @@ void BuddyLog::handle_store_progress() {
   if (log_.update_durable_sequence()) {
     CHECK_EQ(log_.get_copy().promise, epoch_);
     CHECK_LE(log_.get_durable_sequence(), log_.get_copy().get_last_sequence());
-    link_->send(AppendReply{volume_, epoch_, log_.get_durable_sequence()});
+    const MonotonicTime now = host_.get_runtime().get_time();
+    link_->send(AppendReply{volume_, epoch_, log_.get_durable_sequence(), now + echo_offset_,
+                            host_.get_disk_scheduler().is_contended(volume_, now)});
   }
   store_backlog();
 }
@@ -74,7 +77,8 @@ void BuddyLog::send_prepare_reply() {
 }
 
 void BuddyLog::store_backlog() {
-  while (!backlog_.empty() && log_.check_writable(backlog_.front().data.size())) {
+  while (!backlog_.empty() &&
+         log_.check_writable(backlog_.front().kind, backlog_.front().block_count)) {
     log_.append(std::move(backlog_.front()));
     backlog_.pop_front();
   }

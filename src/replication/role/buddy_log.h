@@ -22,7 +22,7 @@ class BuddyLog {
 
   void handle_repeated_prepare();
   void handle_join();
-  void handle_append(Sequence watermark, LogEntry entry);
+  void handle_append(const Append& append, LogEntry entry);
   void handle_watermark(Sequence watermark);
   void handle_store_progress();
 
@@ -38,8 +38,10 @@ class BuddyLog {
   const MonotonicTime start_time_;
   const StorePosition prepare_position_;
   std::optional<MonotonicTime> prepare_durable_time_;
+  // The latest Append's send_time minus the time of its arrival.
+  Duration echo_offset_{};
   LocalLog log_;
-  // Received entries that the store cannot take yet. The primary's tail limit bounds it.
+  // Received entries that wait for their turn or for the store. The primary's tail limit bounds it.
   std::deque<LogEntry> backlog_;
 };
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/check.h"
+#include "replication/disk_scheduler.h"
 #include "replication/replica_host.h"
 
 namespace buddy {
@@ -12,27 +13,34 @@ namespace buddy {
 // they are.
 class LocalLog {
  public:
-  LocalLog(ReplicaHost& host, VolumeId volume)
+  // `on_writable` runs when a refused entry is worth repeating.
+  LocalLog(ReplicaHost& host, VolumeId volume, std::function<void()> on_writable)
       : host_(host),
         store_(host.get_store()),
         volume_(volume),
         copy_(*store_.find_copy(volume)),
-        durable_sequence_(copy_.get_last_sequence()) {}
+        durable_sequence_(copy_.get_last_sequence()),
+        flow_(host.get_disk_scheduler(), volume, DiskScheduler::Direction::kWrite,
+              std::move(on_writable)) {}
 
   const CopyState& get_copy() const { return copy_; }
   Sequence get_durable_sequence() const { return durable_sequence_; }
 
-  // If the store cannot take the data now, returns false and arranges a notification.
-  bool check_writable(uint64_t data_bytes) {
-    if (data_bytes == 0 || store_.can_write(data_bytes)) return true;
-    host_.notify_when_writable(volume_);
+  // Whether it is this volume's turn, and the store can take such an entry.
+  bool check_writable(EntryKind kind, uint64_t block_count) {
+    if (kind != EntryKind::kWrite && kind != EntryKind::kZero) return true;
+    if (!flow_.check_turn(get_scheduled_bytes(kind, block_count))) return false;
+    if (kind == EntryKind::kZero || store_.can_write(block_count * kBlockBytes)) return true;
+    flow_.wait_for_store();
     return false;
   }
 
   void append(LogEntry entry) {
-    CHECK_EQ(entry.sequence, durable_sequence_ + unsynced_positions_.size() + 1);
+    CHECK_EQ(entry.sequence, durable_sequence_ + unsynced_entries_.size() + 1);
+    DiskScheduler::Permit permit =
+        flow_.start_operation(get_scheduled_bytes(entry.kind, entry.block_count));
     store_.append_entry(volume_, std::move(entry));
-    unsynced_positions_.push_back(store_.get_position());
+    unsynced_entries_.push_back({store_.get_position(), std::move(permit)});
     host_.notify_when_durable(volume_);
   }
 
@@ -40,8 +48,9 @@ class LocalLog {
   bool update_durable_sequence() {
     const Sequence previous = durable_sequence_;
     const StorePosition durable_position = store_.get_durable_position();
-    while (!unsynced_positions_.empty() && unsynced_positions_.front() <= durable_position) {
-      unsynced_positions_.pop_front();
+    while (!unsynced_entries_.empty() && unsynced_entries_.front().position <= durable_position) {
+      unsynced_entries_.front().permit.record_completion();
+      unsynced_entries_.pop_front();
       ++durable_sequence_;
     }
     return durable_sequence_ != previous;
@@ -54,13 +63,24 @@ class LocalLog {
   }
 
  private:
+  struct UnsyncedEntry {
+    StorePosition position = 0;
+    DiskScheduler::Permit permit;
+  };
+
+  static uint64_t get_scheduled_bytes(EntryKind kind, uint64_t block_count) {
+    return kind == EntryKind::kWrite ? block_count * kBlockBytes
+                                     : DiskScheduler::estimate_index_bytes(block_count);
+  }
+
   ReplicaHost& host_;
   Store& store_;
   const VolumeId volume_;
   const CopyState& copy_;
   Sequence durable_sequence_;
-  // One per entry above durable_sequence_.
-  std::deque<StorePosition> unsynced_positions_;
+  DiskScheduler::Flow flow_;
+  // Those above durable_sequence_.
+  std::deque<UnsyncedEntry> unsynced_entries_;
 };
 
 }  // namespace buddy

@@ -57,7 +57,7 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                  std::shared_ptr<PeerLink> link, uint64_t joined_session)
     : host_(host),
       view_(view),
-      log_(host, volume, view, std::move(link), joined_session),
+      log_(host, volume, view, std::move(link), joined_session, [this] { advance_queues(); }),
       fence_(host.get_runtime(), log_.get_copy(),
              [&host](ClientId client) { return host.get_client_presence(client); }),
       reader_(host, volume, view),
@@ -137,7 +137,8 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
 }
 
 void Primary::change_attachment(PendingRequest request) {
-  if (!log_.can_append(0)) return send_refusal(request, ReplyStatus::kUnavailable);
+  if (!log_.can_append(EntryKind::kAttach, 0))
+    return send_refusal(request, ReplyStatus::kUnavailable);
   const auto decision = fence_.decide_change(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
@@ -172,9 +173,10 @@ bool Primary::try_append(PendingRequest& request) {
   }
 
   const BlockRange range = get_block_range(header);
-  const bool is_write = header.operation == Operation::kWrite;
-  if (!log_.can_append(is_write ? range.block_count * kBlockBytes : 0)) return false;
-  LogEntry entry{.kind = is_write ? EntryKind::kWrite : EntryKind::kZero,
+  const EntryKind kind =
+      header.operation == Operation::kWrite ? EntryKind::kWrite : EntryKind::kZero;
+  if (!log_.can_append(kind, range.block_count)) return false;
+  LogEntry entry{.kind = kind,
                  .first_block = range.first_block,
                  .block_count = range.block_count,
                  .data = merge_cache_.merge(header, std::move(request.data))};

@@ -7,12 +7,14 @@
 namespace buddy {
 
 PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
-                       std::shared_ptr<PeerLink> link, uint64_t joined_session)
-    : volume_(volume),
+                       std::shared_ptr<PeerLink> link, uint64_t joined_session,
+                       std::function<void()> on_writable)
+    : runtime_(host.get_runtime()),
+      volume_(volume),
       view_(view),
       epoch_(view.epoch),
       link_(std::move(link)),
-      log_(host, volume),
+      log_(host, volume, std::move(on_writable)),
       joined_session_(joined_session),
       join_request_session_(joined_session),
       buddy_durable_sequence_(log_.get_durable_sequence()),
@@ -28,10 +30,11 @@ void PrimaryLog::check_acknowledgement(Sequence sequence) const {
   CHECK_LE(sequence, buddy_durable_sequence_);
 }
 
-bool PrimaryLog::can_append(uint64_t data_bytes) {
+bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
+  const uint64_t data_bytes = kind == EntryKind::kWrite ? block_count * kBlockBytes : 0;
   const CopyState& copy = get_copy();
   return copy.tail.size() < kMaxTailEntries && copy.tail_bytes + data_bytes <= kMaxTailBytes &&
-         log_.check_writable(data_bytes);
+         log_.check_writable(kind, block_count);
 }
 
 Sequence PrimaryLog::append(LogEntry entry) {
@@ -53,6 +56,9 @@ void PrimaryLog::handle_join_reply(const JoinReply& reply) {
 }
 
 void PrimaryLog::handle_append_reply(const AppendReply& reply) {
+  // The two clocks' rates differ.
+  buddy_load_ = {std::max(runtime_.get_time() - reply.echo_time, Duration::zero()),
+                 reply.is_contended != 0};
   record_buddy_progress(reply.durable_sequence);
 }
 
@@ -76,7 +82,9 @@ void PrimaryLog::poll() {
 
 void PrimaryLog::send_entry(const LogEntry& entry) {
   sent_watermark_ = get_copy().watermark;
-  link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry)}, entry.data);
+  link_->send(
+      Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), runtime_.get_time()},
+      entry.data);
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {

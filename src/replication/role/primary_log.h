@@ -12,16 +12,24 @@ namespace buddy {
 // commits through the lower of the two durable positions.
 class PrimaryLog {
  public:
+  // From the latest AppendReply.
+  struct BuddyLoad {
+    Duration round_trip{};
+    bool is_contended = false;
+  };
+
   // The configuration is committed, so the tail is durable on both members. The buddy accepted the
   // prepare in the link session `joined_session`. `view` is the replica's, and follows the fills.
   PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
-             std::shared_ptr<PeerLink> link, uint64_t joined_session);
+             std::shared_ptr<PeerLink> link, uint64_t joined_session,
+             std::function<void()> on_writable);
 
   VolumeId get_volume() const { return volume_; }
   Epoch get_epoch() const { return epoch_; }
   PeerLink& get_link() const { return *link_; }
   const CopyState& get_copy() const { return log_.get_copy(); }
   Sequence get_local_durable_sequence() const { return log_.get_durable_sequence(); }
+  const BuddyLoad& get_buddy_load() const { return buddy_load_; }
 
   // Once is_confirmed(result), the buddy was in this epoch at some time after this call, so no
   // later epoch had been committed at the time of the call. That depends on no clock.
@@ -32,8 +40,8 @@ class PrimaryLog {
   // Aborts unless the entry at `sequence` is committed, and durable on both members of this epoch.
   void check_acknowledgement(Sequence sequence) const;
 
-  // If false, an acknowledgement or store progress will follow.
-  bool can_append(uint64_t data_bytes);
+  // If false, an acknowledgement or on_writable will follow.
+  bool can_append(EntryKind kind, uint64_t block_count);
   // Assigns the entry's sequence and returns it.
   Sequence append(LogEntry entry);
 
@@ -49,6 +57,7 @@ class PrimaryLog {
   void record_buddy_progress(Sequence durable_sequence);
   void commit_entries();
 
+  Runtime& runtime_;
   const VolumeId volume_;
   const VolumeView& view_;
   const Epoch epoch_;
@@ -58,6 +67,7 @@ class PrimaryLog {
   uint64_t join_request_session_;
   Sequence buddy_durable_sequence_;
   Sequence sent_watermark_;
+  BuddyLoad buddy_load_;
 };
 
 }  // namespace buddy

@@ -1,13 +1,12 @@
 #pragma once
 
+#include "common/identifiers.h"
 #include "common/units.h"
-#include "rpc/client_messages.h"
 
 namespace buddy {
 
-// Tells whether a volume shares this disk with another active volume. Its client then keeps few
-// bytes in flight, because they delay the other volume in every queue from the gateway to the
-// device. See journal/data-path.md.
+// Tells whether a volume shares a disk or a client with another active volume. Only then is a short
+// queue worth any throughput.
 class ContentionDetector {
  public:
   static constexpr Duration kActivityTimeout = 1s;

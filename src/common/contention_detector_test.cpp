@@ -1,4 +1,4 @@
-#include "replication/role/contention_detector.h"
+#include "common/contention_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,147 @@
+#pragma once
+
+// Shares one disk among volumes by self-clocked fair queueing.
+//
+// The store and the device serve in arrival order, so the scheduler gives them only as much as
+// keeps their latency near that of an unloaded disk. The rest waits with its volume. A volume that
+// uses less than its share never waits. See journal/overload.md.
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/contention_detector.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+class DiskScheduler {
+ public:
+  enum class Direction { kRead, kWrite };
+
+  // Holds part of the disk's limit from the start of an operation until destruction.
+  class Permit;
+  // The operations of one volume in one direction.
+  class Flow;
+
+  explicit DiskScheduler(Runtime& runtime);
+
+  // The size to charge for an operation that visits only the index entries of a range.
+  static uint64_t estimate_index_bytes(uint64_t block_count) {
+    return std::min(block_count * 16, 256 * kKiB);
+  }
+
+  // Call it when the store may accept writes again.
+  void handle_store_progress();
+  // Whether another volume has used the disk recently.
+  bool is_contended(VolumeId volume, MonotonicTime now) const {
+    return contention_.is_contended(volume, now);
+  }
+
+ private:
+  // The latencies of the latest operations that found the disk unloaded.
+  class UnloadedLatency {
+   public:
+    void add_sample(Duration latency);
+    // The second highest, which ignores one outlier and the reads that need no I/O.
+    Duration get_estimate() const { return estimate_; }
+
+   private:
+    std::array<Duration, 8> samples_{};
+    size_t sample_count_ = 0;
+    Duration estimate_{};
+  };
+
+  using FlowQueue = std::multimap<uint64_t, Flow*>;
+
+  bool has_capacity() const;
+  void release_cost(uint64_t cost);
+  void adjust_limit(const Permit& permit);
+  void resume_flows();
+
+  Runtime& runtime_;
+  ContentionDetector contention_;
+  std::unique_ptr<Timer> resume_timer_;
+
+  // In units of cost, which are bytes.
+  uint64_t virtual_time_;
+  uint64_t running_cost_ = 0;
+  uint64_t max_running_cost_;
+  // Both by the flow's virtual time: those that wait for capacity, and those that the store
+  // refused.
+  FlowQueue waiting_flows_;
+  FlowQueue refused_flows_;
+
+  std::array<UnloadedLatency, 2> unloaded_latencies_;  // By direction.
+  // When an operation last found the disk unloaded. If that is long ago, the disk is drained.
+  MonotonicTime unloaded_time_{};
+  Duration drain_interval_{};
+  bool is_draining_ = false;
+};
+
+class DiskScheduler::Permit {
+ public:
+  Permit(Permit&& other) noexcept;
+  Permit& operator=(Permit&&) = delete;
+  ~Permit();
+
+  // Reports that the operation has completed now. A cancelled one says nothing about the disk.
+  void record_completion() const { scheduler_->adjust_limit(*this); }
+
+ private:
+  friend DiskScheduler;
+  friend Flow;
+
+  struct Operation {
+    VolumeId volume{};
+    Direction direction{};
+    uint64_t cost = 0;
+    MonotonicTime start_time{};
+    bool is_disk_unloaded = false;
+  };
+
+  Permit(DiskScheduler& scheduler, const Operation& operation)
+      : scheduler_(&scheduler), operation_(operation) {}
+
+  DiskScheduler* scheduler_;  // Null after a move.
+  Operation operation_;
+};
+
+class DiskScheduler::Flow {
+ public:
+  // `on_ready` runs from a timer when a refused operation is worth repeating.
+  Flow(DiskScheduler& scheduler, VolumeId volume, Direction direction,
+       std::function<void()> on_ready);
+  Flow(const Flow&) = delete;
+  Flow& operator=(const Flow&) = delete;
+  ~Flow() { leave_queue(); }
+
+  // Whether an operation that transfers `size_bytes` may start now. If not, on_ready will run.
+  bool check_turn(uint64_t size_bytes);
+  // The store has refused the operation. on_ready runs, in this flow's turn, after its progress.
+  void wait_for_store() { enter_queue(scheduler_.refused_flows_); }
+  // Charges the flow. Also for an operation that could not wait for its turn.
+  [[nodiscard]] Permit start_operation(uint64_t size_bytes);
+
+ private:
+  friend DiskScheduler;
+
+  bool is_within_share() const { return virtual_time_ + next_cost_ <= scheduler_.virtual_time_; }
+  void enter_queue(FlowQueue& queue);
+  void leave_queue();
+
+  DiskScheduler& scheduler_;
+  const VolumeId volume_;
+  const Direction direction_;
+  const std::function<void()> on_ready_;
+  // At which the flow's next operation starts.
+  uint64_t virtual_time_ = 0;
+  uint64_t next_cost_ = 0;
+  FlowQueue* queue_ = nullptr;
+  FlowQueue::iterator position_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "common/lifetime.h"
+#include "replication/disk_scheduler.h"
+
+namespace buddy {
+
+// Starts one volume's queries of the store in order, each in the volume's turn. Destroying it
+// cancels the callbacks.
+class ReadQueue {
+ public:
+  ReadQueue(DiskScheduler& scheduler, VolumeId volume)
+      : flow_(scheduler, volume, DiskScheduler::Direction::kRead, [this] { start_queries(); }) {}
+
+  // Calls start(on_finished), where on_finished passes its argument to `callback`.
+  template <typename Start, typename Callback>
+  void submit(uint64_t size_bytes, Start start, Callback callback) {
+    auto run = [=, this, callback = std::move(callback)]() mutable {
+      const auto permit = permits_.insert(permits_.end(), flow_.start_operation(size_bytes));
+      start(lifetime_.guard([this, permit, callback = std::move(callback)](auto result) {
+        permit->record_completion();
+        permits_.erase(permit);
+        callback(std::move(result));
+      }));
+    };
+    if (waiting_queries_.empty() && flow_.check_turn(size_bytes)) return run();
+    waiting_queries_.push_back({size_bytes, std::move(run)});
+  }
+
+ private:
+  struct WaitingQuery {
+    uint64_t size_bytes = 0;
+    std::function<void()> run;
+  };
+
+  void start_queries() {
+    while (!waiting_queries_.empty() && flow_.check_turn(waiting_queries_.front().size_bytes)) {
+      waiting_queries_.front().run();
+      waiting_queries_.pop_front();
+    }
+  }
+
+  DiskScheduler::Flow flow_;
+  std::list<WaitingQuery> waiting_queries_;
+  std::list<DiskScheduler::Permit> permits_;
+  Lifetime lifetime_;
+};
+
+}  // namespace buddy
