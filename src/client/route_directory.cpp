@@ -95,6 +95,7 @@ void RouteDirectory::handle_frame(Frame& frame) {
   }
   for (const proto::DiskAddress& entry : update.addresses()) {
     addresses_[DiskId{entry.disk()}] = entry.address();
+    runtime_.prefetch_address(entry.address(), entry.hint());
   }
   for (const proto::Route& route : update.routes()) handle_route(route);
   for (const std::string& name : update.unknown_names()) {

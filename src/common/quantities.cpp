@@ -57,12 +57,24 @@ std::optional<uint64_t> convert_to_bytes(const Term& term) {
   return static_cast<uint64_t>(std::llround(term.number * *unit_bytes));
 }
 
+// The unit as typed, up to any "/s".
+std::string_view get_typed_unit(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of("0123456789. \t"), text.size()));
+  return text.substr(0, text.find_first_of("/ \t"));
+}
+
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
   std::string remainder(text);
   const auto term = consume_term(remainder);
   if (term && remainder.empty() && !is_bit_unit(term->unit)) {
+    const std::string_view unit = get_typed_unit(text);
+    if (unit.ends_with('b') && std::isupper(unit.front()) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "ambiguous size '{0}': 'b' means bits; use {1}B or {1}iB for bytes", text,
+                        unit.front());
+    }
     if (const auto size_bytes = convert_to_bytes(*term)) return *size_bytes;
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -72,17 +84,20 @@ Result<uint64_t> parse_size(std::string_view text) {
 }
 
 Result<uint64_t> parse_rate(std::string_view text) {
-  for (const std::string_view unit : {"Kb/s", "Mb/s", "Gb/s", "MBps", "GBps"}) {
-    if (text.ends_with(unit)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "ambiguous rate '{0}': write {1}B/s for bytes or {1}bit/s for bits", text,
-                        unit.front());
-    }
-  }
   std::string remainder(text);
   const auto term = consume_term(remainder);
-  if (term && (remainder.empty() || remainder == "/s")) {
-    if (const auto bytes_per_second = convert_to_bytes(*term)) return *bytes_per_second;
+  const auto bytes_per_second =
+      term && (remainder.empty() || remainder == "/s") ? convert_to_bytes(*term) : std::nullopt;
+  if (bytes_per_second) {
+    // "b" is a bit by convention but often typed for a byte, and "Bps" is used for both.
+    const std::string_view unit = get_typed_unit(text);
+    if (!unit.ends_with('b') && !(term->unit.ends_with("bps") && unit[unit.size() - 3] == 'B')) {
+      return *bytes_per_second;
+    }
+    const std::string prefix = unit.size() > 1 ? boost::to_upper_copy(term->unit.substr(0, 1)) : "K";
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ambiguous rate '{0}': use {1}B/s or {1}iB/s for bytes, or {1}bit/s for bits",
+                      text, prefix);
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid rate '{}': expected a value such as 0, 10MiB/s or 1Gbit/s", text);

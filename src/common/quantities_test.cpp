@@ -32,8 +32,19 @@ TEST(QuantitiesTest, ParsesRatesInBytesAndBits) {
   EXPECT_EQ(parse_rate("10 MB/s"), 10'000'000);
   EXPECT_EQ(parse_rate("1Gbit/s"), 125'000'000);
   EXPECT_EQ(parse_rate("8Mbps"), 1'000'000);
-  EXPECT_FALSE(parse_rate("10Mb/s"));
   EXPECT_FALSE(parse_rate("10MiB/h"));
+}
+
+TEST(QuantitiesTest, RefusesUnitsThatMayMeanBitsOrBytes) {
+  for (const char* text : {"10Mb/s", "100mb/s", "1Gb", "1 gb ", "100KBps", "100kBps", "5MBPS",
+                           "1Tb/s", "10Mib/s", "10mib", "800b/s", "1Gb /s", "1Gb/S"}) {
+    const auto result = parse_rate(text);
+    ASSERT_FALSE(result) << text;
+    EXPECT_THAT(result.error().message, testing::StartsWith("ambiguous rate"));
+  }
+  EXPECT_THAT(parse_size("1Gb").error().message, testing::HasSubstr("use GB or GiB"));
+  EXPECT_FALSE(parse_size("1Gib"));
+  EXPECT_EQ(parse_size("1gb"), 1'000'000'000);
 }
 
 TEST(QuantitiesTest, ParsesDurations) {

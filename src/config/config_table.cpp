@@ -203,6 +203,15 @@ void ConfigTable::read_name(const std::string& key, std::string& name) {
   }
 }
 
+void ConfigTable::validate_path(const std::string& key, const std::string& path) {
+  if (path.find('\0') != std::string::npos) reject(key, "the path contains a NUL character");
+  // A daemon runs as another user, and often on another machine, than the file's author.
+  if (path.starts_with('~') || path.starts_with('$')) {
+    reject(key, fmt::format("'{}' in {} is not expanded: give the absolute path", path.front(),
+                            quote_text(path)));
+  }
+}
+
 std::string ConfigTable::resolve_path(const std::string& path) const {
   // Resolving links first makes ".." start from the directory that really holds the file.
   const auto directory = std::filesystem::absolute(document_->path).parent_path();
@@ -211,7 +220,7 @@ std::string ConfigTable::resolve_path(const std::string& path) const {
 
 void ConfigTable::read_path(const std::string& key, std::string& path) {
   read(key, path);
-  if (path.find('\0') != std::string::npos) reject(key, "the path contains a NUL character");
+  validate_path(key, path);
   if (contains(key)) path = resolve_path(path);
 }
 
@@ -236,6 +245,7 @@ void ConfigTable::read_addresses(const std::string& key, std::vector<std::string
   for (const toml::node& element : *node->as_array()) {
     std::string address = element.as_string()->get();
     if (const auto path = get_unix_path(address); path && is_unix_allowed) {
+      validate_path(key, *path);
       address = "unix:" + resolve_path(*path);
     } else if (const Result<> result = validate_address(address); !result) {
       reject(key, result.error().message);

@@ -37,6 +37,8 @@ class ConfigTable {
   void read_duration(const std::string& key, Duration& duration);
   // 1 to 128 letters, digits, '.', '_' and '-', so that it is also a safe file name.
   void read_name(const std::string& key, std::string& name);
+  // Records an error if `path`, the value of `key`, cannot mean what it says.
+  void validate_path(const std::string& key, const std::string& path);
   // A relative path starts from the directory of the file.
   void read_path(const std::string& key, std::string& path);
   void read_address(const std::string& key, std::string& address);

@@ -39,6 +39,7 @@ class ControllerProcess final : public Controller {
 
   void collect_metrics(MetricList& metrics) override {
     collect_process_metrics(log_, connections_, metrics);
+    collect_log_member_metrics(options_.get_log_members(), metrics);
     if (!leader_) return;
     collect_status_metrics(queries_.get_status(), metrics);
     leader_->collect_metrics(metrics);
@@ -59,7 +60,17 @@ class ControllerProcess final : public Controller {
 
   void handle_state_change(const StateChanges* changes) {
     monitor_.handle_state_change(changes);
+    prefetch_addresses(changes);
     if (leader_) leader_->handle_state_changes(*changes);
+  }
+
+  // Also on a standby, which may become the leader while DNS is down.
+  void prefetch_addresses(const StateChanges* changes) {
+    const auto prefetch = [&](const Disk& disk) {
+      if (!disk.is_lost) runtime_.prefetch_address(disk.address, /*hint=*/"");
+    };
+    if (changes == nullptr) return get_state().disks.visit_values(prefetch);
+    for (const DiskId id : changes->disks) prefetch(*get_state().disks.find(id));
   }
 
   void handle_close(ConnectionId connection) {

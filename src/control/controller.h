@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "common/metrics.h"
 #include "common/result.h"
 #include "control/log/durable_log.h"
+#include "control/log/log_member.h"
 #include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
 #include "rpc/credentials.h"
@@ -29,6 +31,7 @@ struct ControllerOptions {
   bool is_restore_mode = false;
   // The leader writes a snapshot after this many records.
   uint64_t snapshot_interval_records = 5000;
+  std::function<std::vector<LogMember>()> get_log_members = [] { return std::vector<LogMember>(); };
 };
 
 // One member of the control plane. Destroying it is equivalent to a crash.

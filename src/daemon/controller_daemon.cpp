@@ -2,6 +2,7 @@
 #include "daemon/daemons.h"
 #include "daemon/dashboard/dashboard.h"
 #include "daemon/prefaulted_heap.h"
+#include "etcd/client/etcd_monitor.h"
 #include "runtime/file_system.h"
 
 namespace buddy {
@@ -12,7 +13,11 @@ Result<> run_controller(const ControllerConfig& config) {
   RETURN_IF_ERROR(loop);
   auto log = create_etcd_log(**loop, config.etcd);
   RETURN_IF_ERROR(log);
-  auto controller = start_controller(**loop, config.options, std::move(*log));
+  const auto monitor = EtcdMonitor::create(config.etcd);
+  RETURN_IF_ERROR(monitor);
+  ControllerOptions options = config.options;
+  options.get_log_members = [&] { return (*monitor)->get_members(); };
+  auto controller = start_controller(**loop, std::move(options), std::move(*log));
   RETURN_IF_ERROR(controller);
   PrefaultedHeap heap(**loop, [&] { return (*controller)->get_state().volumes.size(); });
   Result<std::unique_ptr<Listener>> dashboard;

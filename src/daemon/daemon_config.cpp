@@ -54,10 +54,8 @@ HostAndPort split_address(const std::string& address) {
   return parse_host_and_port(address).value_or(HostAndPort{});
 }
 
-// A host name may resolve to a loopback address on its own machine, so it selects all interfaces.
 std::string read_listen_host(ConfigTable& table, const std::string& address) {
-  std::string host = split_address(address).host;
-  if (has_host_name(address) && host != "localhost") host = "0.0.0.0";
+  std::string host = select_listen_host(address);
   table.read("listen_host", host);
   return host;
 }
@@ -266,11 +264,6 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .cache_bytes = config.cache_bytes});
   }
   return loops;
-}
-
-std::string join_address(const std::string& host, uint32_t port) {
-  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
-                                             : fmt::format("[{}]:{}", host, port);
 }
 
 }  // namespace buddy

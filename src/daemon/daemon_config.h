@@ -72,7 +72,4 @@ Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path);
 // store of a loop beyond loop_count, whose copies would otherwise go offline unnoticed.
 Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& config);
 
-// Returns "host:port", or "[host]:port" for an IPv6 address.
-std::string join_address(const std::string& host, uint32_t port);
-
 }  // namespace buddy

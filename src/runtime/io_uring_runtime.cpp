@@ -12,6 +12,7 @@
 #include "runtime/callback_queue.h"
 #include "runtime/direct_file.h"
 #include "runtime/file_system.h"
+#include "runtime/host_cache.h"
 #include "runtime/loop_context.h"
 #include "runtime/polling_policy.h"
 #include "runtime/resolver.h"
@@ -114,6 +115,11 @@ class IoUringLoop final : public EventLoop {
 
   std::unique_ptr<Stream> connect(const std::string& address) override {
     return connect_stream(context_, resolver_, address);
+  }
+
+  std::string prefetch_address(const std::string& address, const std::string& hint) override {
+    add_address_hint(address, hint);
+    return find_address_hint(address);
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path) override {

@@ -1,11 +1,15 @@
 #include "runtime/socket_address.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/un.h>
 
+#include <array>
 #include <charconv>
 #include <cstring>
+
+#include "runtime/file_descriptor.h"
 
 namespace buddy {
 namespace {
@@ -48,6 +52,37 @@ Result<HostAndPort> parse_host_and_port(const std::string& address) {
                     "invalid address \"{}\", expected host:port or [IPv6]:port", address);
 }
 
+std::string join_address(const std::string& host, uint32_t port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+void SocketAddress::set_port(uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in*>(&storage)->sin_port = htons(port);
+}
+
+std::string format_ip_address(const SocketAddress& address) {
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(address.get(), address.size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  const std::string_view host = text.data();
+  return std::string(host.substr(0, host.find('%')));  // A scope is valid on one machine only.
+}
+
+std::vector<std::string> list_interface_addresses() {
+  std::vector<std::string> addresses;
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    if (family != AF_INET && family != AF_INET6) continue;
+    addresses.push_back(format_ip_address(copy_address(
+        entry->ifa_addr, family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6))));
+  }
+  freeifaddrs(first);
+  return addresses;
+}
+
 std::optional<std::string> get_unix_path(const std::string& address) {
   if (!address.starts_with(kUnixPrefix)) return std::nullopt;
   return address.substr(kUnixPrefix.size());
@@ -80,6 +115,13 @@ Resolution resolve_address(const std::string& address) {
   }
   freeaddrinfo(first);
   return addresses;
+}
+
+std::string select_listen_host(const std::string& address) {
+  std::string host = parse_host_and_port(address).value_or(HostAndPort{}).host;
+  if (!has_host_name(address)) return host;
+  if (host == "localhost") return "127.0.0.1";
+  return FileDescriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).is_open() ? "::" : "0.0.0.0";
 }
 
 bool is_local_address(const SocketAddress& address) {

@@ -1,5 +1,6 @@
 #include "runtime/socket_listener.h"
 
+#include <netinet/in.h>
 #include <sys/stat.h>
 
 #include "common/log.h"
@@ -87,6 +88,10 @@ int bind_and_listen(const FileDescriptor& socket, const std::string& address,
     remove_stale_socket(*path, resolved);
     // Linux gives the socket file this mode when it creates it.
     if (fchmod(socket.get(), 0600) != 0) return errno;
+  }
+  if (resolved.get_family() == AF_INET6) {
+    const int is_ipv6_only = 0;  // "::" includes IPv4, whatever net.ipv6.bindv6only says.
+    setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only, sizeof(is_ipv6_only));
   }
   if (bind(socket.get(), resolved.get(), resolved.size) != 0) return errno;
   return listen(socket.get(), kBacklog) == 0 ? 0 : errno;

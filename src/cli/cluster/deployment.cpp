@@ -10,6 +10,7 @@
 #include "etcd/launcher/tls_files.h"
 #include "rpc/credentials.h"
 #include "runtime/file_system.h"
+#include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {

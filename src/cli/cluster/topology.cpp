@@ -4,10 +4,12 @@
 #include <array>
 #include <set>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "admin/cluster_settings.h"
 #include "daemon/daemon_config.h"
+#include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {
@@ -25,6 +27,7 @@ const RoleTraits& get_traits(Role role) {
 }
 
 constexpr uint32_t kMaxServersPerEntry = 1000;
+constexpr const char* kDefaultGatewaySocket = "unix:/run/buddy/nbd.sock";
 
 // The keys that the topology interprets itself. All others go to the daemon.
 const std::set<std::string_view> kTopologyKeys = {
@@ -33,6 +36,7 @@ const std::set<std::string_view> kTopologyKeys = {
 
 void read_shared_keys(ConfigTable& table, ProcessSpecification& process) {
   table.read("data_directory", process.data_directory);
+  table.validate_path("data_directory", process.data_directory);
   table.read("metrics_host", process.metrics_host);
   table.read("dashboard_host", process.dashboard_host);
 }
@@ -51,7 +55,10 @@ void read_role_keys(ConfigTable& table, ProcessSpecification& process) {
         validate_tuning(table, ServerConfig{.loop_count = process.loop_count}).loop_count;
   }
   if (process.role == Role::kController) validate_tuning<ControllerConfig>(table);
-  if (process.role == Role::kGateway) validate_tuning<GatewayConfig>(table);
+  if (process.role == Role::kGateway) {
+    const auto config = validate_tuning<GatewayConfig>(table);
+    if (table.contains("listen")) process.listen_addresses = config.options.listen_addresses;
+  }
   if (process.role == Role::kEtcd) validate_tuning<EtcdConfig>(table);
   if (process.role == Role::kServer || process.role == Role::kController) {
     std::string listen_host;
@@ -112,6 +119,7 @@ class TopologyReader {
     std::map<Role, uint32_t> next_ports;
     std::map<Role, uint32_t> process_counts;
     std::set<std::filesystem::path> data_directories;
+    std::map<std::string, std::string> socket_owners;
   };
 
   void read_defaults() {
@@ -119,7 +127,10 @@ class TopologyReader {
     for (const Role role : {Role::kEtcd, Role::kController, Role::kServer, Role::kGateway}) {
       ProcessSpecification& process = defaults_[role];
       process.role = role;
-      if (role == Role::kGateway) process.tuning["listen"] = R"(["unix:/run/buddy/nbd.sock"])";
+      if (role == Role::kGateway) {
+        process.listen_addresses = {kDefaultGatewaySocket};
+        process.tuning["listen"] = fmt::format("[{}]", quote_toml(kDefaultGatewaySocket));
+      }
       read_shared_keys(defaults, process);
       ConfigTable table = defaults.get_table(get_role_name(role));
       read_role_keys(table, process);
@@ -190,8 +201,33 @@ class TopologyReader {
                    fmt::format("two processes on {} use '{}': include {{name}} or {{number}}",
                                process.host, process.data_directory));
     }
+    check_spelling(entry, "host", process.host);
+    check_spelling(entry, "zone", process.zone);
+    check_spelling(entry, "rack", process.rack, /*scope=*/process.zone);
+    check_spelling(entry, "name", process.name);
     assign_ports(entry, process, index_in_entry);
+    for (const std::string& address : process.listen_addresses) {
+      reserve_listen_address(entry, process, address);
+    }
     topology_.processes.push_back(std::move(process));
+  }
+
+  // "a" and "A" would be two failure domains, and so could hold both copies of a volume.
+  void check_spelling(ConfigTable& entry, const std::string& key, const std::string& value,
+                      const std::string& scope = "") {
+    const std::string& first =
+        spellings_.try_emplace({key, scope, boost::to_lower_copy(value)}, value).first->second;
+    if (first == value) return;
+    entry.reject(key, fmt::format("'{}' and the earlier '{}' differ only in case", value, first));
+  }
+
+  void reserve_listen_address(ConfigTable& entry, const ProcessSpecification& gateway,
+                              const std::string& address) {
+    HostState& host = hosts_[gateway.host];
+    const auto [owner, is_free] = host.socket_owners.emplace(address, gateway.name);
+    if (is_free) return;
+    entry.reject("listen", fmt::format("{} and {} both listen on {} on {}: give each its own",
+                                       owner->second, gateway.name, address, gateway.host));
   }
 
   void assign_ports(ConfigTable& entry, ProcessSpecification& process, uint32_t index_in_entry) {
@@ -219,6 +255,8 @@ class TopologyReader {
   std::map<Role, ProcessSpecification> defaults_;
   std::map<std::string, HostState> hosts_;
   std::set<std::string> names_;
+  // By key, scope and lower-case value.
+  std::map<std::array<std::string, 3>, std::string> spellings_;
   uint32_t controller_count_ = 0;
 };
 

@@ -33,6 +33,7 @@ struct ProcessSpecification {
   std::string data_directory = "/var/lib/buddy/{name}";
   std::string metrics_host = "127.0.0.1";
   std::string dashboard_host = "127.0.0.1";
+  std::vector<std::string> listen_addresses;  // A gateway's NBD sockets.
   // Further keys of the daemon's table, in TOML syntax.
   std::map<std::string, std::string> tuning;
 

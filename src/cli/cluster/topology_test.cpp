@@ -65,6 +65,16 @@ TEST_F(TopologyTest, RejectsConflictsAndInvalidDaemonKeys) {
       {"[[gateway]]\nhost = 'a'\nname = 'a-2'", ":14: gateway.name: two processes are named 'a-2'"},
       {"[[gateway]]\nhost = '../a'", ":13: gateway.host: invalid host '../a'"},
       {"[[gateway]]\nhost = 'a:10809'", ":13: gateway.host: invalid host 'a:10809'"},
+      {"[[gateway]]\nhost = 'a'\n[[gateway]]\nhost = 'a'",
+       ":14: gateway.listen: gateway-a-1 and gateway-a-2 both listen on unix:/run/buddy/nbd.sock"},
+      {"[[gateway]]\nhost = 'a'\n[[gateway]]\nhost = 'a'\nlisten = ['unix:/run/./buddy//nbd.sock']",
+       "both listen on unix:/run/buddy/nbd.sock"},
+      {"[[gateway]]\nhost = 'b'\nzone = 'A'", ":14: gateway.zone: 'A' and the earlier 'a' differ"},
+      {"[[gateway]]\nhost = 'A'", ":13: gateway.host: 'A' and the earlier 'a' differ only in case"},
+      {"[[server]]\nhost = 'b'\nzone = 'a'\nrack = 'A1'", ":15: server.rack: 'A1' and the earlier"},
+      {"data_directory = '~/{name}'", ":12: server.data_directory: '~' in "},
+      {"data_directory = '$HOME/{name}'", ":12: server.data_directory: '$' in "},
+      {"[[gateway]]\nhost = 'a'\nlisten = ['unix:~/nbd.sock']", ":14: gateway.listen: '~' in "},
       {"[[controller]]\nhost = 'b'\nzone = 'b'", "found 2 [[controller]] entries"},
       {"[settings]\npartner_count = 1", ":13: settings.partner_count: "}};
   for (const auto& [addition, expected] : cases) {

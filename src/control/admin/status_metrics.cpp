@@ -29,6 +29,14 @@ void collect_process_metrics(const ReplicatedLog& log, const ConnectionTable& co
   add_metric(metrics, "buddy_controller_connections", "Open connections.", connections.get_count());
 }
 
+void collect_log_member_metrics(const std::vector<LogMember>& members, MetricList& metrics) {
+  for (const LogMember& member : members) {
+    add_metric(metrics, "buddy_etcd_member_healthy",
+               "1 if the member answers this controller, has a leader and reports no alarm.",
+               member.error.empty(), {{"member", member.address}});
+  }
+}
+
 void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metrics) {
   add_labelled_metrics(metrics, "buddy_volumes", "Volumes by state.", "state",
                        {{"healthy", status.volumes().healthy()},

@@ -4,6 +4,7 @@
 
 #include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
+#include "runtime/runtime.h"
 
 namespace buddy {
 
@@ -16,7 +17,7 @@ class AddressTracker {
 
   // Adds the address to `message` unless the session has it. With `is_changed`, adds it anyway.
   template <typename Message>
-  void add_address(const Disk& disk, Message& message, bool is_changed = false) {
+  void add_address(Runtime& runtime, const Disk& disk, Message& message, bool is_changed = false) {
     if (contains(disk) && !is_changed) return;
     if (disk.index >= is_sent_.size()) is_sent_.resize(disk.index + 1);
     is_sent_[disk.index] = true;
@@ -24,6 +25,7 @@ class AddressTracker {
     address.set_disk(to_integer(disk.id));
     address.set_address(disk.address);
     address.set_fill_address(disk.fill_address);
+    address.set_hint(runtime.prefetch_address(disk.address, /*hint=*/""));
   }
 
  private:

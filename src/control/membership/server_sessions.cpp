@@ -82,14 +82,14 @@ proto::ControllerMessage& ServerSessions::get_outbox_after_orders(const Disk& di
 }
 
 void ServerSessions::add_address(const Disk& recipient, DiskId named_disk) {
-  sessions_[recipient.index]->addresses.add_address(context_.get_disk(named_disk),
+  sessions_[recipient.index]->addresses.add_address(context_.runtime, context_.get_disk(named_disk),
                                                     get_outbox(recipient));
 }
 
 void ServerSessions::announce_address(const Disk& disk) {
   for (const auto& [connection, recipient] : disks_by_connection_) {
     AddressTracker& addresses = sessions_[recipient->index]->addresses;
-    if (addresses.contains(disk)) addresses.add_address(disk, get_outbox(*recipient), true);
+    if (addresses.contains(disk)) addresses.add_address(context_.runtime, disk, get_outbox(*recipient), true);
   }
 }
 

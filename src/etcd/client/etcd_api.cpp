@@ -7,6 +7,8 @@
 namespace buddy {
 namespace {
 
+constexpr std::string_view kScheme = "https://";
+
 std::string encode_base64(std::string_view bytes) {
   std::string text(4 * divide_rounding_up(bytes.size(), 3), '\0');
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
@@ -45,6 +47,32 @@ TransactionResult parse_transaction(Json& response, const Json& transaction) {
   return result;
 }
 
+// Throws if the response is malformed.
+std::vector<ListedMember> parse_members(Json& response) {
+  std::vector<ListedMember> members;
+  for (Json& entry : response.at("members")) {
+    ListedMember& member = members.emplace_back(
+        ListedMember{std::stoull(entry.at("ID").get<std::string>()), entry.value("name", "")});
+    for (const std::string url : entry["clientURLs"]) member.client_address = url.substr(kScheme.size());
+    for (const std::string url : entry.at("peerURLs")) {
+      member.peer_addresses.push_back(url.substr(kScheme.size()));
+    }
+  }
+  return members;
+}
+
+// `parse` may throw.
+template <typename Parse>
+Result<std::invoke_result_t<Parse, Json&>> parse_response(Result<Json> response, Parse parse) {
+  RETURN_IF_ERROR(response);
+  try {
+    return parse(*response);
+  } catch (const std::exception& error) {
+    return make_error(ErrorCode::kProtocolViolation, "malformed answer from etcd: {}",
+                      error.what());
+  }
+}
+
 }  // namespace
 
 Json make_range_operation(std::string_view key, std::string_view end_key) {
@@ -57,6 +85,10 @@ Json make_put_operation(std::string_view key, std::string_view value) {
 
 Json make_delete_operation(std::string_view key, std::string_view end_key) {
   return {{"request_delete_range", make_key_range(key, end_key)}};
+}
+
+Json make_barrier_operation() {
+  return make_delete_operation("buddy/v1/barrier", {});
 }
 
 Json make_comparison(std::string_view key, std::string_view value) {
@@ -78,14 +110,26 @@ Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Jso
 
 Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
                                           CallTiming timing) {
-  Result<Json> response = call_etcd(client, "kv/txn", transaction, timing);
-  if (!response) return tl::unexpected(response.error());
-  try {
-    return parse_transaction(*response, transaction);
-  } catch (const std::exception& error) {
-    return make_error(ErrorCode::kProtocolViolation, "malformed answer from etcd: {}",
-                      error.what());
-  }
+  return parse_response(call_etcd(client, "kv/txn", transaction, timing),
+                        [&](Json& response) { return parse_transaction(response, transaction); });
+}
+
+Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing) {
+  return parse_response(
+      call_etcd(client, "maintenance/status", Json::object(), timing), [](const Json& response) {
+        return MemberStatus{response.at("version"),
+                            response.value("errors", std::vector<std::string>())};
+      });
+}
+
+std::string make_member_url(const std::string& address) {
+  return std::string(kScheme) + address;
+}
+
+Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,
+                                                  const Json& request, CallTiming timing) {
+  return parse_response(call_etcd(client, "cluster/member/" + method, request, timing),
+                        parse_members);
 }
 
 }  // namespace buddy

@@ -25,6 +25,10 @@ Json make_range_operation(std::string_view key, std::string_view end_key = {});
 Json make_put_operation(std::string_view key, std::string_view value);
 Json make_delete_operation(std::string_view key, std::string_view end_key);
 
+// Changes nothing, but makes etcd order the transaction through Raft. A read-only transaction can be
+// stale after a member was paused (etcd-io/etcd#20418).
+Json make_barrier_operation();
+
 // Holds if `key` has `value`; for an empty `value`, if `key` does not exist.
 Json make_comparison(std::string_view key, std::string_view value);
 
@@ -45,5 +49,25 @@ Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Jso
                        CallTiming timing);
 Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
                                           CallTiming timing);
+
+struct MemberStatus {
+  std::string version;
+  std::vector<std::string> errors;  // Alarms, and the lack of a leader.
+};
+
+Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing);
+
+struct ListedMember {
+  uint64_t identifier = 0;
+  // Both are empty until the member has started.
+  std::string name;
+  std::string client_address;
+  std::vector<std::string> peer_addresses;
+};
+
+std::string make_member_url(const std::string& address);
+// `method` is "list", "add", "update" or "remove". Returns the resulting members.
+Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,
+                                                  const Json& request, CallTiming timing);
 
 }  // namespace buddy

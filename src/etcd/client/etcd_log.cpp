@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "common/check.h"
+#include "common/log.h"
 #include "etcd/client/log_operations.h"
 
 namespace buddy {
@@ -23,9 +24,23 @@ constexpr size_t kMaxPageRecordCount = 256;
 
 // A thread with its own connections, so that one kind of operation never waits for another.
 struct Worker {
-  explicit Worker(std::unique_ptr<HttpsClient> client) : client(std::move(client)) {}
+  Worker(const char* name, std::unique_ptr<HttpsClient> client)
+      : name(name), client(std::move(client)) {}
   ~Worker() { client->cancel(); }
 
+  // Logs a failure unless it repeats the last one, and the first success after it.
+  void log_outcome(std::string error) {
+    if (error == last_error) return;
+    last_error = std::move(error);
+    if (last_error.empty()) {
+      return log_event(LogLevel::kInfo, "etcd_request_succeeded", "operation={}", name);
+    }
+    log_event(LogLevel::kWarning, "etcd_request_failed", "operation={} error=\"{}\"", name,
+              last_error);
+  }
+
+  const char* name;
+  std::string last_error;  // Used on the loop's thread only.
   std::unique_ptr<HttpsClient> client;
   boost::asio::thread_pool thread{1};
 };
@@ -46,9 +61,9 @@ class EtcdLog final : public DurableLog {
 
   EtcdLog(EventLoop& loop, Clients clients)
       : loop_(loop),
-        reader_(std::move(clients[0])),
-        appender_(std::move(clients[1])),
-        snapshotter_(std::move(clients[2])) {}
+        reader_("read", std::move(clients[0])),
+        appender_("append", std::move(clients[1])),
+        snapshotter_("snapshot", std::move(clients[2])) {}
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
     run_on_worker(reader_, std::move(callback),
@@ -89,9 +104,11 @@ class EtcdLog final : public DurableLog {
       const auto start_time = Clock::now();
       Result<Value> result = operation(*worker.client);
       if (!result) std::this_thread::sleep_until(start_time + kFailureDelay);
-      loop_.post([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
+      loop_.post([&worker, lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
                   result = std::move(result)]() mutable {
-        if (!lifetime.expired()) callback(std::move(result));
+        if (lifetime.expired()) return;
+        worker.log_outcome(result ? "" : result.error().message);
+        callback(std::move(result));
       });
     });
   }

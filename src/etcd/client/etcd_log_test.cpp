@@ -2,6 +2,9 @@
 
 #include <random>
 
+#include <gmock/gmock.h>
+
+#include "etcd/client/etcd_monitor.h"
 #include "etcd/client/log_operations.h"
 #include "etcd/etcd_cluster_fixture.h"
 
@@ -14,6 +17,24 @@ std::string make_random_bytes(size_t size) {
   std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
   return bytes;
 }
+
+// Answers each read-only transaction as it did the first time, like a member that was paused.
+class StaleReadClient final : public HttpsClient {
+ public:
+  explicit StaleReadClient(std::unique_ptr<HttpsClient> client) : client_(std::move(client)) {}
+
+  Result<HttpsResponse> send_request(const HttpRequest& request) override {
+    const bool is_read_only = request.body.find("request_delete_range") == std::string::npos;
+    if (is_read_only && responses_.contains(request.body)) return responses_[request.body];
+    return responses_[request.body] = client_->send_request(request);
+  }
+  void switch_address() override {}
+  void cancel() override {}
+
+ private:
+  std::unique_ptr<HttpsClient> client_;
+  std::map<std::string, Result<HttpsResponse>> responses_;
+};
 
 class EtcdLogTest : public EtcdClusterFixture {
  protected:
@@ -76,6 +97,42 @@ TEST_F(EtcdLogTest, NeverReturnsADamagedRecord) {
   const Json put = make_put_operation("buddy/v1/records/00000000000000000001", "0123456789abcdefg");
   ASSERT_TRUE(run_transaction(*create_client(), {{"success", Json::array({put})}}, {30s, 1s}));
   EXPECT_EQ(read_log_page(*create_client(), 1, 1, 30s).error().code, ErrorCode::kDamaged);
+}
+
+TEST_F(EtcdLogTest, StaleReadsNeverShortenTheLogOrHideASnapshot) {
+  StaleReadClient client(create_client());
+  append_record("1");
+  EXPECT_EQ(read_log_page(client, 3, 1, 30s).value().head.last_index, 1U);
+  EXPECT_EQ(read_log_snapshot(client).value().index, 0U);
+  append_record("2");
+  write_snapshot({1, "snapshot"});
+  EXPECT_EQ(read_log_page(client, 3, 1, 30s).value().head.last_index, 2U);
+  EXPECT_EQ(read_log_snapshot(client).value().index, 1U);
+}
+
+TEST_F(EtcdLogTest, ReportsAnAlarmAndAnAbsentMember) {
+  const size_t absent = (find_leader() + 1) % 3;
+  const size_t present = (absent + 1) % 3;
+  const auto client = HttpsClient::create(get_tls_files(get_path("tls")), {members_[present].client_address});
+  const Json alarm = {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}};
+  ASSERT_TRUE(call_etcd(**client, "maintenance/alarm", alarm, {30s, 1s}));
+  const EtcdLogOptions options{{members_[present].client_address, members_[absent].client_address},
+                               get_tls_files(get_path("tls"))};
+  kill_member(absent);
+
+  // The absent member's error comes last, and must not replace etcd's own.
+  const auto both = HttpsClient::create(options.tls, options.endpoints);
+  EXPECT_THAT(append_log_record(**both, {{}, 1, "record", 1}, 30s).error().message,
+              testing::HasSubstr("database space exceeded"));
+  const auto monitor = EtcdMonitor::create(options).value();
+  std::vector<LogMember> members;
+  ASSERT_TRUE(run_until([&] {
+    members = monitor->get_members();
+    return !members.empty() && members[0].is_reachable && members[1].name == members_[absent].name;
+  }));
+  EXPECT_THAT(members[0].error, testing::HasSubstr("NOSPACE"));
+  EXPECT_THAT(members[0].version, testing::StartsWith("3."));
+  EXPECT_FALSE(members[1].is_reachable);
 }
 
 TEST_F(EtcdLogTest, EtcdRefusesAnotherAuthoritysCertificate) {

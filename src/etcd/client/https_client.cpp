@@ -4,10 +4,12 @@
 #include <utility>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/http.hpp>
+#include <nlohmann/json.hpp>
 
 #include "etcd/client/tls_connection.h"
-#include "runtime/socket_address.h"
+#include "runtime/host_cache.h"
 
 namespace buddy {
 namespace {
@@ -21,6 +23,12 @@ using asio::ip::tcp;
 constexpr size_t kMaxResponseBytes = 256 * kMiB;
 // How long the client stays with another address before it tries the first one again.
 constexpr Duration kFailbackDelay = 10s;
+
+std::string extract_error_message(const std::string& body) {
+  const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const auto message = document.find("message");
+  return message != document.end() && message->is_string() ? message->get<std::string>() : body;
+}
 
 // One request at one address. Its pending handler keeps it alive.
 struct Attempt : std::enable_shared_from_this<Attempt> {
@@ -37,17 +45,27 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
     };
   }
 
-  void resolve_and_connect(tcp::resolver& resolver, const HostAndPort& server) {
-    AsioError is_host_name;
-    const auto address = asio::ip::make_address(server.host, is_host_name);
-    if (!is_host_name) return connect({{address, server.port}});
-    resolver.async_resolve(server.host, std::to_string(server.port),
-                           bind_step([this](const tcp::resolver::results_type& results) {
-                             connect({results.begin(), results.end()});
-                           }));
+  // A lookup outlives the attempt, so a later attempt finds its result.
+  void resolve_and_connect(const std::shared_ptr<asio::io_context>& io, const std::string& address) {
+    await_cached_address(address, [weak_io = std::weak_ptr(io),
+                                   weak_self = weak_from_this()](Resolution resolution) {
+      const auto io = weak_io.lock();
+      if (!io) return;
+      asio::post(*io, [weak_self, resolution = std::move(resolution)] {
+        if (const auto self = weak_self.lock()) self->connect(resolution);
+      });
+    });
   }
 
-  void connect(const std::vector<tcp::endpoint>& endpoints) {
+  void connect(const Resolution& resolution) {
+    if (!resolution) {
+      outcome = AsioError(asio::error::host_not_found);
+      return;
+    }
+    std::vector<tcp::endpoint> endpoints;
+    for (const SocketAddress& address : *resolution) {
+      std::memcpy(endpoints.emplace_back().data(), address.get(), address.size);
+    }
     asio::async_connect(connection->stream.next_layer(), endpoints,
                         bind_step([this](const auto&) { start_handshake(); }));
   }
@@ -81,7 +99,6 @@ class HedgingClient final : public HttpsClient {
  public:
   struct Server {
     std::string address;
-    HostAndPort host_and_port;
     std::unique_ptr<TlsConnection> idle_connection;
   };
 
@@ -97,27 +114,31 @@ class HedgingClient final : public HttpsClient {
   }
 
   void switch_address() override { set_preferred_index((preferred_index_ + 1) % servers_.size()); }
-  void cancel() override { io_.stop(); }
+  void cancel() override { io_->stop(); }
 
  private:
   Result<HttpsResponse> run_attempts(const HttpRequest& request) {
     const auto deadline = Clock::now() + request.timeout;
     auto hedge_time = Clock::now();
     size_t attempt_count = 0;
-    Error error{ErrorCode::kTimeout, fmt::format("no answer within {} ms", request.timeout / 1ms)};
-    while (Clock::now() < deadline && !io_.stopped()) {
+    bool has_refusal = false;
+    Error error{ErrorCode::kTimeout, "no answer before the timeout"};
+    while (Clock::now() < deadline && !io_->stopped()) {
       if (Clock::now() >= hedge_time) {
         start_attempt(request, (preferred_index_ + attempt_count++) % servers_.size());
         hedge_time = Clock::now() + request.hedge_interval;
       }
-      io_.run_one_until(std::min(deadline, hedge_time));
+      io_->run_one_until(std::min(deadline, hedge_time));
       const std::shared_ptr<Attempt> attempt = take_finished_attempt();
       if (!attempt) continue;
 
       Result<HttpsResponse> response = finish_attempt(*attempt, request);
       if (response) return response;
-      error = std::move(response.error());
-      if (attempt->is_connection_reused && attempt->outcome != AsioError()) {
+      // A server's own refusal explains more than another server's absence.
+      const bool is_refusal = attempt->outcome == AsioError();
+      if (is_refusal || !has_refusal) error = std::move(response.error());
+      has_refusal |= is_refusal;
+      if (attempt->is_connection_reused && !is_refusal) {
         start_attempt(request, attempt->server_index);  // The server may have restarted.
       } else if (attempt_count < servers_.size()) {
         hedge_time = Clock::now();
@@ -141,8 +162,8 @@ class HedgingClient final : public HttpsClient {
       attempt.connection = std::move(server.idle_connection);
       attempt.write_request();
     } else {
-      attempt.connection = std::make_unique<TlsConnection>(io_, tls_);
-      attempt.resolve_and_connect(resolver_, server.host_and_port);
+      attempt.connection = std::make_unique<TlsConnection>(*io_, tls_);
+      attempt.resolve_and_connect(io_, server.address);
     }
   }
 
@@ -165,7 +186,7 @@ class HedgingClient final : public HttpsClient {
                            std::move(attempt.parser.get().body())};
     if (request.requires_status_ok && attempt.parser.get().result() != http::status::ok) {
       return make_error(ErrorCode::kUnavailable, "{}: status {}: {:.200}", server.address,
-                        response.status, response.body);
+                        response.status, extract_error_message(response.body));
     }
     if (attempt.server_index != preferred_index_) set_preferred_index(attempt.server_index);
     return response;
@@ -177,9 +198,8 @@ class HedgingClient final : public HttpsClient {
   }
 
   asio::ssl::context tls_;
-  asio::io_context io_;
-  asio::executor_work_guard<asio::io_context::executor_type> work_{io_.get_executor()};
-  tcp::resolver resolver_{io_};
+  const std::shared_ptr<asio::io_context> io_ = std::make_shared<asio::io_context>();
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_->get_executor()};
   std::vector<Server> servers_;
   std::vector<std::shared_ptr<Attempt>> attempts_;
   size_t preferred_index_ = 0;
@@ -195,9 +215,9 @@ Result<std::unique_ptr<HttpsClient>> HttpsClient::create(
   if (!context) return tl::unexpected(context.error());
   std::vector<HedgingClient::Server> servers;
   for (const std::string& address : addresses) {
-    const Result<HostAndPort> parsed = parse_host_and_port(address);
-    if (!parsed) return tl::unexpected(parsed.error());
-    servers.push_back({address, *parsed});
+    RETURN_IF_ERROR(parse_host_and_port(address));
+    find_cached_address(address);  // Before a failover needs it.
+    servers.push_back({address});
   }
   return std::make_unique<HedgingClient>(std::move(*context), std::move(servers));
 }

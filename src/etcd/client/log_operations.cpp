@@ -96,7 +96,7 @@ Json make_manifest_range() {
 
 // Fails with kNotFound if a newer snapshot replaces this one meanwhile.
 Result<LogSnapshot> read_latest_snapshot(HttpsClient& client) {
-  const auto listing = run_operations(client, {make_manifest_range()}, kSnapshotTiming);
+  const auto listing = run_operations(client, {make_manifest_range(), make_barrier_operation()}, kSnapshotTiming);
   if (!listing) return tl::unexpected(listing.error());
   const auto manifest = decode_last_value<SnapshotManifest>(listing->ranges[0]);
   LogSnapshot snapshot{.index = manifest.index};
@@ -114,12 +114,18 @@ Result<LogSnapshot> read_latest_snapshot(HttpsClient& client) {
 
 Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t max_record_count,
                               Duration timeout) {
-  const auto result = run_operations(
-      client,
-      {make_range_operation(kHeadKey), make_manifest_range(),
-       make_range_operation(make_key(kRecordPrefix, first_index),
-                            make_key(kRecordPrefix, first_index + max_record_count))},
-      {timeout, kHedgeInterval});
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<Json> operations = {
+      make_range_operation(kHeadKey), make_manifest_range(),
+      make_range_operation(make_key(kRecordPrefix, first_index),
+                           make_key(kRecordPrefix, first_index + max_record_count))};
+  auto result = run_operations(client, operations, {timeout, kHedgeInterval});
+  // The caller has the record before first_index. A shorter log is a stale read or a rollback.
+  if (result && decode_last_value<LogHead>(result->ranges[0]).last_index + 1 < first_index) {
+    operations.push_back(make_barrier_operation());
+    result = run_operations(client, operations,
+                            {deadline - std::chrono::steady_clock::now(), kHedgeInterval});
+  }
   if (!result) return tl::unexpected(result.error());
   LogPage page{.head = decode_last_value<LogHead>(result->ranges[0]),
                .snapshot_index = decode_last_value<SnapshotManifest>(result->ranges[1]).index};

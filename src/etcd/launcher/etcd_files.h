@@ -1,6 +1,6 @@
 #pragma once
 
-// The files of a stopped etcd 3.4.
+// The files of a stopped etcd 3.4 or 3.5.
 
 #include <filesystem>
 

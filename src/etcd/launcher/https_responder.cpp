@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/beast/http.hpp>
 
 #include "etcd/client/tls_connection.h"
@@ -26,7 +27,11 @@ constexpr size_t kMaxResponderConnections = 64;
 class FixedResponder final : public HttpsResponder {
  public:
   FixedResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, HttpsResponse response)
-      : tls_(std::move(tls)), acceptor_(io_, endpoint) {
+      : tls_(std::move(tls)), acceptor_(io_, endpoint.protocol()) {
+    acceptor_.set_option(tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
     response_.result(response.status);
     response_.body() = std::move(response.body);
     response_.keep_alive(false);

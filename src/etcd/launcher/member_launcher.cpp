@@ -2,15 +2,15 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 #include <thread>
 
 #include "common/log.h"
+#include "etcd/launcher/etcd_program.h"
 #include "etcd/launcher/member_directory.h"
 #include "etcd/launcher/member_peers.h"
 #include "runtime/daemon_log.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/socket_address.h"
+#include "runtime/host_cache.h"
 
 namespace buddy {
 namespace {
@@ -59,33 +59,27 @@ Result<EtcdMember> find_own_member(const EtcdMemberOptions& options) {
 
 std::string select_listen_address(const std::string& configured, const std::string& advertised) {
   if (!configured.empty()) return configured;
-  if (!has_host_name(advertised)) return advertised;
-  const HostAndPort parsed = parse_host_and_port(advertised).value();
-  return fmt::format("{}:{}", parsed.host == "localhost" ? "127.0.0.1" : "0.0.0.0", parsed.port);
+  return join_address(select_listen_host(advertised), parse_host_and_port(advertised).value().port);
 }
 
-// Returns the path to execute. A member must not be replaced only to find that etcd is missing.
-Result<std::string> find_program(const std::string& program) {
-  std::vector<std::string> candidates;
-  if (program.find('/') != std::string::npos) {
-    candidates.push_back(program);
-  } else if (const char* search_path = getenv("PATH")) {
-    std::istringstream directories(search_path);
-    for (std::string directory; std::getline(directories, directory, ':');) {
-      candidates.push_back(std::filesystem::path(directory) / program);
-    }
+// Peers also connect to the IP address that a controller has resolved for this member's host name.
+std::vector<std::string> list_certificate_hosts(const EtcdMember& self) {
+  std::vector<std::string> hosts = list_interface_addresses();
+  for (const std::string& address : {self.peer_address, self.client_address}) {
+    hosts.push_back(parse_host_and_port(address).value().host);
   }
-  for (const std::string& candidate : candidates) {
-    if (access(candidate.c_str(), X_OK) == 0) return candidate;
+  // Behind NAT, that address belongs to no interface.
+  if (std::string hint = find_address_hint(self.peer_address); !hint.empty()) {
+    hosts.push_back(std::move(hint));
   }
-  return make_error(ErrorCode::kNotFound, "cannot find the program {}; install etcd-server",
-                    program);
+  return hosts;
 }
 
 class MemberLauncher {
  public:
-  MemberLauncher(const EtcdMemberOptions& options, EtcdMember self)
+  MemberLauncher(const EtcdMemberOptions& options, EtcdProgram program, EtcdMember self)
       : options_(options),
+        program_(std::move(program)),
         self_(std::move(self)),
         peer_listen_address_(
             select_listen_address(options.peer_listen_address, self_.peer_address)),
@@ -93,17 +87,15 @@ class MemberLauncher {
 
   // Returns etcd's command line once it may start.
   Result<std::vector<std::string>> prepare_start() {
-    const Result<std::string> program = find_program(options_.etcd_program);
-    if (!program) return tl::unexpected(program.error());
-    const Result<std::string> certificate = issue_member_certificate(
-        options_.tls, {parse_host_and_port(self_.peer_address).value().host,
-                       parse_host_and_port(self_.client_address).value().host});
-    if (!certificate) return tl::unexpected(certificate.error());
     RETURN_IF_ERROR(directory_.acquire_lock());
+    // Tests the authority before the membership changes.
+    RETURN_IF_ERROR(issue_member_certificate(options_.tls, list_certificate_hosts(self_)));
     const Result<StartPlan> plan = wait_for_plan();
-    if (!plan) return tl::unexpected(plan.error());
+    RETURN_IF_ERROR(plan);
+    const auto certificate = issue_member_certificate(options_.tls, list_certificate_hosts(self_));
+    RETURN_IF_ERROR(certificate);
     RETURN_IF_ERROR(directory_.prepare_start(*certificate));
-    return build_arguments(*program, *plan);
+    return build_arguments(*plan);
   }
 
  private:
@@ -136,6 +128,11 @@ class MemberLauncher {
         return make_error(ErrorCode::kUnavailable, "{} joins first", peer.name);
       }
     }
+    const std::string cluster_version = peers.fetch_cluster_version();
+    if (cluster_version.empty()) {
+      return make_error(ErrorCode::kUnavailable, "no member reports the cluster's version");
+    }
+    RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
     RETURN_IF_ERROR(publish_report());
@@ -180,15 +177,14 @@ class MemberLauncher {
               report_.position.term, report_.position.index, reason);
   }
 
-  std::vector<std::string> build_arguments(const std::string& program,
-                                           const StartPlan& plan) const {
+  std::vector<std::string> build_arguments(const StartPlan& plan) const {
     std::vector<std::string> peer_urls;
     peer_urls.reserve(plan.members.size());
     for (const EtcdMember& member : plan.members) {
       peer_urls.push_back(member.name + "=https://" + member.peer_address);
     }
     std::vector<std::string> arguments = {
-        program,
+        program_.path,
         "--name=" + self_.name,
         "--data-dir=" + directory_.get_etcd_path().string(),
         "--listen-peer-urls=https://" + peer_listen_address_,
@@ -211,6 +207,7 @@ class MemberLauncher {
   }
 
   const EtcdMemberOptions& options_;
+  const EtcdProgram program_;
   const EtcdMember self_;
   const std::string peer_listen_address_;
   const MemberDirectory directory_;
@@ -228,7 +225,9 @@ Result<> authorize_etcd_bootstrap(const std::string& data_directory) {
 Error execute_etcd_member(const EtcdMemberOptions& options) {
   const Result<EtcdMember> self = find_own_member(options);
   if (!self) return self.error();
-  Result<std::vector<std::string>> arguments = MemberLauncher(options, *self).prepare_start();
+  const Result<EtcdProgram> program = inspect_etcd_program(options.etcd_program);
+  if (!program) return program.error();
+  Result<std::vector<std::string>> arguments = MemberLauncher(options, *program, *self).prepare_start();
   if (!arguments) return arguments.error();
 
   std::vector<char*> pointers;

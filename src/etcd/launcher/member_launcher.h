@@ -18,7 +18,7 @@ struct EtcdMember {
 struct EtcdMemberOptions {
   std::string name;
   std::vector<EtcdMember> members;  // Includes this member.
-  // "IP:port". Empty selects the member's own address, or 0.0.0.0 if that names a host.
+  // "IP:port". Empty selects the member's own address, or all interfaces if that names a host.
   std::string peer_listen_address;
   std::string client_listen_address;
   std::string data_directory;

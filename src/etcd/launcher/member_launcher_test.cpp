@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include "etcd/etcd_cluster_fixture.h"
+#include "etcd/launcher/etcd_program.h"
 #include "etcd/launcher/member_directory.h"
 #include "runtime/daemon_log.h"
 
@@ -84,6 +85,30 @@ TEST_F(MemberLauncherTest, EmptyOldAndMovedMembersRejoinUnderNewIdentities) {
     EXPECT_NE(get_identity(index), old_identity);
     EXPECT_EQ(call_member(index, "cluster/member/list").value()["members"].size(), 3U);
   }
+}
+
+TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
+  kill_member(0);
+  const auto list_members = [&] { return call_member(1, "cluster/member/list").value()["members"]; };
+  const Json members = list_members();
+  EtcdMemberOptions options = get_options(0);
+  options.etcd_program = get_path("other etcd's");
+  for (const std::string version : {"3.3.27", "3.6.0", "3.7.0-rc.1", "3.40.1", "4.0.0"}) {
+    std::ofstream(options.etcd_program) << "#!/bin/sh\necho 'etcd Version: " << version << "'\n";
+    fs::permissions(options.etcd_program, fs::perms::owner_all);
+    start_member(0, options);
+    EXPECT_TRUE(wait_for_output(0, fmt::format("is etcd {}, expected 3.4 or 3.5", version)));
+    kill_member(0);
+  }
+  EXPECT_EQ(list_members(), members);
+  EXPECT_EQ(inspect_state(0), MemberState::kProven);
+}
+
+TEST(EtcdProgramTest, JoinsOnlyAClusterOfTheSameOrThePreviousVersion) {
+  EXPECT_TRUE(check_cluster_version({"etcd", "3.4.23"}, "3.4.0"));
+  EXPECT_TRUE(check_cluster_version({"etcd", "3.5.16"}, "3.4.0"));
+  EXPECT_FALSE(check_cluster_version({"etcd", "3.4.23"}, "3.5.0"));
+  EXPECT_FALSE(check_cluster_version({"etcd", "3.5.16"}, "3.6.0"));
 }
 
 TEST_F(MemberLauncherTest, OldDiskWaitsWhileTheLeaderIsDownAndTheThirdMemberLags) {

@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "etcd/client/etcd_api.h"
-
 namespace buddy {
 namespace {
 
-constexpr std::string_view kScheme = "https://";
-constexpr unsigned kStatusOk = 200;
 // etcd's peers treat this status as temporary.
 constexpr unsigned kStatusServiceUnavailable = 503;
 
@@ -19,16 +15,15 @@ constexpr CallTiming kMembershipTiming{.timeout = 4s, .hedge_interval = 2s};
 constexpr int kMaxListingPolls = 50;
 constexpr Duration kListingPollInterval = 20ms;
 
-// Returns etcd's member list, a launcher's report, or null.
-Json probe_peer_port(HttpsClient& client) {
-  const Result<HttpsResponse> response = client.send_request({.target = "/members",
+// Returns etcd's answer, a launcher's report, or null.
+Json probe_peer_port(HttpsClient& client, const std::string& target = "/members") {
+  const Result<HttpsResponse> response = client.send_request({.target = target,
                                                               .timeout = kProbeTimeout,
                                                               .hedge_interval = kProbeTimeout,
                                                               .requires_status_ok = false});
   if (!response) return nullptr;
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  const bool is_expected = response->status == kStatusOk ? body.is_array() : body.is_object();
-  return is_expected ? std::move(body) : Json();
+  return body.is_structured() ? std::move(body) : Json();
 }
 
 MemberReport fetch_report(HttpsClient& client, const std::string& name) {
@@ -43,25 +38,6 @@ MemberReport fetch_report(HttpsClient& client, const std::string& name) {
     return {name, answer.at("launcher_state"), {answer.at("term"), answer.at("index")}};
   } catch (const Json::exception&) {
     return {name, MemberState::kUnreachable};
-  }
-}
-
-struct ListedMember {
-  uint64_t identifier = 0;
-  std::string name;  // Empty until the member has started.
-  std::string peer_address;
-};
-
-Result<std::vector<ListedMember>> parse_members(const Json& response) {
-  try {
-    std::vector<ListedMember> members;
-    for (const Json& member : response.at("members")) {
-      members.push_back({std::stoull(member.at("ID").get<std::string>()), member.value("name", ""),
-                         member.at("peerURLs").at(0).get<std::string>().substr(kScheme.size())});
-    }
-    return members;
-  } catch (const std::exception& error) {
-    return make_error(ErrorCode::kProtocolViolation, "malformed member list: {}", error.what());
   }
 }
 
@@ -102,37 +78,51 @@ std::vector<MemberReport> MemberPeers::fetch_reports() {
 bool MemberPeers::is_majority_healthy() {
   return cluster_client_ &&
          run_transaction(*cluster_client_,
-                         {{"success", Json::array({make_range_operation("buddy/v1/health")})}},
+                         {{"success", Json::array({make_barrier_operation()})}},
                          kHealthTiming);
+}
+
+std::string MemberPeers::fetch_cluster_version() {
+  for (Peer& peer : peers_) {
+    Json answer = probe_peer_port(*peer.client, "/version");
+    if (!answer.is_object()) continue;
+    const Json& version = answer["etcdcluster"];
+    if (version.is_string() && version != "not_decided") return version;
+  }
+  return "";
 }
 
 Result<> MemberPeers::remove_old_identity() {
   const auto members =
-      call_etcd(*cluster_client_, "cluster/member/list", Json::object(), kHealthTiming)
-          .and_then(parse_members);
+      call_membership(*cluster_client_, "list", Json::object(), kHealthTiming);
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
-    if (member.name != self_.name && member.peer_address != self_.peer_address) continue;
-    RETURN_IF_ERROR(call_etcd(*cluster_client_, "cluster/member/remove",
+    if (member.name != self_.name && !has_own_address(member)) continue;
+    RETURN_IF_ERROR(call_membership(*cluster_client_, "remove",
                               {{"ID", std::to_string(member.identifier)}}, kMembershipTiming));
   }
   return {};
 }
 
 Result<std::vector<EtcdMember>> MemberPeers::add_new_identity() {
-  const Json request = {{"peerURLs", Json::array({std::string(kScheme) + self_.peer_address})}};
-  const auto listed = call_etcd(*cluster_client_, "cluster/member/add", request, kMembershipTiming)
-                          .and_then(parse_members);
+  const Json request = {{"peerURLs", Json::array({make_member_url(self_.peer_address)})}};
+  const auto listed = call_membership(*cluster_client_, "add", request, kMembershipTiming);
   if (!listed) return tl::unexpected(listed.error());
   std::vector<EtcdMember> members;
   for (const ListedMember& member : *listed) {
-    const bool is_self = member.peer_address == self_.peer_address;
+    const bool is_self = has_own_address(member);
     if (is_self) wait_until_peers_list(member.identifier);
     const std::string peer_name =
         member.name.empty() ? fmt::format("{:x}", member.identifier) : member.name;
-    members.push_back({is_self ? self_.name : peer_name, member.peer_address});
+    for (const std::string& address : member.peer_addresses) {
+      members.push_back({is_self ? self_.name : peer_name, address});
+    }
   }
   return members;
+}
+
+bool MemberPeers::has_own_address(const ListedMember& member) const {
+  return std::ranges::count(member.peer_addresses, self_.peer_address) > 0;
 }
 
 // A joining etcd takes its identity from the first peer that answers, and exits if that peer has

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "etcd/client/https.h"
+#include "etcd/client/etcd_api.h"
 #include "etcd/launcher/member_launcher.h"
 #include "etcd/launcher/start_decision.h"
 
@@ -20,11 +20,13 @@ class MemberPeers {
 
   std::vector<MemberReport> fetch_reports();
 
-  // Whether the other members serve a linearizable read.
+  // Whether the other members commit a transaction.
   bool is_majority_healthy();
+  // Such as "3.4.0"; empty if no peer tells it.
+  std::string fetch_cluster_version();
   // Removes every member that has this one's name or peer address.
   Result<> remove_old_identity();
-  // Adds this member under a new identity. Returns the resulting members' names and peer addresses.
+  // Adds this member under a new identity. Returns one entry per peer address of each member.
   Result<std::vector<EtcdMember>> add_new_identity();
 
  private:
@@ -33,6 +35,7 @@ class MemberPeers {
     std::unique_ptr<HttpsClient> client;  // Of the peer port.
   };
 
+  bool has_own_address(const ListedMember& member) const;
   void wait_until_peers_list(uint64_t identifier);
 
   EtcdMember self_;

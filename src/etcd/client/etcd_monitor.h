@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "control/log/log_member.h"
+#include "etcd/client/etcd_log.h"
+
+namespace buddy {
+
+// Polls every etcd member on a thread of its own, logs changes of their health, and gives members
+// that are known by host name a numeric peer URL too.
+class EtcdMonitor {
+ public:
+  static Result<std::unique_ptr<EtcdMonitor>> create(const EtcdLogOptions& options);
+  virtual ~EtcdMonitor() = default;
+
+  // Thread-safe. In the order of the endpoints; empty until each has been polled.
+  virtual std::vector<LogMember> get_members() const = 0;
+};
+
+}  // namespace buddy

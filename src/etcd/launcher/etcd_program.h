@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace buddy {
+
+struct EtcdProgram {
+  std::string path;
+  std::string version;  // Such as "3.4.23".
+};
+
+// Finds `program`, a path or a name in PATH, and runs it to learn its version. Fails unless the
+// launcher knows that version's flags and file formats.
+Result<EtcdProgram> inspect_etcd_program(const std::string& program);
+
+// etcd joins only a cluster of its own minor version or of the one before.
+Result<> check_cluster_version(const EtcdProgram& program, std::string_view cluster_version);
+
+}  // namespace buddy

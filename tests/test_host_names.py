@@ -1,0 +1,137 @@
+"""Clusters whose hosts have names, with nameservers of the test's own.
+
+Each test runs this file again in private network, mount and PID namespaces.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import SECTOR, Cluster, wait_until
+
+# One host has only an IPv6 address.
+ADDRESSES = {"a": "10.9.0.1", "b": "fd00::2", "c": "10.9.0.3"}
+NAMESERVERS = ["127.0.0.53", "127.0.0.54"]
+ETCD_PEER_PORTS = "{ 7121, 7221, 7321 }"
+VOLUME_NAMES = [f"volume-{index}" for index in range(12)]
+
+
+def run_tool(*command):
+    subprocess.run(list(map(str, command)), check=True)
+
+
+def start_nameservers(directory):
+    run_tool("ip", "link", "set", "lo", "up")
+    for address in ADDRESSES.values():
+        run_tool("ip", "address", "add", address, "dev", "lo")
+    # etcd gives up on a connection before the resolver turns to the second nameserver.
+    (directory / "resolv.conf").write_text(
+        "".join(f"nameserver {address}\n" for address in NAMESERVERS) + "options timeout:2\n")
+    run_tool("mount", "--bind", directory / "resolv.conf", "/etc/resolv.conf")
+    records = [f"--host-record={role}-{zone}.test,{address}"
+               for zone, address in ADDRESSES.items() for role in ("control", "store1", "store2")]
+    nameservers = [
+        subprocess.Popen(["dnsmasq", "--no-daemon", "--conf-file=", "--no-resolv", "--no-hosts",
+                          "--local=/#/", "--bind-interfaces", f"--listen-address={address}",
+                          *records]) for address in NAMESERVERS]
+    wait_until(lambda: subprocess.run(["getent", "hosts", "control-a.test"]).returncode == 0,
+               "a nameserver answers")
+    return nameservers
+
+
+def start_cluster(directory):
+    text = '[defaults]\ndata_directory = "../../data/{name}"\n[defaults.server]\ncapacity = "1G"\n'
+    for number, zone in enumerate(ADDRESSES, 1):
+        port = 7000 + 100 * number
+        text += f'[[controller]]\nhost = "control-{zone}.test"\nzone = "{zone}"\nport = {port}\n'
+        text += f"etcd.port = {port + 20}\n"
+        for index in (1, 2):
+            text += f'[[server]]\nhost = "store{index}-{zone}.test"\nzone = "{zone}"\n'
+            text += f'rack = "{zone}1"\nport = {port + 40 + 10 * index}\n'
+    cluster = Cluster(directory / "cluster")
+    text += f'[[gateway]]\nhost = "127.0.0.1"\nlisten = ["unix:{cluster.socket}"]\n'
+    cluster.directory.mkdir()
+    (cluster.directory / "topology.toml").write_text(text)
+    cluster.up()
+    for name in VOLUME_NAMES:
+        cluster.create_volume(name, "1M")
+
+    def count_numeric_peers():
+        lines = [line for path in cluster.directory.glob("logs/controller-*.log")
+                 for line in path.read_text().splitlines() if "etcd_peer_address_added" in line]
+        return len({line.split("address=")[-1] for line in lines})
+
+    wait_until(lambda: count_numeric_peers() == 3, "every etcd member has a numeric peer URL")
+    return cluster
+
+
+def get_zone_processes(cluster, zone):
+    return [name for name, process in cluster.get_processes().items() if process["zone"] == zone]
+
+
+def get_leader_zone(cluster):
+    return cluster.get_processes()[cluster.get_status()["control"]["leader"]]["zone"]
+
+
+@contextlib.contextmanager
+def reset_etcd_peer_connections():
+    run_tool("nft", "table inet reset_peers { chain input { type filter hook input priority 0;"
+             f"tcp dport {ETCD_PEER_PORTS} reject with tcp reset; }}; }}")
+    yield
+    run_tool("nft", "delete table inet reset_peers")
+
+
+def count_etcd_peer_connections():
+    return subprocess.run(["ss", "-Htn", "state", "established",
+                           "( sport = :7121 or sport = :7221 or sport = :7321 )"],
+                          capture_output=True, text=True, check=True).stdout.count("\n")
+
+
+def lose_every_nameserver_with_the_leaders_zone(cluster, nameservers):
+    """The gateway has not connected to any server yet, and etcd must connect again."""
+    lost_names = get_zone_processes(cluster, get_leader_zone(cluster))
+    for nameserver in nameservers:
+        nameserver.send_signal(signal.SIGSTOP)
+    with reset_etcd_peer_connections():
+        wait_until(lambda: count_etcd_peer_connections() == 0, "etcd's peers are disconnected")
+    cluster.kill(*lost_names)
+    for name in VOLUME_NAMES:
+        cluster.write_volume(name, SECTOR)
+        assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+
+
+def restart_etcd_without_the_first_nameserver(cluster, nameservers):
+    """The restarted member is needed for a majority, and knows no address."""
+    lost_zone = get_leader_zone(cluster)
+    member = next(name for name, process in cluster.get_processes("etcd").items()
+                  if process["zone"] != lost_zone)
+    nameservers[0].send_signal(signal.SIGSTOP)
+    cluster.kill(member, *get_zone_processes(cluster, lost_zone))
+    cluster.start(member)
+    for name in VOLUME_NAMES:
+        cluster.write_volume(name, SECTOR)
+
+
+SCENARIOS = {scenario.__name__: scenario for scenario in (
+    lose_every_nameserver_with_the_leaders_zone, restart_etcd_without_the_first_nameserver)}
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_failover_needs_no_dns(scratch_directory, scenario):
+    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+    # The shell reaps the orphaned daemons, and the kernel ends them all when it exits.
+    result = subprocess.run(["timeout", "--signal=KILL", "120", "unshare", *user_options, "--net",
+                             "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "sh",
+                             sys.executable, __file__, scratch_directory, scenario])
+    Cluster(scratch_directory / "cluster").print_logs()
+    assert result.returncode == 0
+
+
+if __name__ == "__main__":
+    running_nameservers = start_nameservers(Path(sys.argv[1]))
+    SCENARIOS[sys.argv[2]](start_cluster(Path(sys.argv[1])), running_nameservers)
