@@ -55,7 +55,7 @@ def start_cluster(directory):
             text += f'rack = "{zone}1"\nport = {port + 40 + 10 * index}\n'
     cluster = Cluster(directory / "cluster")
     text += f'[[gateway]]\nhost = "127.0.0.1"\nlisten = ["unix:{cluster.socket}"]\n'
-    cluster.directory.mkdir()
+    cluster.up("--no-start")
     (cluster.directory / "topology.toml").write_text(text)
     cluster.up()
     for name in VOLUME_NAMES:

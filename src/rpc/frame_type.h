@@ -42,6 +42,7 @@ enum class FrameType : uint16_t {
   kRouteUpdate = 84,
   kAdminRequest = 85,
   kAdminReply = 86,
+  kProcessReport = 90,
 };
 
 }  // namespace buddy

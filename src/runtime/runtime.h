@@ -115,6 +115,12 @@ class Runtime {
                                                    AcceptHandler on_accept) = 0;
   // Never blocks, also not to resolve a host name. Failures arrive through on_closed.
   virtual std::unique_ptr<Stream> connect(const std::string& address) = 0;
+  // Starts resolving a host name, so that a later `connect` does not wait for DNS. The IP address
+  // `hint`, unless empty, stands in until that succeeds. Returns a hint for other machines, or "".
+  virtual std::string prefetch_address(const std::string& /*address*/,
+                                       const std::string& /*hint*/) {
+    return "";
+  }
 
   // Creates the file durably if it is absent, and fails if another process has it open. These two
   // calls may block; they are for start-up and other rare events.

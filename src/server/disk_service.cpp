@@ -177,7 +177,10 @@ void DiskService::route_connection(std::unique_ptr<Connection> connection,
 }
 
 void DiskService::handle_controller_message(const proto::ControllerMessage& message) {
-  for (const auto& address : message.addresses()) addresses_.update(address);
+  for (const auto& address : message.addresses()) {
+    addresses_.update(address);
+    runtime_.prefetch_address(address.address(), address.hint());
+  }
   if (message.has_settings()) {
     links_.set_partners(message.settings().partners());
     scrubber_.set_rate_limit(message.settings().scrub_bytes_per_second());

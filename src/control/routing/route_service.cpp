@@ -100,7 +100,7 @@ void RouteService::push_route(VolumeId id, const Volume* volume) {
 void RouteService::announce_address(const Disk& disk) {
   for (auto& [connection, session] : sessions_) {
     if (!session.addresses.contains(disk)) continue;
-    session.addresses.add_address(disk, get_outbox(session), /*is_changed=*/true);
+    session.addresses.add_address(context_.runtime, disk, get_outbox(session), /*is_changed=*/true);
   }
 }
 
@@ -143,8 +143,8 @@ void RouteService::remove_subscriber(Session& session, VolumeId volume) {
 
 void RouteService::add_route(Session& session, const Volume& volume, bool includes_name) {
   proto::RouteUpdate& outbox = get_outbox(session);
-  session.addresses.add_address(context_.get_disk(volume.primary), outbox);
-  session.addresses.add_address(context_.get_disk(volume.buddy), outbox);
+  session.addresses.add_address(context_.runtime, context_.get_disk(volume.primary), outbox);
+  session.addresses.add_address(context_.runtime, context_.get_disk(volume.buddy), outbox);
   proto::Route& route = *outbox.add_routes();
   route.set_volume(to_integer(volume.id));
   if (includes_name) route.set_name(volume.name);
