@@ -3,11 +3,11 @@
 Each test runs this file again in private network, mount and PID namespaces.
 """
 
-import contextlib
 import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -78,18 +78,13 @@ def get_leader_zone(cluster):
     return cluster.get_processes()[cluster.get_status()["control"]["leader"]]["zone"]
 
 
-@contextlib.contextmanager
 def reset_etcd_peer_connections():
+    rules = "".join(f"tcp {field} {ETCD_PEER_PORTS} reject with tcp reset;"
+                    for field in ("sport", "dport"))
     run_tool("nft", "table inet reset_peers { chain input { type filter hook input priority 0;"
-             f"tcp dport {ETCD_PEER_PORTS} reject with tcp reset; }}; }}")
-    yield
+             f"{rules} }}; }}")
+    time.sleep(2)  # Each Raft stream sends a keepalive within this time.
     run_tool("nft", "delete table inet reset_peers")
-
-
-def count_etcd_peer_connections():
-    return subprocess.run(["ss", "-Htn", "state", "established",
-                           "( sport = :7121 or sport = :7221 or sport = :7321 )"],
-                          capture_output=True, text=True, check=True).stdout.count("\n")
 
 
 def lose_every_nameserver_with_the_leaders_zone(cluster, nameservers):
@@ -97,8 +92,7 @@ def lose_every_nameserver_with_the_leaders_zone(cluster, nameservers):
     lost_names = get_zone_processes(cluster, get_leader_zone(cluster))
     for nameserver in nameservers:
         nameserver.send_signal(signal.SIGSTOP)
-    with reset_etcd_peer_connections():
-        wait_until(lambda: count_etcd_peer_connections() == 0, "etcd's peers are disconnected")
+    reset_etcd_peer_connections()
     cluster.kill(*lost_names)
     for name in VOLUME_NAMES:
         cluster.write_volume(name, SECTOR)

@@ -59,9 +59,8 @@ Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing)
 
 struct ListedMember {
   uint64_t identifier = 0;
-  // Both are empty until the member has started.
-  std::string name;
-  std::string client_address;
+  std::string name;  // Empty for an added member until it has started.
+  std::string client_address;  // Empty until the member has started.
   std::vector<std::string> peer_addresses;
 };
 

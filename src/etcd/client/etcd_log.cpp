@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kCallTimeout = 320ms;
 // Keeps a caller that retries at once from spinning while every member refuses connections.
 constexpr Duration kFailureDelay = 20ms;
+constexpr Duration kFailureLogInterval = 5s;
 constexpr size_t kTargetPageBytes = 512 * kKiB;
 constexpr size_t kMaxPageRecordCount = 256;
 
@@ -28,19 +29,21 @@ struct Worker {
       : name(name), client(std::move(client)) {}
   ~Worker() { client->cancel(); }
 
-  // Logs a failure unless it repeats the last one, and the first success after it.
-  void log_outcome(std::string error) {
-    if (error == last_error) return;
-    last_error = std::move(error);
-    if (last_error.empty()) {
-      return log_event(LogLevel::kInfo, "etcd_request_succeeded", "operation={}", name);
-    }
+  void log_failure(const Error& error) {
+    if (failure_log_time && Clock::now() - *failure_log_time < kFailureLogInterval) return;
+    failure_log_time = Clock::now();
     log_event(LogLevel::kWarning, "etcd_request_failed", "operation={} error=\"{}\"", name,
-              last_error);
+              error.message);
+  }
+
+  void log_recovery() {
+    if (!std::exchange(failure_log_time, std::nullopt)) return;
+    log_event(LogLevel::kInfo, "etcd_request_succeeded", "operation={}", name);
   }
 
   const char* name;
-  std::string last_error;  // Used on the loop's thread only.
+  // Set while requests fail. Used on the loop's thread only.
+  std::optional<Clock::time_point> failure_log_time;
   std::unique_ptr<HttpsClient> client;
   boost::asio::thread_pool thread{1};
 };
@@ -107,7 +110,7 @@ class EtcdLog final : public DurableLog {
       loop_.post([&worker, lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
                   result = std::move(result)]() mutable {
         if (lifetime.expired()) return;
-        worker.log_outcome(result ? "" : result.error().message);
+        result ? worker.log_recovery() : worker.log_failure(result.error());
         callback(std::move(result));
       });
     });

@@ -16,6 +16,7 @@ namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kRetryInterval = 200ms;
 constexpr CallTiming kPollTiming{.timeout = 1s, .hedge_interval = 1s};
 
 class PollingMonitor final : public EtcdMonitor {
@@ -53,7 +54,8 @@ class PollingMonitor final : public EtcdMonitor {
       for (const Endpoint& endpoint : endpoints_) members.push_back(endpoint.member);
       std::unique_lock lock(mutex_);
       members_ = std::move(members);
-      std::condition_variable_any().wait_for(lock, token, kPollInterval, [] { return false; });
+      const bool is_healthy = std::ranges::all_of(members_, &std::string::empty, &LogMember::error);
+      std::condition_variable_any().wait_for(lock, token, is_healthy ? kPollInterval : kRetryInterval, [] { return false; });
     }
   }
 
@@ -80,7 +82,7 @@ class PollingMonitor final : public EtcdMonitor {
     const auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
     if (!listed) return;
     // A joining etcd exits if the membership changes before it has started.
-    const bool is_settled = std::ranges::none_of(*listed, &std::string::empty, &ListedMember::name);
+    const bool is_settled = std::ranges::none_of(*listed, &std::string::empty, &ListedMember::client_address);
     for (const ListedMember& member : *listed) {
       for (Endpoint& endpoint : endpoints_) {
         if (endpoint.member.address == member.client_address) endpoint.member.name = member.name;

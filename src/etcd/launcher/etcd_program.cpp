@@ -14,16 +14,18 @@
 namespace buddy {
 namespace {
 
-// Ascending. Before adding one, run etcd_test with it in PATH: etcd_files.cpp reads its private
+// Before adding one, run etcd_test with it in PATH: etcd_files.cpp reads its private
 // files, and 3.7 lacks a flag that the launcher passes.
 constexpr std::array<std::string_view, 2> kSupportedVersions = {"3.4", "3.5"};
 constexpr std::string_view kVersionPrefix = "etcd Version: ";
 constexpr size_t kMaxVersionTextBytes = 256;
 
-// Returns the size of kSupportedVersions for any other version.
-ptrdiff_t find_version_index(std::string_view version) {
-  return std::ranges::find(kSupportedVersions, version.substr(0, version.find('.', 2))) -
-         kSupportedVersions.begin();
+// The major and the minor number, or zeros.
+std::pair<int, int> parse_version(std::string_view version) {
+  std::pair<int, int> numbers;
+  char separator = 0;
+  std::istringstream(std::string(version)) >> numbers.first >> separator >> numbers.second;
+  return numbers;
 }
 
 Result<std::string> find_program(const std::string& program) {
@@ -68,7 +70,7 @@ Result<EtcdProgram> inspect_etcd_program(const std::string& program) {
                       kVersionPrefix);
   }
   const std::string version = line.substr(kVersionPrefix.size());
-  if (find_version_index(version) == std::ssize(kSupportedVersions)) {
+  if (std::ranges::count(kSupportedVersions, parse_version(version), parse_version) == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is etcd {}, expected {}: install one of those, or set etcd.program to it",
                       *path, version, fmt::join(kSupportedVersions, " or "));
@@ -77,9 +79,7 @@ Result<EtcdProgram> inspect_etcd_program(const std::string& program) {
 }
 
 Result<> check_cluster_version(const EtcdProgram& program, std::string_view cluster_version) {
-  const ptrdiff_t distance =
-      find_version_index(program.version) - find_version_index(cluster_version);
-  if (distance == 0 || distance == 1) return {};
+  if (parse_version(cluster_version) <= parse_version(program.version)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "{} is etcd {}, which cannot join a cluster of version {}: install the "
                     "version that the other members run",

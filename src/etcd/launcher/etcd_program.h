@@ -16,7 +16,7 @@ struct EtcdProgram {
 // launcher knows that version's flags and file formats.
 Result<EtcdProgram> inspect_etcd_program(const std::string& program);
 
-// etcd joins only a cluster of its own minor version or of the one before.
+// etcd cannot join a cluster of a later minor version.
 Result<> check_cluster_version(const EtcdProgram& program, std::string_view cluster_version);
 
 }  // namespace buddy

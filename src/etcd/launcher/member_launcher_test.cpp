@@ -104,7 +104,8 @@ TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
   EXPECT_EQ(inspect_state(0), MemberState::kProven);
 }
 
-TEST(EtcdProgramTest, JoinsOnlyAClusterOfTheSameOrThePreviousVersion) {
+TEST(EtcdProgramTest, JoinsNoClusterOfALaterVersion) {
+  EXPECT_TRUE(check_cluster_version({"etcd", "3.4.23"}, "3.0.0"));  // A new cluster's version.
   EXPECT_TRUE(check_cluster_version({"etcd", "3.4.23"}, "3.4.0"));
   EXPECT_TRUE(check_cluster_version({"etcd", "3.5.16"}, "3.4.0"));
   EXPECT_FALSE(check_cluster_version({"etcd", "3.4.23"}, "3.5.0"));
