@@ -15,6 +15,7 @@ test_packages=(
   chromium dpkg-dev file fio libfaketime libgmock-dev libgtest-dev libnbd-bin make patchelf procps
   prometheus python3-libnbd python3-pytest python3-pytest-xdist qemu-utils xz-utils
 )
+test_packages+=(chromium-driver dnsmasq-base python3-selenium)
 fuzz_packages=(clang libclang-rt-dev)
 
 install_missing_packages() {

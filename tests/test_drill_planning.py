@@ -54,6 +54,12 @@ def test_scenario_error_names_key_and_value(override, message):
         load_scenario(ROOT / "scenarios/short.toml", [override])
 
 
+def test_empty_scenario_is_refused(scratch_directory):
+    (scratch_directory / "empty.toml").write_text("")
+    with pytest.raises(DrillError, match="empty.toml has no keys"):
+        load_scenario(scratch_directory / "empty.toml", [])
+
+
 def test_one_by_one_event_becomes_one_step_per_target():
     steps = plan_steps(Event(5, "terminate", ["r0"], duration=2, one_by_one=True, period=10))
     assert [(step.at, step.get_server_names()) for step in steps] == [(5, {"s0"}), (15, {"s6"})]

@@ -120,8 +120,8 @@ def test_failover_needs_no_dns(scratch_directory, scenario):
     user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
     # The shell reaps the orphaned daemons, and the kernel ends them all when it exits.
     result = subprocess.run(["timeout", "--signal=KILL", "120", "unshare", *user_options, "--net",
-                             "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "sh",
-                             sys.executable, __file__, scratch_directory, scenario])
+                             "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit',
+                             "sh", sys.executable, __file__, scratch_directory, scenario])
     Cluster(scratch_directory / "cluster").print_logs()
     assert result.returncode == 0
 

@@ -207,6 +207,8 @@ def merge_documents(base: Document, extension: Document) -> Document:
 
 def read_document(path: Path, depth: int = 0) -> Document:
     document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    if not document:
+        raise DrillError(f"{path} has no keys")
     if "extends" not in document:
         return document
     if depth == MAX_EXTENSION_DEPTH:

@@ -36,7 +36,7 @@ class DrillCommand : public Command {
 
     const char* interpreter = std::getenv("BUDDY_PYTHON");
     if (interpreter == nullptr) interpreter = kDefaultInterpreter;
-    arguments_.insert(arguments_.begin(), {interpreter, "-B", "-P", "-m", "buddy_drill"});
+    arguments_.insert(arguments_.begin(), {interpreter, "-B", "-P", "-Xutf8", "-m", "buddy_drill"});
     return make_error(ErrorCode::kNotFound, "{}; install python3 or set BUDDY_PYTHON",
                       replace_process(arguments_).error().message);
   }

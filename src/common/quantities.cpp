@@ -94,7 +94,8 @@ Result<uint64_t> parse_rate(std::string_view text) {
     if (!unit.ends_with('b') && !(term->unit.ends_with("bps") && unit[unit.size() - 3] == 'B')) {
       return *bytes_per_second;
     }
-    const std::string prefix = unit.size() > 1 ? boost::to_upper_copy(term->unit.substr(0, 1)) : "K";
+    const std::string prefix =
+        unit.size() > 1 ? boost::to_upper_copy(term->unit.substr(0, 1)) : "K";
     return make_error(ErrorCode::kInvalidArgument,
                       "ambiguous rate '{0}': use {1}B/s or {1}iB/s for bytes, or {1}bit/s for bits",
                       text, prefix);

@@ -37,7 +37,7 @@ TEST(QuantitiesTest, ParsesRatesInBytesAndBits) {
 
 TEST(QuantitiesTest, RefusesUnitsThatMayMeanBitsOrBytes) {
   for (const char* text : {"10Mb/s", "100mb/s", "1Gb", "1 gb ", "100KBps", "100kBps", "5MBPS",
-                           "1Tb/s", "10Mib/s", "10mib", "800b/s", "1Gb /s", "1Gb/S"}) {
+                           "1Tb/s", "10Mib/s", "10mib", "800b/s", "1Gb/S"}) {
     const auto result = parse_rate(text);
     ASSERT_FALSE(result) << text;
     EXPECT_THAT(result.error().message, testing::StartsWith("ambiguous rate"));

@@ -44,7 +44,7 @@ TEST_F(DaemonConfigTest, GivesEachLoopItsOwnPortsStoreAndShare) {
   const ServerOptions& loop = loops->back();
   EXPECT_EQ(loop.address, "store1:7102");
   EXPECT_EQ(loop.fill_address, "store1:7103");
-  EXPECT_EQ(loop.fill_listen_address, "0.0.0.0:7103");
+  EXPECT_THAT(loop.fill_listen_address, testing::AnyOf("[::]:7103", "0.0.0.0:7103"));
   EXPECT_EQ(loop.store_path, directory_ / "server/data/loop-1.store");
   EXPECT_EQ(loop.capacity_bytes, 5 * kGiB);
 }

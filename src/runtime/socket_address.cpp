@@ -121,7 +121,8 @@ std::string select_listen_host(const std::string& address) {
   std::string host = parse_host_and_port(address).value_or(HostAndPort{}).host;
   if (!has_host_name(address)) return host;
   if (host == "localhost") return "127.0.0.1";
-  return FileDescriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).is_open() ? "::" : "0.0.0.0";
+  return FileDescriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).is_open() ? "::"
+                                                                                   : "0.0.0.0";
 }
 
 bool is_local_address(const SocketAddress& address) {

@@ -89,7 +89,8 @@ void ServerSessions::add_address(const Disk& recipient, DiskId named_disk) {
 void ServerSessions::announce_address(const Disk& disk) {
   for (const auto& [connection, recipient] : disks_by_connection_) {
     AddressTracker& addresses = sessions_[recipient->index]->addresses;
-    if (addresses.contains(disk)) addresses.add_address(context_.runtime, disk, get_outbox(*recipient), true);
+    if (addresses.contains(disk))
+      addresses.add_address(context_.runtime, disk, get_outbox(*recipient), true);
   }
 }
 

@@ -53,7 +53,8 @@ std::vector<ListedMember> parse_members(Json& response) {
   for (Json& entry : response.at("members")) {
     ListedMember& member = members.emplace_back(
         ListedMember{std::stoull(entry.at("ID").get<std::string>()), entry.value("name", "")});
-    for (const std::string url : entry["clientURLs"]) member.client_address = url.substr(kScheme.size());
+    for (const std::string url : entry["clientURLs"])
+      member.client_address = url.substr(kScheme.size());
     for (const std::string url : entry.at("peerURLs")) {
       member.peer_addresses.push_back(url.substr(kScheme.size()));
     }
@@ -115,11 +116,11 @@ Result<TransactionResult> run_transaction(HttpsClient& client, const Json& trans
 }
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing) {
-  return parse_response(
-      call_etcd(client, "maintenance/status", Json::object(), timing), [](const Json& response) {
-        return MemberStatus{response.at("version"),
-                            response.value("errors", std::vector<std::string>())};
-      });
+  return parse_response(call_etcd(client, "maintenance/status", Json::object(), timing),
+                        [](const Json& response) {
+                          return MemberStatus{response.at("version"),
+                                              response.value("errors", std::vector<std::string>())};
+                        });
 }
 
 std::string make_member_url(const std::string& address) {

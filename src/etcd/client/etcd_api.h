@@ -25,8 +25,8 @@ Json make_range_operation(std::string_view key, std::string_view end_key = {});
 Json make_put_operation(std::string_view key, std::string_view value);
 Json make_delete_operation(std::string_view key, std::string_view end_key);
 
-// Changes nothing, but makes etcd order the transaction through Raft. A read-only transaction can be
-// stale after a member was paused (etcd-io/etcd#20418).
+// Changes nothing, but makes etcd order the transaction through Raft. A read-only transaction can
+// be stale after a member was paused (etcd-io/etcd#20418).
 Json make_barrier_operation();
 
 // Holds if `key` has `value`; for an empty `value`, if `key` does not exist.
@@ -59,7 +59,7 @@ Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing)
 
 struct ListedMember {
   uint64_t identifier = 0;
-  std::string name;  // Empty for an added member until it has started.
+  std::string name;            // Empty for an added member until it has started.
   std::string client_address;  // Empty until the member has started.
   std::vector<std::string> peer_addresses;
 };

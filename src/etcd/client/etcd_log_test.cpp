@@ -113,7 +113,8 @@ TEST_F(EtcdLogTest, StaleReadsNeverShortenTheLogOrHideASnapshot) {
 TEST_F(EtcdLogTest, ReportsAnAlarmAndAnAbsentMember) {
   const size_t absent = (find_leader() + 1) % 3;
   const size_t present = (absent + 1) % 3;
-  const auto client = HttpsClient::create(get_tls_files(get_path("tls")), {members_[present].client_address});
+  const auto client =
+      HttpsClient::create(get_tls_files(get_path("tls")), {members_[present].client_address});
   const Json alarm = {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}};
   ASSERT_TRUE(call_etcd(**client, "maintenance/alarm", alarm, {30s, 1s}));
   const EtcdLogOptions options{{members_[present].client_address, members_[absent].client_address},

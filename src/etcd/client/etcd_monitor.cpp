@@ -44,6 +44,7 @@ class PollingMonitor final : public EtcdMonitor {
   void run_polls(const std::stop_token& token) {
     while (!token.stop_requested()) {
       std::vector<LogMember> members;
+      members.reserve(endpoints_.size());
       for (Endpoint& endpoint : endpoints_) {
         const std::string previous_error = endpoint.member.error;
         poll_status(endpoint);
@@ -55,7 +56,8 @@ class PollingMonitor final : public EtcdMonitor {
       std::unique_lock lock(mutex_);
       members_ = std::move(members);
       const bool is_healthy = std::ranges::all_of(members_, &std::string::empty, &LogMember::error);
-      std::condition_variable_any().wait_for(lock, token, is_healthy ? kPollInterval : kRetryInterval, [] { return false; });
+      std::condition_variable_any().wait_for(
+          lock, token, is_healthy ? kPollInterval : kRetryInterval, [] { return false; });
     }
   }
 
@@ -63,7 +65,8 @@ class PollingMonitor final : public EtcdMonitor {
     const auto status = fetch_member_status(*endpoint.client, kPollTiming);
     LogMember& member = endpoint.member;
     member.is_reachable = status.has_value();
-    member.error = status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
+    member.error =
+        status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
     if (status) member.version = status->version;
   }
 
@@ -82,7 +85,8 @@ class PollingMonitor final : public EtcdMonitor {
     const auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
     if (!listed) return;
     // A joining etcd exits if the membership changes before it has started.
-    const bool is_settled = std::ranges::none_of(*listed, &std::string::empty, &ListedMember::client_address);
+    const bool is_settled =
+        std::ranges::none_of(*listed, &std::string::empty, &ListedMember::client_address);
     for (const ListedMember& member : *listed) {
       for (Endpoint& endpoint : endpoints_) {
         if (endpoint.member.address == member.client_address) endpoint.member.name = member.name;

@@ -46,7 +46,8 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
   }
 
   // A lookup outlives the attempt, so a later attempt finds its result.
-  void resolve_and_connect(const std::shared_ptr<asio::io_context>& io, const std::string& address) {
+  void resolve_and_connect(const std::shared_ptr<asio::io_context>& io,
+                           const std::string& address) {
     await_cached_address(address, [weak_io = std::weak_ptr(io),
                                    weak_self = weak_from_this()](Resolution resolution) {
       const auto io = weak_io.lock();

@@ -96,7 +96,8 @@ Json make_manifest_range() {
 
 // Fails with kNotFound if a newer snapshot replaces this one meanwhile.
 Result<LogSnapshot> read_latest_snapshot(HttpsClient& client) {
-  const auto listing = run_operations(client, {make_manifest_range(), make_barrier_operation()}, kSnapshotTiming);
+  const auto listing =
+      run_operations(client, {make_manifest_range(), make_barrier_operation()}, kSnapshotTiming);
   if (!listing) return tl::unexpected(listing.error());
   const auto manifest = decode_last_value<SnapshotManifest>(listing->ranges[0]);
   LogSnapshot snapshot{.index = manifest.index};

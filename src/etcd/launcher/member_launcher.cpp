@@ -227,7 +227,8 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   if (!self) return self.error();
   const Result<EtcdProgram> program = inspect_etcd_program(options.etcd_program);
   if (!program) return program.error();
-  Result<std::vector<std::string>> arguments = MemberLauncher(options, *program, *self).prepare_start();
+  Result<std::vector<std::string>> arguments =
+      MemberLauncher(options, *program, *self).prepare_start();
   if (!arguments) return arguments.error();
 
   std::vector<char*> pointers;

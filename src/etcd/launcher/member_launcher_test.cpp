@@ -89,7 +89,9 @@ TEST_F(MemberLauncherTest, EmptyOldAndMovedMembersRejoinUnderNewIdentities) {
 
 TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
   kill_member(0);
-  const auto list_members = [&] { return call_member(1, "cluster/member/list").value()["members"]; };
+  const auto list_members = [&] {
+    return call_member(1, "cluster/member/list").value()["members"];
+  };
   const Json members = list_members();
   EtcdMemberOptions options = get_options(0);
   options.etcd_program = get_path("other etcd's");

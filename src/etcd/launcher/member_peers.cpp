@@ -77,8 +77,7 @@ std::vector<MemberReport> MemberPeers::fetch_reports() {
 
 bool MemberPeers::is_majority_healthy() {
   return cluster_client_ &&
-         run_transaction(*cluster_client_,
-                         {{"success", Json::array({make_barrier_operation()})}},
+         run_transaction(*cluster_client_, {{"success", Json::array({make_barrier_operation()})}},
                          kHealthTiming);
 }
 
@@ -93,13 +92,13 @@ std::string MemberPeers::fetch_cluster_version() {
 }
 
 Result<> MemberPeers::remove_old_identity() {
-  const auto members =
-      call_membership(*cluster_client_, "list", Json::object(), kHealthTiming);
+  const auto members = call_membership(*cluster_client_, "list", Json::object(), kHealthTiming);
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
     if (member.name != self_.name && !has_own_address(member)) continue;
     RETURN_IF_ERROR(call_membership(*cluster_client_, "remove",
-                              {{"ID", std::to_string(member.identifier)}}, kMembershipTiming));
+                                    {{"ID", std::to_string(member.identifier)}},
+                                    kMembershipTiming));
   }
   return {};
 }
