@@ -3,6 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS buddy buddy-simulator)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
+install(PROGRAMS systemd/buddy-mount-generator DESTINATION lib/systemd/system-generators)
 install(FILES systemd/buddy.conf DESTINATION lib/sysusers.d)
 install(FILES prometheus/alerts.yml topology.toml DESTINATION share/buddy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)

@@ -57,6 +57,12 @@ void print_volume(const proto::VolumeDescription& volume) {
     rows.push_back({"Waiting for:", volume.waiting_for()});
     rows.push_back({"Time to heal:", format_time_to_heal(volume)});
   }
+  for (const proto::CopyDescription& copy : volume.copies()) {
+    if (copy.damaged_block_count() == 0) continue;
+    rows.push_back({"Damaged:", fmt::format("{} block(s) of 4 KiB on {}, the first at offset {}",
+                                            copy.damaged_block_count(), copy.server(),
+                                            copy.first_damaged_offset_bytes())});
+  }
   if (volume.fill_estimated_bytes() > 0) {
     rows.push_back(
         {"Re-copied:", fmt::format("{} of about {}", format_size(volume.fill_sent_bytes()),

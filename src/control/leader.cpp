@@ -55,9 +55,10 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   if (sender == nullptr) return;
   reconfigurator_.handle_message(*sender, message);
   confirmer_.handle_message(*sender, message);
+  damage_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   if (message.has_statistics()) {
-    traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());
+    traffic_.add_report(message.statistics(), context_.runtime.get_time());
   }
 }
 

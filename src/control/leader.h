@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/admin/admin_service.h"
+#include "control/membership/damage_recorder.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/volume_confirmer.h"
 #include "control/routing/route_service.h"
@@ -41,6 +42,7 @@ class Leader {
   ServerSessions sessions_;
   Placement placement_;
   Registrar registrar_;
+  DamageRecorder damage_{context_, sessions_};
   Reconfigurator reconfigurator_;
   RouteService routes_;
   CopyOperations copies_;

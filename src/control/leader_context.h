@@ -2,7 +2,9 @@
 
 // What the components of one term's leader share. None of it is durable.
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -59,6 +61,12 @@ struct DiskActivity {
   uint64_t pending_primary_count = 0;
 };
 
+struct RegistrationRefusal {
+  std::string reason;
+  // A server that is still refused repeats its registration before this time.
+  MonotonicTime expiry_time{};
+};
+
 class LeaderContext {
  public:
   LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
@@ -106,6 +114,8 @@ class LeaderContext {
   proto::ControlStatus counts;
   // Those whose last request for a new buddy found no disk.
   boost::unordered_flat_set<VolumeId> volumes_without_candidate;
+  // By the name that the server gave.
+  std::map<std::string, RegistrationRefusal> registration_refusals;
 
  private:
   uint64_t epoch_counter_ = 0;

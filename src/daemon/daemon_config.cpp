@@ -1,5 +1,7 @@
 #include "daemon/daemon_config.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <map>
 
@@ -65,6 +67,20 @@ TlsFiles read_tls_files(ConfigTable& table) {
   table.require({"tls_directory"});
   table.read_path("tls_directory", directory);
   return get_tls_files(directory);
+}
+
+// The highest directory above `directory`, or itself, on the same file system.
+std::string find_mount_point(const std::string& directory) {
+  const auto get_device = [](const std::filesystem::path& path) {
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 ? std::optional(status.st_dev) : std::nullopt;
+  };
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::canonical(directory, error);
+  while (path.has_relative_path() && get_device(path.parent_path()) == get_device(path)) {
+    path = path.parent_path();
+  }
+  return path;
 }
 
 std::filesystem::path get_store_path(const ServerConfig& config, uint32_t loop_index) {
@@ -260,6 +276,7 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .controller_addresses = config.cluster.controller_addresses,
                      .credential = config.cluster.credential,
                      .store_path = get_store_path(config, index),
+                     .mount_point = find_mount_point(config.data_directory),
                      .capacity_bytes = capacity_bytes / config.loop_count / kMiB * kMiB,
                      .cache_bytes = config.cache_bytes});
   }

@@ -3,6 +3,8 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
+#include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -34,18 +36,6 @@ VolumeView decode_view(const proto::VolumeView& message) {
                   .size_bytes = message.size_bytes()};
   for (const uint64_t disk : message.retained()) view.retained.push_back(DiskId{disk});
   return view;
-}
-
-// For a restore of the control plane. The store makes mutations durable in order, so the view
-// precedes every promise and write that depends on it.
-void record_view(Store& store, const proto::VolumeView& view) {
-  const VolumeId volume{view.volume()};
-  const CopyState* copy = store.find_copy(volume);
-  if (copy == nullptr || !copy->exists) return;
-  proto::VolumeView stored;
-  if (stored.ParseFromString(copy->record) && view.epoch() < stored.epoch()) return;
-  const std::string record = view.SerializeAsString();
-  if (record != copy->record) store.set_copy_record(volume, record);
 }
 
 }  // namespace
@@ -153,7 +143,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
     if (!host_.get_store().find_copy(volume_)->exists) return;
   }
 
-  record_view(host_.get_store(), message);
+  store_view(host_.get_store(), message);
   const bool is_new_epoch = view.epoch != view_.epoch;
   view_ = std::move(view);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
@@ -406,9 +396,9 @@ void Replica::try_accept_prepare() {
 
   const CopyState* copy = store.find_copy(volume_);
   const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
-  // Only a restarted proposer can have lost acknowledged entries.
-  if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 &&
-      prepare.start_sequence + received->tail.size() < last_sequence &&
+  if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 && copy != nullptr &&
+      last_sequence >= prepare.keep_through &&
+      must_use_other_log(*copy, prepare.start_sequence, received->tail.size()) &&
       !is_bug_seeded("shorter_log_is_accepted")) {
     refuse(PrepareOutcome::kLongerLog);
     end_role();
@@ -433,11 +423,12 @@ void Replica::try_accept_prepare() {
     received->tail.erase(received->tail.begin());
     ++received->header.start_sequence;
   }
-  store.accept_prepare(volume_, {prepare.epoch,
-                                 prepare.keep_through,
-                                 prepare.start_sequence,
-                                 {prepare.attach_generation, prepare.attached_client},
-                                 std::move(received->tail)});
+  store.accept_prepare(
+      volume_, {prepare.epoch,
+                prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through,
+                prepare.start_sequence,
+                {prepare.attach_generation, prepare.attached_client},
+                std::move(received->tail)});
   record_role_epoch(prepare.epoch);
   role_.emplace<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }

@@ -12,6 +12,7 @@ namespace buddy {
 
 class BlockRepairer;
 class DiskScheduler;
+class DamageTracker;
 
 // A client request together with the way back to its sender.
 struct PendingRequest {
@@ -37,7 +38,7 @@ class ReplicaHost {
   virtual Store& get_store() = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
   virtual BlockRepairer& get_repairer() = 0;
-  virtual MonotonicTime get_start_time() const = 0;
+  virtual DamageTracker& get_damage_tracker() = 0;
   virtual proto::ServerCondition get_condition() const = 0;
 
   virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;

@@ -1,6 +1,6 @@
 #include "server/control_session.h"
 
-#include <tuple>
+#include <cstring>
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
@@ -32,9 +32,8 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
           connect_controllers(runtime, options.controller_addresses, options.credential,
                               {.on_session_started = [this] { start_session(); },
                                .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
-  // A new store has no record.
-  ByteSpan bytes = std::as_bytes(std::span(store.get_owner_record()));
-  std::ignore = consume_struct(bytes, record_);
+  const std::string& bytes = store.get_owner_record();
+  std::memcpy(static_cast<void*>(&record_), bytes.data(), std::min(bytes.size(), sizeof(record_)));
 }
 
 uint64_t ControlSession::get_session() const {
@@ -93,6 +92,8 @@ void ControlSession::send_registration() {
   description.set_address(options_.address);
   description.set_fill_address(options_.fill_address);
   description.set_capacity_bytes(store_.get_space_usage().capacity_bytes);
+  description.set_mount_point(options_.mount_point);
+  registration.set_stored_incarnation(record_.incarnation);
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
   proto::LogPosition& position = *registration.mutable_seen_position();
@@ -133,17 +134,22 @@ void ControlSession::handle_frame(const Frame& frame) {
 void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
   is_refused_ = reply.outcome() != proto::REGISTRATION_ACCEPTED;
   if (reply.outcome() == proto::REGISTRATION_DISK_RETIRED) {
-    return handlers_.on_retired(reply.message());
+    return handlers_.on_rejected(StoreDisposal::kQuarantine, reply.message());
+  }
+  if (reply.outcome() == proto::REGISTRATION_FENCED) {
+    return handlers_.on_rejected(StoreDisposal::kReopen, reply.message());
   }
   if (is_refused_) {
     log_event(LogLevel::kError, "registration_refused", "reason=\"{}\"", reply.message());
     return registration_timer_->start(add_jitter(runtime_, kRegistrationRetryDelay));
   }
-  if (!std::exchange(is_accepted_, true)) {
-    log_event(LogLevel::kInfo, "registration_accepted", "disk={:016x} term={}",
-              store_.get_disk_id(), connection_->get_term());
-  }
-  if (std::exchange(record_.cluster_id, reply.cluster_id()) != reply.cluster_id()) save_record();
+  if (std::exchange(is_accepted_, true)) return;
+  log_event(LogLevel::kInfo, "registration_accepted", "disk={:016x} term={}", store_.get_disk_id(),
+            connection_->get_term());
+  // The first change of this process, so every later state of the store names it.
+  record_.cluster_id = reply.cluster_id();
+  record_.incarnation = incarnation_;
+  save_record();
 }
 
 void ControlSession::remember_position(const proto::ControllerMessage& message) {

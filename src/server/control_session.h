@@ -10,6 +10,9 @@
 
 namespace buddy {
 
+// What becomes of a store that this process may no longer use.
+enum class StoreDisposal { kReopen, kQuarantine };
+
 // A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
 class ControlSession {
@@ -18,7 +21,7 @@ class ControlSession {
     // A session began. Orders and leases of the previous one are void.
     std::function<void()> on_session_started;
     std::function<void(const proto::ControllerMessage&)> on_message;
-    std::function<void(const std::string& reason)> on_retired;
+    std::function<void(StoreDisposal, const std::string& reason)> on_rejected;
     // Adds the server's state to a heartbeat, and to a batch that is about to leave.
     std::function<void(proto::Heartbeat&)> complete_heartbeat;
     std::function<void(proto::ServerMessage&)> complete_batch;
@@ -39,13 +42,14 @@ class ControlSession {
   void send_heartbeat();
 
  private:
-  // The format of the store's owner record.
+  // The format of the store's owner record. Fields that a shorter record lacks are 0.
   struct DurableRecord {
     uint64_t format_version = 1;
     uint64_t cluster_id = 0;
     uint64_t term = 0;
     uint64_t index = 0;
     uint64_t term_nonce = 0;
+    uint64_t incarnation = 0;
   };
 
   void fill_heartbeat(proto::Heartbeat& heartbeat);

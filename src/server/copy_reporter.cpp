@@ -1,6 +1,7 @@
 #include "server/copy_reporter.h"
 
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -13,7 +14,7 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
   report.set_stored_bytes(copy->stored_bytes);
   report.set_promise(to_integer(copy->promise));
   report.set_last_sequence(copy->get_last_sequence());
-  report.set_stored_view(copy->record);
+  report.set_stored_view(load_view(*copy));
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));
   report.set_proposed_candidate(to_integer(copy->proposed_candidate));
 }

@@ -18,12 +18,11 @@ bool has_cluster_access(const Connection& connection) {
 }  // namespace
 
 DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& store,
-                         std::function<void(const std::string&)> on_retired)
+                         RejectionHandler on_rejected)
     : runtime_(runtime),
       options_(options),
       store_(store),
-      on_retired_(std::move(on_retired)),
-      start_time_(runtime.get_time()),
+      on_rejected_(std::move(on_rejected)),
       poll_timer_(runtime.create_timer([this] { replicas_.poll(); })),
       tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
       links_(make_link_context(), addresses_),
@@ -31,10 +30,11 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
                [this](PendingRequest request) { replicas_.handle_request(std::move(request)); }),
       control_(runtime, options, store, make_control_handlers()),
       repairer_(*this),
+      damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_}),
       fill_receiver_(*this, feedback_),
-      scrubber_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
+      scrubber_(*this),
       copy_reporter_(*this),
       acceptor_(runtime, options.credential,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
@@ -101,9 +101,8 @@ void DiskService::collect_metrics(MetricList& metrics) const {
              links_.list_unreachable_peers().size());
   add_metric(metrics, "buddy_server_client_sessions", "Channels from clients.",
              clients_.get_session_count());
-  add_metric(metrics, "buddy_server_damaged_blocks",
-             "Damaged blocks that the scrub could not repair.",
-             scrubber_.get_damaged_block_count());
+  add_metric(metrics, "buddy_server_damaged_blocks", "Damaged blocks that await a repair.",
+             damage_.count_damaged_blocks());
   add_metric(metrics, "buddy_server_repaired_blocks_total",
              "Damaged blocks repaired from another copy.", repairer_.get_repaired_count());
   add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
@@ -112,11 +111,15 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   store_.collect_metrics(metrics);
 }
 
-// The failed condition keeps the replicas from acting until this object is destroyed.
 void DiskService::retire_disk(const std::string& reason) {
+  reject_store(StoreDisposal::kQuarantine, reason);
+}
+
+// The failed condition keeps the replicas from acting until this object is destroyed.
+void DiskService::reject_store(StoreDisposal disposal, const std::string& reason) {
   disk_monitor_.record_failure();
   condition_ = proto::CONDITION_FAILED_DISK;
-  on_retired_(reason);
+  on_rejected_(disposal, reason);
 }
 
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
@@ -155,6 +158,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
   };
   const auto complete_batch = [this](proto::ServerMessage& batch) {
+    damage_.add_report(batch);
     if (batch.partner_requests().empty()) return;
     for (const DiskId peer : links_.list_unreachable_peers()) {
       batch.add_unreachable_peers(to_integer(peer));
@@ -162,7 +166,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   return {.on_session_started = on_session_started,
           .on_message = [this](const auto& message) { handle_controller_message(message); },
-          .on_retired = [this](const std::string& reason) { retire_disk(reason); },
+          .on_rejected = std::bind_front(&DiskService::reject_store, this),
           .complete_heartbeat = complete_heartbeat,
           .complete_batch = complete_batch};
 }
@@ -196,8 +200,10 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     const VolumeId volume{release.volume()};
     if (replicas_.release_copy(volume, Epoch{release.number()})) {
       fill_sender_.cancel_volume_orders(volume);
+      damage_.forget_copy(volume);
     }
   }
+  for (const auto& log : message.kept_logs()) repairer_.apply_kept_log(log);
   for (const uint64_t id : message.copy_queries()) copy_reporter_.answer_query(VolumeId{id});
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
   if (message.has_rate_lease() && fill_sender_.apply_lease(message.rate_lease())) {
@@ -214,6 +220,7 @@ void DiskService::run_periodic_work() {
   control_.send_heartbeat();
   clients_.maintain();
   copy_reporter_.maintain();
+  if (control_.is_accepted()) damage_.maintain();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
   // Otherwise a failover would discover each faulty idle disk by a prepare that times out.
   if (is_second_tick || disk_monitor_.is_lagging()) store_.probe_device();
@@ -236,7 +243,6 @@ void DiskService::report_statistics() {
   if (control_.get_session() == 0) return;
   proto::Statistics& report = *control_.get_batch().mutable_statistics();
   statistics_.write_report(report, repairer_.get_repaired_count());
-  report.set_damaged_block_count(scrubber_.get_damaged_block_count());
 }
 
 void DiskService::update_condition() {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "replication/disk_scheduler.h"
+#include "replication/repair/damage_tracker.h"
 #include "replication/repair/scrubber.h"
 #include "replication/replica_table.h"
 #include "server/client_sessions.h"
@@ -20,10 +21,12 @@ namespace buddy {
 // controller and the fills, and drives their periodic work from one timer.
 class DiskService final : private ReplicaHost {
  public:
-  // `on_retired` must not destroy this object before returning. The store must run no callback
+  using RejectionHandler = std::function<void(StoreDisposal, const std::string& reason)>;
+
+  // `on_rejected` must not destroy this object before returning. The store must run no callback
   // after this object's destruction.
   DiskService(Runtime& runtime, const ServerOptions& options, Store& store,
-              std::function<void(const std::string& reason)> on_retired);
+              RejectionHandler on_rejected);
 
   void accept_stream(std::unique_ptr<Stream> stream);
   void accept_fill_stream(std::unique_ptr<Stream> stream);
@@ -40,7 +43,7 @@ class DiskService final : private ReplicaHost {
   Store& get_store() override { return store_; }
   DiskScheduler& get_disk_scheduler() override { return disk_scheduler_; }
   BlockRepairer& get_repairer() override { return repairer_; }
-  MonotonicTime get_start_time() const override { return start_time_; }
+  DamageTracker& get_damage_tracker() override { return damage_; }
   proto::ServerCondition get_condition() const override { return condition_; }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   bool is_isolated(DiskId partner) const override { return links_.is_isolated(partner); }
@@ -55,6 +58,7 @@ class DiskService final : private ReplicaHost {
     return clients_.get_presence(client);
   }
 
+  void reject_store(StoreDisposal disposal, const std::string& reason);
   LinkContext make_link_context();
   ControlSession::Handlers make_control_handlers();
   void route_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
@@ -69,8 +73,7 @@ class DiskService final : private ReplicaHost {
   Runtime& runtime_;
   const ServerOptions& options_;
   Store& store_;
-  std::function<void(const std::string&)> on_retired_;
-  const MonotonicTime start_time_;
+  RejectionHandler on_rejected_;
   proto::ServerCondition condition_ = proto::CONDITION_HEALTHY;
   bool is_stopping_ = false;
   bool is_feedback_enabled_ = true;
@@ -88,6 +91,7 @@ class DiskService final : private ReplicaHost {
   ControlSession control_;
   DiskScheduler disk_scheduler_{runtime_};
   BlockRepairer repairer_;
+  DamageTracker damage_;
   ReplicaTable replicas_;
   FillSender fill_sender_;
   FillReceiver fill_receiver_;

@@ -114,7 +114,7 @@ class FillReceiver::Source final : private Connection::Handler {
       received_bytes_.erase(header.volume);
     } else if (!store_.can_write(data_bytes)) {
       return false;
-    } else if (store_fill_chunk(store_, header, std::move(request.payload))) {
+    } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload))) {
       reply.header.is_refused = 0;
       reply.position = store_.get_position();
       reply.finishes_fill = header.next_block == kMaxVolumeBlocks;

@@ -12,7 +12,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(Store&, get_store, (), (override));
   MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));
   MOCK_METHOD(BlockRepairer&, get_repairer, (), (override));
-  MOCK_METHOD(MonotonicTime, get_start_time, (), (const, override));
+  MOCK_METHOD(DamageTracker&, get_damage_tracker, (), (override));
   MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));
   MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));
   MOCK_METHOD(bool, is_isolated, (DiskId), (const, override));

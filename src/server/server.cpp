@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kHandoverTimeout = 5s;
 constexpr Duration kHandoverCheckInterval = 20ms;
 
-// Owns the ports and the store's life cycle: open, serve, and quarantine and format anew when the
-// store turns out to be old or damaged.
+// Owns the ports and the store's life cycle: open, serve, reopen when this process is fenced, and
+// quarantine and format anew when the store turns out to be old or damaged.
 class StorageServer final : public Server {
  public:
   StorageServer(Runtime& runtime, ServerOptions options, std::function<void(Result<>)> on_stopped)
@@ -64,7 +64,8 @@ class StorageServer final : public Server {
     store_ = open_store(runtime_,
                         {.path = options_.store_path,
                          .capacity_bytes = options_.capacity_bytes,
-                         .cache_bytes = options_.cache_bytes},
+                         .cache_bytes = options_.cache_bytes,
+                         .accepts_damaged_tails = true},
                         [this](const Result<>& result) { handle_opened(result); });
   }
 
@@ -72,12 +73,23 @@ class StorageServer final : public Server {
     if (handover_deadline_) return;
     if (result) {
       service_ = std::make_unique<DiskService>(
-          runtime_, options_, *store_, [this](const std::string& reason) { retire_disk(reason); });
+          runtime_, options_, *store_, [this](StoreDisposal disposal, const std::string& reason) {
+            disposal == StoreDisposal::kReopen ? reopen_disk(reason) : retire_disk(reason);
+          });
     } else if (result.error().code == ErrorCode::kDamaged) {
       retire_disk(result.error().message);
     } else {
       schedule_step(Duration::zero(), [this, result] { stop(result); });
     }
+  }
+
+  void reopen_disk(const std::string& reason) {
+    schedule_step(Duration::zero(), [this, reason] {
+      close_disk();
+      log_event(LogLevel::kWarning, "disk_reopened", "reason=\"{}\"", reason);
+      if (handover_deadline_) return stop({});
+      open_disk();
+    });
   }
 
   // The file is kept, since it may hold the last copy of something.

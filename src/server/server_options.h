@@ -27,6 +27,7 @@ struct ServerOptions {
   Credential credential;
 
   std::string store_path;
+  std::string mount_point;  // Of the store's file system.
   uint64_t capacity_bytes = 0;
   uint64_t cache_bytes = 64 * kMiB;
 };

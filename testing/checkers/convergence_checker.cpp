@@ -11,6 +11,9 @@ Result<> check_members(Deployment& deployment, const Volume& volume) {
   if (!is_synchronized(volume)) {
     return make_violation("convergence: {}", describe_volume(deployment.get_state(), volume));
   }
+  if (deployment.get_state().has_damaged_member(volume)) {
+    return make_violation("convergence: a damaged block of volume {} is not repaired", volume.id);
+  }
   for (const Copy& copy : volume.copies) {
     const SimulatedServer& server = deployment.get_server(copy.disk);
     if (std::ranges::count(server.list_stores(), copy.disk, &Store::get_disk_id) == 0) {
@@ -31,6 +34,12 @@ bool is_synchronized(const Volume& volume) {
 Result<> check_convergence(Deployment& deployment) {
   const ClusterState& state = deployment.get_state();
   for (const auto& [id, volume] : state.volumes) RETURN_IF_ERROR(check_members(deployment, volume));
+  const Observations& observations = deployment.get_observations();
+  for (const DiskId id : observations.displaced_disks) {
+    if (!state.disks.find(id)->is_lost || observations.damaged_disks.contains(id)) continue;
+    return make_violation("convergence: the intact disk at {} stays lost",
+                          state.disks.find(id)->address);
+  }
   for (const SimulatedServer& server : deployment.get_servers()) {
     for (const Store* store : server.list_stores()) {
       for (const VolumeId id : store->list_copies()) {

@@ -29,6 +29,11 @@ Result<RecoveredCopy> recover_recorded_copy(Deployment& deployment, VolumeId vol
                            volume, deployment.get_world().get_random().generate());
   if (!copy) return make_violation("{} on {}", copy.error().message, server.get_name());
   if (!*copy) return make_violation("coverage: {} lacks its recorded copy", server.get_name());
+  // A fill passes the markers of damaged blocks on to intact disks.
+  if ((*copy)->has_damage &&
+      !deployment.get_observations().expected_errors.contains(ErrorCode::kDamaged)) {
+    return make_violation("durability: {} has a damaged block", server.get_name());
+  }
   return std::move(**copy);
 }
 
@@ -36,7 +41,8 @@ Result<> check_versions_agree(const std::vector<InspectedCopy>& copies, uint64_t
   std::map<Sequence, BlockContent> contents;
   for (const InspectedCopy& copy : copies) {
     for (const auto& held : copy.recovered.list_versions(block, copy.committed_through)) {
-      if (contents.emplace(held.version, held.content).first->second != held.content) {
+      if (held.content &&
+          contents.emplace(held.version, *held.content).first->second != *held.content) {
         return make_violation("equal copies: version {} of block {} has two contents", held.version,
                               block);
       }
@@ -84,13 +90,18 @@ bool is_current_content(const SectorMap& sectors, uint64_t block, const BlockCon
 }
 
 Result<> check_redundancy(const std::vector<InspectedCopy>& copies, const SectorMap& sectors,
-                          uint64_t block, size_t required_count) {
+                          uint64_t block, size_t required_count, bool is_damage_everywhere) {
   std::set<std::string_view> holders;
+  bool is_damaged = false;
   for (const InspectedCopy& copy : copies) {
     for (const auto& held : copy.recovered.list_versions(block, copy.get_kept_through())) {
-      if (is_current_content(sectors, block, held.content)) holders.insert(copy.server_name);
+      is_damaged |= !held.content;
+      if (held.content && is_current_content(sectors, block, *held.content)) {
+        holders.insert(copy.server_name);
+      }
     }
   }
+  if (is_damaged) required_count = is_damage_everywhere ? 0 : 1;
   if (holders.size() >= required_count) return {};
   return make_violation("two copies: acknowledged block {} is on {} servers, expected {}", block,
                         holders.size(), required_count);
@@ -132,7 +143,8 @@ Result<> check_write_is_durable(Deployment& deployment, VolumeId volume, DiskId 
   const auto versions = copy->list_versions(sector / kSectorsPerBlock, kMaxSequence);
   // Write identifiers rise in submission order. Zeros may come from a later request.
   const auto is_held = [&](const VersionedBlock& held) {
-    const WriteId stored = held.content[sector % kSectorsPerBlock];
+    if (!held.content) return true;
+    const WriteId stored = (*held.content)[sector % kSectorsPerBlock];
     return stored >= write || stored == WriteId{};
   };
   if (std::ranges::any_of(versions, is_held)) return {};
@@ -161,7 +173,8 @@ Result<> check_copies(Deployment& deployment, const Volume& volume) {
     RETURN_IF_ERROR(check_coverage(copies, block));
     RETURN_IF_ERROR(check_members_equal(copies, block));
     if (is_acknowledged) {
-      RETURN_IF_ERROR(check_redundancy(copies, sectors, block, is_degraded ? 1 : 2));
+      RETURN_IF_ERROR(check_redundancy(copies, sectors, block, is_degraded ? 1 : 2,
+                                       observations.is_block_damaged_everywhere));
     }
   }
   return {};

@@ -17,13 +17,13 @@ void append_version(const RecoveredCopy::Range& range, uint64_t block,
 
 Result<RecoveredCopy::Range> identify_range(uint64_t first_block, uint64_t block_count,
                                             Sequence version, const Buffer& data) {
-  RecoveredCopy::Range range{first_block, block_count, version,
-                             std::vector<BlockContent>(data.size() / kBlockBytes)};
+  RecoveredCopy::Range range{first_block, block_count, version};
+  range.contents.assign(data.size() / kBlockBytes, BlockContent{});
   for (uint64_t index = 0; index < data.size() / kSectorBytes; ++index) {
     const uint64_t sector = first_block * kSectorsPerBlock + index;
     const auto write = identify_sector(data.span().subspan(index * kSectorBytes), sector);
     if (!write) return make_violation("durability: stored sector {} holds invalid bytes", sector);
-    range.contents[index / kSectorsPerBlock][index % kSectorsPerBlock] = *write;
+    (*range.contents[index / kSectorsPerBlock])[index % kSectorsPerBlock] = *write;
   }
   return range;
 }
@@ -38,12 +38,13 @@ Result<> scan_stored_ranges(SimulatedWorld& world, Store& store, VolumeId volume
       return make_violation("durability: a scan from block {} never finished", request.first_block);
     }
     for (const Extent& extent : result->extents) {
-      if (extent.kind == ExtentKind::kDamaged) {
-        return make_violation("durability: block {} is damaged", extent.first_block);
-      }
       auto range =
           identify_range(extent.first_block, extent.block_count, extent.version, extent.data);
       RETURN_IF_ERROR(range);
+      if (extent.kind == ExtentKind::kDamaged) {
+        range->contents.assign(extent.block_count, std::nullopt);
+        copy.has_damage = true;
+      }
       copy.stored_ranges.emplace(extent.first_block, std::move(*range));
     }
     request.first_block = result->next_block;
@@ -58,6 +59,10 @@ Result<> read_log(const CopyState& state, RecoveredCopy& copy) {
     if (entry.kind == EntryKind::kAttach) continue;
     auto range = identify_range(entry.first_block, entry.block_count, entry.sequence, entry.data);
     RETURN_IF_ERROR(range);
+    for (const uint64_t block : entry.damaged_blocks) {
+      range->contents[block - entry.first_block].reset();
+      copy.has_damage = true;
+    }
     copy.tail_ranges.push_back(std::move(*range));
   }
   return {};
@@ -88,7 +93,8 @@ Result<std::optional<RecoveredCopy>> recover_copy(SimulatedServer& server, uint3
   const auto store = open_store(host,
                                 {.path = options.store_path,
                                  .capacity_bytes = options.capacity_bytes,
-                                 .cache_bytes = options.cache_bytes},
+                                 .cache_bytes = options.cache_bytes,
+                                 .accepts_damaged_tails = true},
                                 [&](Result<> result) { opened = std::move(result); });
   if (!world.run_until([&] { return opened.has_value(); }, kStoreTimeout) || !*opened) {
     return make_violation("durability: the store cannot be recovered: {}",

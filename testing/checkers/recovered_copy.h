@@ -14,9 +14,13 @@ using BlockContent = std::array<WriteId, kSectorsPerBlock>;
 
 struct VersionedBlock {
   Sequence version = 0;
-  BlockContent content{};
+  // Absent if the block is damaged.
+  std::optional<BlockContent> content;
 
-  bool operator==(const VersionedBlock&) const = default;
+  // A damaged block matches every content.
+  bool operator==(const VersionedBlock& other) const {
+    return version == other.version && (!content || !other.content || content == other.content);
+  }
 };
 
 // One copy of a volume, as a restart after a power loss would find it.
@@ -30,9 +34,10 @@ struct RecoveredCopy {
     uint64_t first_block = 0;
     uint64_t block_count = 0;
     Sequence version = 0;
-    std::vector<BlockContent> contents;
+    std::vector<std::optional<BlockContent>> contents;
   };
 
+  bool has_damage = false;
   Sequence watermark = 0;
   Sequence last_sequence = 0;
   std::map<uint64_t, Range> stored_ranges;  // By first block.

@@ -127,6 +127,14 @@ bool StallChecker::are_conditions_met(const SimulatedClient& client, const Volum
                                       const Copy& copy) {
   if (!complete_disks_[volume.id].contains(copy.disk) || !is_usable(copy.disk)) return false;
   const SimulatedServer& server = deployment_.get_server(copy.disk);
+  // A request for a damaged block waits for the copies that may hold it.
+  const auto is_absent = [&](const Copy& other) {
+    return !is_usable(other.disk) || !is_connected(server, deployment_.get_server(other.disk));
+  };
+  if (deployment_.get_state().has_damaged_member(volume) &&
+      std::ranges::any_of(volume.copies, is_absent)) {
+    return false;
+  }
   return is_connected(client, server) && reaches_control_plane(client) &&
          reaches_control_plane(server) && reaches_partner(server, volume, copy.disk);
 }

@@ -176,6 +176,53 @@ void SimulatedCluster::corrupt_disk(SimulatedServer& server, size_t block_count,
                                     bool is_client_data_only) {
   record_fault("corrupt", server.get_name());
   mark_disks_damaged(server);
+  get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  Random& random = get_world().get_random();
+  damage_blocks(server, block_count, is_client_data_only, [&](FileContent& file, uint64_t offset) {
+    // Metadata blocks are mostly padding, so half of the bytes are chosen near the front.
+    file.corrupt_byte(offset + random.generate_below(random.generate_bool(0.5) ? 64 : kBlockBytes));
+  });
+}
+
+void SimulatedCluster::add_bad_sectors(SimulatedServer& server, size_t block_count) {
+  record_fault("bad_sectors", server.get_name());
+  Observations& observations = get_observations();
+  CHECK(observations.bad_sector_server.empty() ||
+        observations.bad_sector_server == server.get_name());
+  observations.bad_sector_server = server.get_name();
+  observations.expected_errors.insert(ErrorCode::kDamaged);
+  damage_blocks(server, block_count, /*is_client_data_only=*/true,
+                [](FileContent& file, uint64_t offset) { file.add_bad_sector(offset); });
+}
+
+std::function<void()> SimulatedCluster::displace_disk(SimulatedServer& server,
+                                                      const SimulatedDisk::Snapshot& substitute) {
+  record_fault("displace", server.get_name());
+  Observations& observations = get_observations();
+  // The checkers cannot read the disks until they are back.
+  std::vector<DiskId> own_disks;
+  for (const DiskId id : get_state().servers.at(server.get_name()).disks) {
+    if (observations.damaged_disks.insert(id).second) own_disks.push_back(id);
+    observations.displaced_disks.insert(id);
+  }
+  observations.is_disk_displaced = true;
+  server.lose_power();
+  SimulatedDisk& disk = server.get_host().get_disk();
+  const SimulatedDisk::Snapshot own_files = disk.take_snapshot();
+  disk.restore_snapshot(substitute);
+  return [=, this, &server, &disk, &observations] {
+    record_fault("return_disk", server.get_name());
+    mark_disks_damaged(server);
+    for (const DiskId id : own_disks) observations.damaged_disks.erase(id);
+    observations.is_disk_displaced = false;
+    server.lose_power();
+    disk.restore_snapshot(own_files);
+  };
+}
+
+void SimulatedCluster::damage_blocks(
+    SimulatedServer& server, size_t block_count, bool is_client_data_only,
+    const std::function<void(FileContent&, uint64_t offset_bytes)>& damage) {
   Random& random = get_world().get_random();
   const std::string& path = random.select_element(server.get_loop_options()).store_path;
   FileContent* file = server.get_host().get_disk().find_file(path);
@@ -184,9 +231,7 @@ void SimulatedCluster::corrupt_disk(SimulatedServer& server, size_t block_count,
       [&](ByteSpan block) { return !is_client_data_only || is_generated_sector(block); });
   for (; block_count > 0 && !offsets.empty(); --block_count) {
     std::swap(random.select_element(offsets), offsets.back());
-    // Metadata blocks are mostly padding, so half of the bytes are chosen near the front.
-    file->corrupt_byte(offsets.back() +
-                       random.generate_below(random.generate_bool(0.5) ? 64 : kBlockBytes));
+    damage(*file, offsets.back());
     offsets.pop_back();
   }
 }
@@ -248,7 +293,10 @@ void SimulatedCluster::handle_state_change() {
     // A delayed removal also takes a disk that the server has formatted since the request.
     if (disk.is_lost && disk.server->mode == proto::MODE_REMOVED)
       get_observations().damaged_disks.insert(id);
-    if (!disk.is_lost || get_observations().damaged_disks.contains(id)) continue;
+    if (!disk.is_lost || get_observations().damaged_disks.contains(id) ||
+        get_observations().displaced_disks.contains(id)) {
+      continue;
+    }
     get_observations().record_result(
         make_violation("two copies: the intact disk at {} is recorded as lost", disk.address));
   }

@@ -69,6 +69,13 @@ class SimulatedCluster : public Deployment {
   void roll_back_server(SimulatedServer& server, const SimulatedDisk::Snapshot& snapshot);
   // Inverts one byte in each of up to `block_count` random disk blocks that are not all zero.
   void corrupt_disk(SimulatedServer& server, size_t block_count, bool is_client_data_only);
+  // Makes up to `block_count` random blocks of client data unreadable. Only one server of a cluster
+  // can have such blocks.
+  void add_bad_sectors(SimulatedServer& server, size_t block_count);
+  // Gives the server other files in place of its own, and leaves it without power. The result
+  // puts its own files back in the same way.
+  [[nodiscard]] std::function<void()> displace_disk(SimulatedServer& server,
+                                                    const SimulatedDisk::Snapshot& substitute);
 
   // Checks invariants 2 and 5 and the recorded coverage of every volume.
   void check_all_copies();
@@ -86,6 +93,9 @@ class SimulatedCluster : public Deployment {
   template <typename Value>
   Result<Value> wait_for_result(
       const std::function<void(std::function<void(Result<Value>)>)>& begin);
+  // Calls `damage` for up to `block_count` random blocks of one of the server's stores.
+  void damage_blocks(SimulatedServer& server, size_t block_count, bool is_client_data_only,
+                     const std::function<void(FileContent&, uint64_t offset_bytes)>& damage);
   void handle_frame(const ObservedFrame& frame);
   void handle_state_change();
   void check_volume(const Volume& volume);

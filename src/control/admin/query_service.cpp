@@ -1,5 +1,6 @@
 #include "control/admin/query_service.h"
 
+#include "control/admin/disk_warnings.h"
 #include "control/placement/placement.h"
 #include "rpc/validation.h"
 
@@ -159,11 +160,18 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
     copy.set_is_lost(disk.is_lost);
     if (const Copy* record = volume.find_copy(id))
       copy.set_coverage(format_coverage(record->coverage));
+    if (const proto::CopyDamage* damage = disk.find_damage(volume.id)) {
+      copy.set_damaged_block_count(damage->block_count());
+      copy.set_first_damaged_offset_bytes(damage->first_block() * kBlockBytes);
+    }
   };
   add_copy(volume.primary, "primary");
   add_copy(volume.buddy, "buddy");
   for (const Copy& copy : volume.copies) {
     if (!volume.is_member(copy.disk)) add_copy(copy.disk, "retained");
+  }
+  for (const Copy& copy : volume.lost_copies) {
+    if (!volume.is_member(copy.disk)) add_copy(copy.disk, "former");
   }
   if (health.state != proto::VOLUME_HEALTHY && leader_ != nullptr) {
     leader_->planner.describe_volume(volume, description);
@@ -251,11 +259,13 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_recopy()->set_replay_bytes(state_.replay_bytes);
   status.mutable_recopy()->set_full_copy_bytes(state_.full_copy_bytes);
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
+  describe_damage(state_, status);
 
   proto::ControlStatus& control = *status.mutable_control();
   if (leader_ != nullptr) {
     control = leader_->context.counts;
-    leader_->traffic.describe_traffic(state_, now, status);
+    leader_->traffic.describe_traffic(now, status);
+    describe_refusals(leader_->context, status);
     leader_->planner.describe_recovery(status);
   } else {
     status.add_warnings("this controller is a standby, without recovery and traffic figures");

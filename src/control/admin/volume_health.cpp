@@ -18,6 +18,13 @@ VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMo
     return monitor.is_alive(*state.disks.find(copy.disk));
   };
   if (!is_history_covered(volume, [](const Copy&) { return true; })) {
+    SequenceRanges coverage;
+    for (const Copy& copy : volume.copies) coverage.add(copy.coverage);
+    for (const Copy& copy : volume.lost_copies) coverage.add(copy.coverage);
+    if (coverage.is_complete()) {
+      return make_unavailable("data lost: part of the history is only on a lost disk",
+                              "the start of that disk's server with its store");
+    }
     return make_unavailable("data lost: no remaining copy covers part of the history",
                             "deletion of the volume");
   }
@@ -69,6 +76,10 @@ VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& mo
   }
 
   if (volume.is_complete(volume.buddy)) {
+    if (state.has_damaged_member(volume)) {
+      return make_degraded("a member has damaged blocks",
+                           "a copy that holds those blocks, or a write that replaces them");
+    }
     if (volume.copies.size() == 2) return {};
     return make_degraded(kThirdCopyReason, "the release of the third copy");
   }

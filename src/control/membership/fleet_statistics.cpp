@@ -7,8 +7,7 @@ constexpr int64_t kRecopyWindowSeconds = 3;
 
 }  // namespace
 
-void FleetStatistics::add_report(DiskId sender, const proto::Statistics& statistics,
-                                 MonotonicTime now) {
+void FleetStatistics::add_report(const proto::Statistics& statistics, MonotonicTime now) {
   const int64_t second = (now - start_time_) / 1s;
   Interval& interval = intervals_[static_cast<size_t>(second) % intervals_.size()];
   if (interval.second != second) interval = {.second = second};
@@ -26,15 +25,9 @@ void FleetStatistics::add_report(DiskId sender, const proto::Statistics& statist
   counters_.set_full_copy_bytes(counters_.full_copy_bytes() + statistics.full_copy_bytes());
   counters_.set_repaired_block_count(counters_.repaired_block_count() +
                                      statistics.repaired_block_count());
-  if (statistics.damaged_block_count() > 0) {
-    damaged_block_counts_[sender] = statistics.damaged_block_count();
-  } else {
-    damaged_block_counts_.erase(sender);
-  }
 }
 
-void FleetStatistics::describe_traffic(const ClusterState& state, MonotonicTime now,
-                                       proto::ClusterStatus& status) const {
+void FleetStatistics::describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const {
   const int64_t second = (now - start_time_) / 1s;
   const int64_t window_seconds = std::clamp<int64_t>(second, 1, std::ssize(intervals_) - 1);
   const int64_t recopy_window_seconds = std::min(window_seconds, kRecopyWindowSeconds);
@@ -53,10 +46,6 @@ void FleetStatistics::describe_traffic(const ClusterState& state, MonotonicTime 
   traffic.set_writes_per_second(static_cast<double>(total.write_count) / window_seconds);
   traffic.set_write_p50_seconds(to_seconds(total.write_latencies.get_quantile(0.5)));
   traffic.set_write_p99_seconds(to_seconds(total.write_latencies.get_quantile(0.99)));
-  for (const auto& [disk, count] : damaged_block_counts_) {
-    if (state.disks.find(disk)->is_lost) continue;
-    traffic.set_damaged_block_count(traffic.damaged_block_count() + count);
-  }
 }
 
 }  // namespace buddy

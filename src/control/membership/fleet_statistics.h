@@ -2,11 +2,10 @@
 
 #include <array>
 
-#include <absl/container/btree_map.h>
-
 #include "common/latency_histogram.h"
+#include "common/units.h"
 #include "control/control_log.pb.h"
-#include "control/state/cluster_state.h"
+#include "rpc/admin.pb.h"
 
 namespace buddy {
 
@@ -15,11 +14,10 @@ class FleetStatistics {
  public:
   explicit FleetStatistics(MonotonicTime now) : start_time_(now) {}
 
-  void add_report(DiskId sender, const proto::Statistics& statistics, MonotonicTime now);
+  void add_report(const proto::Statistics& statistics, MonotonicTime now);
   // Returns the increments of the cumulative counters since the last call.
   proto::CounterEntry take_counters() { return std::exchange(counters_, {}); }
-  void describe_traffic(const ClusterState& state, MonotonicTime now,
-                        proto::ClusterStatus& status) const;
+  void describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const;
 
  private:
   struct Interval {
@@ -34,7 +32,6 @@ class FleetStatistics {
   // One for each whole second of the window, and one for the current second.
   std::array<Interval, 11> intervals_;
   proto::CounterEntry counters_;
-  absl::btree_map<DiskId, uint64_t> damaged_block_counts_;
 };
 
 }  // namespace buddy

@@ -28,7 +28,7 @@ Result<> check_no_last_copy(LeaderContext& context, const ServerRecord& server,
       const IssuedGrant* grant = context.find_valid_grant(id);
       const bool is_committing = grant != nullptr && grant->is_committing();
       const auto is_kept = [&](const Copy& copy) {
-        return is_remaining(copy) &&
+        return is_remaining(copy) && !context.state.awaits_repair(volume, copy.disk, disk_id) &&
                (!is_committing || !volume.is_member(copy.disk) ||
                 copy.disk == grant->proposer->id || copy.disk == grant->candidate->id);
       };

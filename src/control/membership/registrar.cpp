@@ -1,15 +1,39 @@
 #include "control/membership/registrar.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
 #include "rpc/validation.h"
 
 namespace buddy {
 namespace {
 
+// A refused server registers again every second.
+constexpr Duration kRefusalLifetime = 3s;
+
 // The registration stays pending without a reply, and is reconsidered at the next heartbeat.
 auto make_deferral() {
   return make_error(ErrorCode::kUnavailable, "a change of this server is in flight");
+}
+
+auto make_foreign_disk_error(const Disk& disk) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "disk {:016x} belongs to loop {} of server {}: move its store back there, or "
+                    "delete the store if it is a duplicate",
+                    disk.id, disk.loop_index, disk.server->name);
+}
+
+// Whether the data directory has fallen through to a file system above the disk's mount point.
+bool is_unmounted(const Disk& disk, const std::string& mount_point) {
+  return !mount_point.empty() && mount_point != disk.mount_point &&
+         disk.mount_point.starts_with(mount_point == "/" ? mount_point : mount_point + "/");
+}
+
+// Such a disk cannot return, because every member that is not lost has a recorded copy.
+bool is_unrecorded_member(const ClusterState& state, const Disk& disk) {
+  return std::ranges::any_of(state.volumes, [&](const auto& entry) {
+    return entry.second.is_member(disk.id) && !disk.lost_volumes.contains(entry.first);
+  });
 }
 
 }  // namespace
@@ -46,14 +70,27 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
                         registration.seen_position().index());
     }
     const Disk* disk = state.disks.find(DiskId{copy.heartbeat().disk()});
-    return disk != nullptr ? register_known_disk(connection, copy, *disk)
-                           : register_new_disk(connection, copy);
+    if (disk == nullptr) return replace_disk(connection, copy);
+    if (context_.has_pending_change(*disk)) return make_deferral();
+    return disk->is_lost ? register_lost_disk(connection, copy, *disk)
+                         : register_known_disk(connection, copy, *disk);
   }();
   if (result || is_retryable(result.error().code)) return;
+  refuse_registration(connection, registration.description().name(), result.error());
+}
+
+void Registrar::refuse_registration(ConnectionId connection, const std::string& name,
+                                    const Error& error) {
   waiting_registrations_.erase(connection);
-  log_event(LogLevel::kWarning, "registration_refused", "server={} reason=\"{}\"",
-            quote_text(registration.description().name()), result.error().message);
-  send_reply(connection, proto::REGISTRATION_REFUSED, result.error().message);
+  log_event(LogLevel::kWarning, "registration_refused", "server={} reason=\"{}\"", quote_text(name),
+            error.message);
+  const MonotonicTime now = context_.runtime.get_time();
+  auto& refusals = context_.registration_refusals;
+  std::erase_if(refusals, [now](const auto& entry) { return now >= entry.second.expiry_time; });
+  refusals[name] = {error.message, now + kRefusalLifetime};
+  const bool is_fenced = error.code == ErrorCode::kFenced;
+  send_reply(connection, is_fenced ? proto::REGISTRATION_FENCED : proto::REGISTRATION_REFUSED,
+             error.message);
 }
 
 void Registrar::retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat) {
@@ -76,16 +113,8 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const proto::ServerDescription& description = message.registration().description();
   const HeartbeatMonitor::Entry& entry = context_.monitor.get_entry(disk);
-  if (disk.is_lost) {
-    waiting_registrations_.erase(connection);
-    send_reply(connection, proto::REGISTRATION_DISK_RETIRED, "the disk is recorded as lost");
-    return {};
-  }
-  if (context_.has_pending_change(disk)) return make_deferral();
   if (description.name() != disk.server->name || description.loop_index() != disk.loop_index) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "disk {:016x} belongs to loop {} of server {}", disk.id, disk.loop_index,
-                      disk.server->name);
+    return make_foreign_disk_error(disk);
   }
   if (heartbeat.incarnation() == disk.incarnation) {
     if (connection >= entry.connection) {
@@ -102,25 +131,53 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
     context_.connections.close(connection, "it predates the disk's recorded process");
     return {};
   }
-  if (entry.status.is_reachable) return make_deferral();
-  RETURN_IF_ERROR(check_server(description, /*is_new_disk=*/false));
+  const bool is_at_other_address =
+      description.address() != disk.address && !is_bug_seeded("duplicate_store_retires_original");
+  if (entry.status.is_reachable) {
+    if (!is_at_other_address) return make_deferral();
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the store at {} is a duplicate of disk {:016x}, which is in use at {}",
+                      description.address(), disk.id, disk.address);
+  }
+  RETURN_IF_ERROR(check_server(description, /*is_replacement=*/false));
 
-  const uint64_t recorded_position = std::max(disk.position, entry.position);
-  if (heartbeat.durable_position() < recorded_position) {
-    waiting_registrations_[connection].is_queued = true;
-    retire_disk(disk, connection,
-                fmt::format("the disk is old: its position is {}, but {} was recorded",
-                            heartbeat.durable_position(), recorded_position));
-  } else {
+  const Result<> is_current = check_store_is_current(message, disk);
+  if (is_current) {
     record_process(connection, message);
+  } else if (is_at_other_address) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the store at {} is an outdated duplicate of the one at {}; delete it ({})",
+                      description.address(), disk.address, is_current.error().message);
+  } else {
+    retire_disk(disk, connection, is_current.error().message);
   }
   return {};
 }
 
-Result<> Registrar::register_new_disk(ConnectionId connection,
-                                      const proto::ServerMessage& message) {
+Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
+                                       const Disk& disk) {
+  if (!message.registration().is_first()) {
+    return make_error(ErrorCode::kFenced, "disk {:016x} is recorded as lost", disk.id);
+  }
+  const bool is_foreign = message.registration().description().name() != disk.server->name;
+  const bool is_needed = !disk.lost_volumes.empty();
+  if (is_foreign && is_needed) return make_foreign_disk_error(disk);
+  const Result<> is_current = check_store_is_current(message, disk);
+  if (!is_current && !is_bug_seeded("old_lost_disk_returns")) {
+    retire_disk(disk, connection, is_current.error().message);
+  } else if (is_foreign || (disk.server->mode == proto::MODE_REMOVED && !is_needed) ||
+             is_unrecorded_member(context_.state, disk) ||
+             is_bug_seeded("lost_disk_never_returns")) {
+    retire_disk(disk, connection, "the disk is recorded as lost, and has no recorded copy in use");
+  } else {
+    return replace_disk(connection, message);
+  }
+  return {};
+}
+
+Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMessage& message) {
   const proto::ServerDescription& description = message.registration().description();
-  RETURN_IF_ERROR(check_server(description, /*is_new_disk=*/true));
+  RETURN_IF_ERROR(check_server(description, /*is_replacement=*/true));
   const auto server = context_.state.servers.find(description.name());
   if (server != context_.state.servers.end()) {
     for (const DiskId id : server->second.disks) {
@@ -134,11 +191,16 @@ Result<> Registrar::register_new_disk(ConnectionId connection,
         context_.connections.close(connection, "it predates the server's recorded process");
         return {};
       }
-      // An empty data directory may only mean that a file system was not mounted.
+      if (is_unmounted(old_disk, description.mount_point())) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the data directory is on the file system at {}, but was on {}: mount "
+                          "that and restart the server, or remove the server to give up that disk",
+                          quote_text(description.mount_point()), quote_text(old_disk.mount_point));
+      }
       RETURN_IF_ERROR(check_no_last_copy(
           context_, server->second, {&id, 1},
           "start it with its previous disk, or force its removal to discard them"));
-      retire_disk(old_disk, {}, "a new disk has registered under its name");
+      retire_disk(old_disk, {}, "another disk has registered under its name");
     }
     if (server->second.mode == proto::MODE_REMOVED) {
       set_server_mode(server->second, proto::MODE_ACTIVE, {});
@@ -148,7 +210,28 @@ Result<> Registrar::register_new_disk(ConnectionId connection,
   return {};
 }
 
-Result<> Registrar::check_server(const proto::ServerDescription& description, bool is_new_disk) {
+Result<> Registrar::check_store_is_current(const proto::ServerMessage& message,
+                                           const Disk& disk) const {
+  const uint64_t position = message.heartbeat().durable_position();
+  const uint64_t recorded_position =
+      std::max(disk.position, context_.monitor.get_entry(disk).position);
+  if (position < recorded_position) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the disk is old: its position is {}, but {} was recorded", position,
+                      recorded_position);
+  }
+  // A duplicate that has run by itself can be at any position. An accepted process stores its
+  // incarnation with its first change. Stores and records from before that rule have 0.
+  const uint64_t stored = message.registration().stored_incarnation();
+  const bool is_unchanged = stored == disk.previous_incarnation &&
+                            (stored == 0 || recorded_position == disk.start_position);
+  if (stored == disk.incarnation || is_unchanged || disk.incarnation == 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the disk is a fork: process {:016x} changed it last, but {:016x} was recorded",
+                    stored, disk.incarnation);
+}
+
+Result<> Registrar::check_server(const proto::ServerDescription& description, bool is_replacement) {
   if (has_pending_change(description.name()) ||
       queued_loops_.contains({description.name(), description.loop_index()})) {
     return make_deferral();
@@ -156,7 +239,7 @@ Result<> Registrar::check_server(const proto::ServerDescription& description, bo
   const auto entry = context_.state.servers.find(description.name());
   if (entry == context_.state.servers.end()) return {};
   const ServerRecord& server = entry->second;
-  if (server.mode == proto::MODE_REMOVED && !(server.is_replaceable && is_new_disk)) {
+  if (server.mode == proto::MODE_REMOVED && !(server.is_replaceable && is_replacement)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "server {} has been removed; set it active to admit it again", server.name);
   }
@@ -175,10 +258,12 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.set_incarnation(heartbeat.incarnation());
   disk_entry.set_position(heartbeat.durable_position());
   if (is_first) disk_entry.set_start_epoch(to_integer(context_.allocate_epoch()));
+  disk_entry.set_start_position(heartbeat.durable_position());
+  disk_entry.set_previous_incarnation(message.registration().stored_incarnation());
+  const Disk* known_disk = context_.state.disks.find(DiskId{heartbeat.disk()});
+  disk_entry.set_is_returning(known_disk != nullptr && known_disk->is_lost);
   const uint64_t log_index = context_.queue.add_entry(std::move(entry));
-  if (const Disk* disk = context_.state.disks.find(DiskId{heartbeat.disk()})) {
-    fence_disk(*disk, log_index);
-  }
+  if (known_disk != nullptr) fence_disk(*known_disk, log_index);
 
   log_event(LogLevel::kInfo, "server_registered", "server={} loop={} disk={:016x} zone={}",
             description.name(), description.loop_index(), heartbeat.disk(), description.zone());
@@ -201,6 +286,7 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
   context_.monitor.handle_heartbeat(connection, heartbeat);
   // This also ends the session of another disk that used the same connection.
   handle_closed_connection(connection);
+  context_.registration_refusals.erase(disk.server->name);
   sessions_.open_session(disk, connection, is_first);
   on_session_changed_(disk);
 }
@@ -208,6 +294,7 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {
   log_event(LogLevel::kWarning, "disk_retired", "server={} disk={:016x} copies={} reason=\"{}\"",
             disk.server->name, disk.id, disk.volumes.size(), reason);
+  if (connection != ConnectionId{}) waiting_registrations_[connection].is_queued = true;
   proto::LogEntry entry;
   entry.set_lose_disk(to_integer(disk.id));
   fence_disk(disk, context_.queue.add_entry(std::move(entry)));
@@ -231,7 +318,7 @@ void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mo
   for (const DiskId id : server.disks) {
     const Disk& disk = context_.get_disk(id);
     context_.queue.call_when_applied([this, connection = sessions_.get_connection(disk)] {
-      send_reply(connection, proto::REGISTRATION_DISK_RETIRED, "the server has been removed");
+      send_reply(connection, proto::REGISTRATION_FENCED, "the server has been removed");
     });
     fence_disk(disk, log_index);
   }

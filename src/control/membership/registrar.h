@@ -1,6 +1,7 @@
 #pragma once
 
-// Admits disks, and retires old, replaced and removed ones.
+// Admits disks, and records old, replaced and removed ones as lost. A lost disk that returns
+// unchanged is admitted again, with the copies that are still needed.
 //
 // A new process is recorded in the log before it is accepted. From the moment that its record is
 // queued, its predecessor has no session, and the grants and fills that name the disk are void.
@@ -36,8 +37,13 @@ class Registrar {
  private:
   Result<> register_known_disk(ConnectionId connection, const proto::ServerMessage& message,
                                const Disk& disk);
-  Result<> register_new_disk(ConnectionId connection, const proto::ServerMessage& message);
-  Result<> check_server(const proto::ServerDescription& description, bool is_new_disk);
+  Result<> register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
+                              const Disk& disk);
+  // Admits a new or lost disk in place of the one that is recorded for its event loop.
+  Result<> replace_disk(ConnectionId connection, const proto::ServerMessage& message);
+  // Fails if the store is not the latest state of `disk`.
+  Result<> check_store_is_current(const proto::ServerMessage& message, const Disk& disk) const;
+  Result<> check_server(const proto::ServerDescription& description, bool is_replacement);
   void record_process(ConnectionId connection, const proto::ServerMessage& message);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
   void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
@@ -45,6 +51,7 @@ class Registrar {
   void fence_disk(const Disk& disk, uint64_t log_index);
   // Defers the server's registrations until everything queued has been applied.
   void hold_server(const std::string& name);
+  void refuse_registration(ConnectionId connection, const std::string& name, const Error& error);
   void send_reply(ConnectionId connection, proto::RegistrationOutcome outcome,
                   const std::string& text);
 

@@ -25,7 +25,9 @@ TEST_F(RegistrationTest, RetiresDiskBehindHeartbeatPositionAfterAllControllersRe
   for (uint32_t index = 0; index < controllers.size(); ++index) start_controller_at(index);
   EXPECT_EQ(restart(buddy, 49), proto::REGISTRATION_DISK_RETIRED);
   EXPECT_EQ(get_volume().find_copy(buddy.get_disk()), nullptr);
-  EXPECT_EQ(restart(buddy, 50), proto::REGISTRATION_DISK_RETIRED);
+  EXPECT_EQ(restart(buddy, 49), proto::REGISTRATION_DISK_RETIRED);
+  EXPECT_EQ(restart(buddy, 50), proto::REGISTRATION_ACCEPTED);
+  EXPECT_TRUE(get_volume().is_complete(buddy.get_disk()));
 }
 
 TEST_F(RegistrationTest, AcceptsRestartAtRecordedPosition) {
@@ -60,6 +62,42 @@ TEST_F(RegistrationTest, NewDiskDoesNotRetireTheLastCopy) {
   primary.format_disk();
   EXPECT_EQ(restart(primary, 0), proto::REGISTRATION_REFUSED);
   EXPECT_FALSE(is_lost(last_copy));
+}
+
+TEST_F(RegistrationTest, RefusesNewDiskAboveTheRecordedMountPoint) {
+  buddy.description.set_mount_point("/srv/disk1");
+  ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
+  const DiskId old_disk = buddy.get_disk();
+  buddy.format_disk();
+  for (const char* mount_point : {"/", "/srv"}) {
+    buddy.description.set_mount_point(mount_point);
+    EXPECT_EQ(restart(buddy, 0), proto::REGISTRATION_REFUSED);
+  }
+  EXPECT_FALSE(is_lost(old_disk));
+  buddy.description.set_mount_point("/srv/disk");
+  EXPECT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
+}
+
+TEST_F(RegistrationTest, OutdatedDuplicateAtAnotherAddressDoesNotRetireTheOriginal) {
+  buddy.heartbeat.set_durable_position(50);
+  world.run_for(1s);
+  const std::string address = buddy.description.address();
+  buddy.description.set_address("elsewhere:1");
+  EXPECT_EQ(restart(buddy, 49), proto::REGISTRATION_REFUSED);
+  EXPECT_FALSE(is_lost(buddy.get_disk()));
+  buddy.description.set_address(address);
+  EXPECT_EQ(restart(buddy, 50), proto::REGISTRATION_ACCEPTED);
+}
+
+TEST_F(RegistrationTest, RetiresForkThatIsAheadOfTheRecordedPosition) {
+  const uint64_t first_incarnation = buddy.heartbeat.incarnation();
+  buddy.registration.set_stored_incarnation(first_incarnation);
+  ASSERT_EQ(restart(buddy, 50), proto::REGISTRATION_ACCEPTED);
+  // That process has changed nothing, so the store need not name it.
+  ASSERT_EQ(restart(buddy, 50), proto::REGISTRATION_ACCEPTED);
+  buddy.heartbeat.set_durable_position(60);
+  world.run_for(1s);
+  EXPECT_EQ(restart(buddy, 70), proto::REGISTRATION_DISK_RETIRED);
 }
 
 TEST_F(RegistrationTest, RefusesNameOfLiveServerOtherClusterAndInvalidName) {

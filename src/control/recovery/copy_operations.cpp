@@ -171,11 +171,6 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
   order.set_is_full_copy(plan.is_full_copy);
   order.set_priority(plan.priority);
   sessions_.add_address(*fill.source, plan.target);
-  for (const Copy& copy : volume.copies) {
-    if (copy.disk == plan.source || copy.coverage.intersect(fill.ranges).empty()) continue;
-    order.add_repair_sources(to_integer(copy.disk));
-    sessions_.add_address(*fill.source, copy.disk);
-  }
 }
 
 void CopyOperations::cancel_fill(VolumeId volume, Epoch number) {
@@ -277,6 +272,8 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   const Volume* volume = state.volumes.find(id);
   if (disk.volumes.contains(id)) return;
   if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
+  // It may hold what the recorded copies lack.
+  if (volume != nullptr && !is_history_covered(*volume, [](const Copy&) { return true; })) return;
   // After a restore, an unrecorded copy may be the second copy of a member's gap.
   if (volume != nullptr && state.restored_term != 0 &&
       !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy))) {

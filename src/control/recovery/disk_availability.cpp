@@ -15,6 +15,9 @@ constexpr Duration kFlappingWindow = 10min;
 constexpr size_t kMassOutagePercent = 5;
 // One server is an isolated failure, even where it is a whole rack or a large share of the fleet.
 constexpr size_t kMinMassOutageServers = 2;
+// A server that starts without its store may only have started too early. Otherwise the data has
+// one copy, so this is much shorter than the wait for an absent server.
+constexpr Duration kReplacedDiskWait = 30s;
 
 }  // namespace
 
@@ -59,7 +62,7 @@ void AvailabilityTracker::detect_mass_outage(MonotonicTime now) {
   for (const uint32_t index : unsettled_indexes_) {
     const Disk& disk = *state.disks_by_index[index];
     if (entries_[index].availability.availability == Availability::kAwaited &&
-        !context_.get_disk_status(disk.id).is_reachable) {
+        !context_.get_disk_status(disk.id).is_reachable && !disk.is_lost) {
       absent_servers.insert(disk.server->index);
     }
   }
@@ -90,6 +93,7 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   const DiskStatus& status = context_.get_disk_status(disk.id);
   Entry& entry = entries_[disk.index];
   const DiskAvailability previous = entry.availability;
+  entry.loss_time = disk.is_lost ? std::optional(entry.loss_time.value_or(now)) : std::nullopt;
   const bool is_failed = disk.is_lost || status.condition == proto::CONDITION_FAILED_DISK;
   const bool is_healthy = status.condition == proto::CONDITION_HEALTHY;
   if (status.is_reachable && !is_healthy) entry.bad_condition_time = now;
@@ -107,10 +111,15 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   result.is_readable = status.is_reachable && status.has_session && !is_failed;
   result.is_writable = result.is_readable && is_healthy;
   const MonotonicTime hold_down_end = get_hold_down_end(status, entry);
-  const MonotonicTime wait_end = get_wait_end(disk, entry.absence_time);
+  MonotonicTime wait_end = get_wait_end(disk, entry.absence_time);
+  if (disk.is_lost && disk.server->mode != proto::MODE_REMOVED && !disk.lost_volumes.empty()) {
+    wait_end = std::min(wait_end, *entry.loss_time + kReplacedDiskWait);
+  } else if (is_failed) {
+    wait_end = now;
+  }
   if (result.is_writable && now >= hold_down_end) {
     result.availability = Availability::kStable;
-  } else if (is_failed || now >= wait_end) {
+  } else if (now >= wait_end) {
     result.availability = Availability::kExpired;
   } else {
     result.availability = result.is_writable ? Availability::kHeldDown : Availability::kAwaited;

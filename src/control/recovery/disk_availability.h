@@ -15,7 +15,7 @@ enum class Availability : uint8_t {
   kStable,
   // Healthy again, but for less than its hold-down.
   kHeldDown,
-  // Unreachable or in a bad condition, for less than its wait.
+  // Unreachable, in a bad condition or replaced by another disk, for less than its wait.
   kAwaited,
   // Lost, or not stable by the end of its wait. It can still become stable.
   kExpired,
@@ -61,6 +61,8 @@ class AvailabilityTracker {
     MonotonicTime deadline;
     // The last update that found the disk reachable but in a bad condition.
     std::optional<MonotonicTime> bad_condition_time;
+    // The first update that found the disk lost.
+    std::optional<MonotonicTime> loss_time;
     bool is_in_maintenance = false;
   };
 

@@ -92,7 +92,7 @@ class RecoveryContext {
   // core releases every reported copy that has no record.
   virtual bool release_copy(VolumeId volume, DiskId disk) = 0;
 
-  // Numbers and sends a FillOrder, completing keep_through and repair_sources. It
+  // Numbers and sends a FillOrder, completing keep_through. It
   // replaces, without an event, a running fill of the same volume and target. Returns 0 if the plan
   // is invalid, the source has no session, or either copy is being released. The core records the
   // result. A fill survives reconfigurations.

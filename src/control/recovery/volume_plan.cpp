@@ -202,6 +202,11 @@ class VolumePlanner {
     DiskId target = choose_reserved_copy(survivor, /*is_waiting=*/awaited != DiskId{});
     if (target == DiskId{}) {
       if (awaited != DiskId{}) return plan_during_wait(survivor, awaited);
+      for (const Copy& copy : volume_.lost_copies) {
+        if (has_base_data(copy) && get_disk(copy.disk).availability == Availability::kAwaited) {
+          return make_wait(WaitReason::kAbsentCopy, copy.disk);
+        }
+      }
       const bool can_stay = get_disk(buddy).accepts_copies && has_space(buddy);
       target = can_stay ? buddy : context_.choose_copy_target(volume_, survivor);
       if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
@@ -329,9 +334,8 @@ class VolumePlanner {
   DiskId choose_release(const VolumePlan& plan, bool is_pair_complete) const {
     for (const Copy& copy : volume_.copies) {
       if (volume_.is_member(copy.disk) || copy.disk == plan.target) continue;
-      if (is_pair_complete) return copy.disk;
-      if (has_too_many_copies() && context_.get_state().is_releasable(volume_, copy.disk))
-        return copy.disk;
+      if (!context_.get_state().is_releasable(volume_, copy.disk)) continue;
+      if (is_pair_complete || has_too_many_copies()) return copy.disk;
       const auto is_other_reachable_copy = [&](const Copy& other) {
         return other.disk != copy.disk && get_disk(other.disk).is_readable;
       };

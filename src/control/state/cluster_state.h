@@ -13,6 +13,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/identifiers.h"
+#include "common/seeded_bug.h"
 #include "common/sequence_ranges.h"
 #include "control/control_log.pb.h"
 #include "control/state/indexed_map.h"
@@ -20,7 +21,7 @@
 
 namespace buddy {
 
-// One disk's copy of a volume. A lost disk has no copies.
+// One disk's copy of a volume.
 struct Copy {
   DiskId disk{};
   // A member's ends at kMaxSequence. Empty for a pre-copy target before its first fill.
@@ -43,6 +44,9 @@ struct Volume {
   uint64_t size_bytes = 0;
   // Members and non-members, oldest first.
   boost::container::small_vector<Copy, 3> copies;
+  // The copies on lost disks. They count for nothing unless their disk returns, and are erased once
+  // both members are complete and undamaged.
+  std::vector<Copy> lost_copies;
 
   std::string name;
   std::string preferred_zone;
@@ -85,7 +89,7 @@ struct ServerRecord {
   uint32_t rack_index = 0;
 };
 
-// One event loop of a server. Entries are never erased, so that a lost disk stays lost.
+// One event loop of a server. Entries are never erased, so that a lost disk is recognized.
 struct Disk {
   DiskId id{};
   // Dense from 0, in order of registration. Log records name disks by it.
@@ -94,18 +98,31 @@ struct Disk {
   uint32_t loop_index = 0;
   std::string address;
   std::string fill_address;
+  std::string mount_point;
   uint64_t capacity_bytes = 0;
   // The process that was last accepted, and the highest durable store position recorded.
   uint64_t incarnation = 0;
   uint64_t position = 0;
   // Drawn from the epoch counter when that process was accepted. Lower epochs predate it.
   Epoch start_epoch{};
+  // The store as that process found it: its position, and the last process that had changed it.
+  uint64_t start_position = 0;
+  uint64_t previous_incarnation = 0;
   bool is_lost = false;
+  // May also name copies that have no record.
+  proto::DamageReport damage;
 
   // Derived from the volumes.
   absl::btree_set<VolumeId> volumes;  // Those with a copy here.
   uint64_t reserved_bytes = 0;
   uint64_t primary_count = 0;
+  absl::btree_set<VolumeId> lost_volumes;  // Those with a lost copy here.
+
+  const proto::CopyDamage* find_damage(VolumeId volume) const {
+    const auto copy =
+        std::ranges::find(damage.copies(), to_integer(volume), &proto::CopyDamage::volume);
+    return copy == damage.copies().end() ? nullptr : &*copy;
+  }
 };
 
 struct TermRecord {
@@ -152,19 +169,36 @@ struct ClusterState {
     return disks.find(first)->server == disks.find(second)->server;
   }
 
-  // The sequences that two servers cover without the copy on `ignored_disk`. The event loops of one
-  // server share a device, so their copies count as one.
+  // Whether the copy on `disk` has damaged blocks that the copy on `source` may be able to repair.
+  bool awaits_repair(const Volume& volume, DiskId disk, DiskId source) const {
+    const proto::CopyDamage* damage = disks.find(disk)->find_damage(volume.id);
+    return damage != nullptr && !is_bug_seeded("repair_source_is_not_kept") &&
+           std::ranges::count(damage->exhausted_sources(), to_integer(source)) == 0;
+  }
+
+  // The sequences that two servers cover without the copy on `ignored_disk` and the copies that
+  // await a repair from it. The event loops of one server share a device, so they count as one.
   SequenceRanges get_redundant_coverage(const Volume& volume, DiskId ignored_disk = {}) const {
+    const auto is_counted = [&](const Copy& copy) {
+      return ignored_disk == DiskId{} ||
+             (copy.disk != ignored_disk && !awaits_repair(volume, copy.disk, ignored_disk));
+    };
     SequenceRanges covered_twice;
     for (const Copy& first : volume.copies) {
       for (const Copy& second : volume.copies) {
-        if (first.disk < second.disk && first.disk != ignored_disk && second.disk != ignored_disk &&
+        if (first.disk < second.disk && is_counted(first) && is_counted(second) &&
             !is_same_server(first.disk, second.disk)) {
           covered_twice.add(first.coverage.intersect(second.coverage));
         }
       }
     }
     return covered_twice;
+  }
+
+  bool has_damaged_member(const Volume& volume) const {
+    return std::ranges::any_of(volume.copies, [&](const Copy& copy) {
+      return volume.is_member(copy.disk) && disks.find(copy.disk)->find_damage(volume.id);
+    });
   }
 
   // Whether `disk` is a non-member whose every covered sequence stays on two servers without it.

@@ -1,5 +1,7 @@
 #include "control/state/snapshot.h"
 
+#include <boost/range/join.hpp>
+
 #include "common/buffer.h"
 #include "common/checksum.h"
 #include "rpc/range_codec.h"
@@ -39,6 +41,8 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   entry.set_incarnation(disk.incarnation);
   entry.set_position(disk.position);
   entry.set_start_epoch(to_integer(disk.start_epoch));
+  entry.set_start_position(disk.start_position);
+  entry.set_previous_incarnation(disk.previous_incarnation);
   proto::ServerDescription& description = *entry.mutable_description();
   description.set_name(disk.server->name);
   description.set_zone(disk.server->zone);
@@ -46,6 +50,7 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   description.set_loop_index(disk.loop_index);
   description.set_address(disk.address);
   description.set_fill_address(disk.fill_address);
+  description.set_mount_point(disk.mount_point);
   description.set_capacity_bytes(disk.capacity_bytes);
   return entry;
 }
@@ -68,12 +73,12 @@ proto::VolumeEntry encode_volume(const ClusterState& state, const Volume& volume
   specification.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
 
   const auto& copies = volume.copies;
-  if (copies.size() == 2 && copies[0].disk == volume.primary &&
+  if (copies.size() == 2 && volume.lost_copies.empty() && copies[0].disk == volume.primary &&
       volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
       std::ranges::all_of(copies, &Copy::is_reserved)) {
     return entry;
   }
-  for (const Copy& copy : copies) {
+  for (const Copy& copy : boost::join(copies, volume.lost_copies)) {
     proto::CopyEntry* copy_entry = entry.add_copies();
     copy_entry->set_disk(state.disks.find(copy.disk)->index);
     encode_ranges(copy.coverage, *copy_entry->mutable_coverage());
@@ -98,6 +103,10 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   for (const Disk* disk : state.disks_by_index) {
     *entries.emplace_back().mutable_put_disk() = encode_disk(*disk);
     if (disk->is_lost) entries.emplace_back().set_lose_disk(to_integer(disk->id));
+    if (disk->damage.copies().empty()) continue;
+    proto::DamageEntry& damage = *entries.emplace_back().mutable_put_damage();
+    damage.set_disk(disk->index);
+    *damage.mutable_report() = disk->damage;
   }
   for (const auto& [name, server] : state.servers) {
     if (server.mode == proto::MODE_ACTIVE) continue;

@@ -27,6 +27,11 @@ void add_recent_request(ClusterState& state, const proto::RecordedRequest& reque
   requests.pop_front();
 }
 
+void end_membership(Copy& copy, Sequence start_sequence) {
+  copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
+  copy.keep_through = start_sequence;
+}
+
 auto make_disk_index_error(uint64_t volume) {
   return make_error(ErrorCode::kDamaged, "an entry for volume {} names an unknown disk", volume);
 }
@@ -120,6 +125,8 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kLoseDisk:
       lose_disk(DiskId{entry.lose_disk()});
       break;
+    case Entry::kPutDamage:
+      return put_damage(entry.put_damage());
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -172,12 +179,15 @@ Result<> StateMachine::apply_commits(const proto::CommitBatch& batch) {
 void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& primary, Disk& buddy,
                                         Sequence start_sequence) {
   const DiskId replaced = volume.get_other_member(primary.id);
+  erase_lost_copy(volume, buddy.id);
+  const auto lost_copy = std::ranges::find(volume.lost_copies, replaced, &Copy::disk);
+  if (lost_copy != volume.lost_copies.end() && !is_bug_seeded("lost_member_keeps_its_coverage")) {
+    end_membership(*lost_copy, start_sequence);
+  }
   if (replaced != buddy.id && volume.find_copy(replaced) != nullptr) {
     changes_.volumes.back().former_disks.push_back(replaced);
     if (volume.has_started()) {
-      Copy& copy = *std::ranges::find(volume.copies, replaced, &Copy::disk);
-      copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
-      copy.keep_through = start_sequence;
+      end_membership(*std::ranges::find(volume.copies, replaced, &Copy::disk), start_sequence);
     } else {
       erase_copy(volume, replaced);
     }
@@ -190,6 +200,7 @@ void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& prima
   volume.buddy = buddy.id;
   volume.epoch = epoch;
   volume.start_sequence = start_sequence;
+  erase_unneeded_lost_copies(volume);
 }
 
 Result<> StateMachine::apply_copy_change(proto::LogEntry::ChangeCase kind,
@@ -200,6 +211,7 @@ Result<> StateMachine::apply_copy_change(proto::LogEntry::ChangeCase kind,
   if (volume == nullptr || disk->is_lost) return {};
   if (kind == proto::LogEntry::kAddCoverage) {
     add_coverage(*volume, *disk, decode_ranges(change.ranges()));
+    erase_unneeded_lost_copies(*volume);
   } else if (kind == proto::LogEntry::kReleaseCopy) {
     erase_copy(*volume, disk->id);
   } else {
@@ -250,11 +262,9 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   for (const proto::CopyEntry& copy_entry : entry.copies()) {
     Disk* disk = find_disk(copy_entry.disk());
     if (disk == nullptr) return make_disk_index_error(entry.id());
-    if (disk->is_lost) continue;
-    Copy& copy = get_or_add_copy(volume, *disk);
-    copy.coverage = decode_ranges(copy_entry.coverage());
-    copy.keep_through = copy_entry.keep_through();
-    if (copy_entry.is_reserved()) reserve_copy(volume, copy, *disk);
+    const Copy copy{disk->id, decode_ranges(copy_entry.coverage()), copy_entry.keep_through(),
+                    copy_entry.is_reserved()};
+    disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
   return {};
 }
@@ -282,6 +292,7 @@ void StateMachine::delete_volume(VolumeId id) {
     changes_.volumes.back().former_disks.push_back(volume->copies.back().disk);
     erase_copy(*volume, volume->copies.back().disk);
   }
+  while (!volume->lost_copies.empty()) erase_lost_copy(*volume, volume->lost_copies.back().disk);
   set_primary(*volume, DiskId{});
   state_.volume_ids.erase(volume->name);
   state_.volumes.erase(id);
@@ -303,19 +314,23 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
     disk.id = DiskId{entry.disk()};
     disk.index = static_cast<uint32_t>(state_.disks_by_index.size());
     disk.server = &server;
-    disk.loop_index = description.loop_index();
     state_.disks_by_index.push_back(&disk);
     server.disks.push_back(disk.id);
   } else if (disk.address != description.address() ||
              disk.fill_address != description.fill_address()) {
     changes_.readdressed_disks.push_back(disk.id);
   }
+  disk.loop_index = description.loop_index();
   disk.address = description.address();
   disk.fill_address = description.fill_address();
+  disk.mount_point = description.mount_point();
   disk.capacity_bytes = description.capacity_bytes();
   disk.incarnation = entry.incarnation();
   disk.position = std::max(disk.position, entry.position());
   disk.start_epoch = Epoch{entry.start_epoch()};
+  disk.start_position = entry.start_position();
+  disk.previous_incarnation = entry.previous_incarnation();
+  if (entry.is_returning() && disk.is_lost) restore_lost_disk(disk);
   changes_.disks.push_back(disk.id);
 }
 
@@ -323,9 +338,42 @@ void StateMachine::lose_disk(DiskId id) {
   Disk* disk = state_.disks.find(id);
   if (disk == nullptr || disk->is_lost) return;
   disk->is_lost = true;
-  while (!disk->volumes.empty()) erase_copy(*begin_change(*disk->volumes.begin(), false), id);
+  while (!disk->volumes.empty()) {
+    Volume& volume = *begin_change(*disk->volumes.begin(), false);
+    add_lost_copy(volume, *volume.find_copy(id));
+    erase_copy(volume, id);
+    erase_unneeded_lost_copies(volume);
+  }
   std::erase(state_.servers[disk->server->name].disks, id);
   changes_.disks.push_back(id);
+}
+
+void StateMachine::restore_lost_disk(Disk& disk) {
+  disk.is_lost = false;
+  state_.servers[disk.server->name].disks.push_back(disk.id);
+  while (!disk.lost_volumes.empty()) {
+    Volume& volume = *begin_change(*disk.lost_volumes.begin(), false);
+    put_copy(volume, *std::ranges::find(volume.lost_copies, disk.id, &Copy::disk));
+    erase_lost_copy(volume, disk.id);
+    erase_unneeded_lost_copies(volume);
+  }
+}
+
+Result<> StateMachine::put_damage(const proto::DamageEntry& entry) {
+  Disk* disk = find_disk(entry.disk());
+  if (disk == nullptr) {
+    return make_error(ErrorCode::kDamaged, "a damage entry names the unknown disk {}",
+                      entry.disk());
+  }
+  // The volumes of the previous report and of the new one.
+  proto::DamageReport affected = std::exchange(disk->damage, entry.report());
+  affected.MergeFrom(entry.report());
+  for (const proto::CopyDamage& damage : affected.copies()) {
+    if (Volume* volume = begin_change(VolumeId{damage.volume()}, false)) {
+      erase_unneeded_lost_copies(*volume);
+    }
+  }
+  return {};
 }
 
 void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {
@@ -398,6 +446,14 @@ void StateMachine::add_coverage(Volume& volume, Disk& disk, const SequenceRanges
   if (!disk.is_lost) get_or_add_copy(volume, disk).coverage.add(ranges);
 }
 
+void StateMachine::put_copy(Volume& volume, const Copy& copy) {
+  Disk& disk = state_.disks[copy.disk];
+  Copy& record = get_or_add_copy(volume, disk);
+  record.coverage = copy.coverage;
+  record.keep_through = copy.keep_through;
+  if (copy.is_reserved) reserve_copy(volume, record, disk);
+}
+
 void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   const auto copy = std::ranges::find(volume.copies, disk_id, &Copy::disk);
   if (copy == volume.copies.end()) return;
@@ -405,6 +461,26 @@ void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   if (copy->is_reserved) disk.reserved_bytes -= volume.size_bytes;
   disk.volumes.erase(volume.id);
   volume.copies.erase(copy);
+}
+
+// The record of an unconfirmed volume is a backup, whose coverage may be outdated.
+void StateMachine::add_lost_copy(Volume& volume, const Copy& copy) {
+  if (volume.is_unconfirmed) return;
+  volume.lost_copies.push_back(copy);
+  state_.disks[copy.disk].lost_volumes.insert(volume.id);
+}
+
+void StateMachine::erase_lost_copy(Volume& volume, DiskId disk) {
+  if (std::erase_if(volume.lost_copies, [disk](const Copy& copy) { return copy.disk == disk; })) {
+    state_.disks[disk].lost_volumes.erase(volume.id);
+  }
+}
+
+void StateMachine::erase_unneeded_lost_copies(Volume& volume) {
+  while (!volume.lost_copies.empty() && volume.is_complete(volume.primary) &&
+         volume.is_complete(volume.buddy) && !state_.has_damaged_member(volume)) {
+    erase_lost_copy(volume, volume.lost_copies.back().disk);
+  }
 }
 
 void StateMachine::set_primary(Volume& volume, DiskId primary) {

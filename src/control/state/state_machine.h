@@ -61,6 +61,8 @@ class StateMachine {
   void delete_volume(VolumeId id);
   void put_disk(const proto::DiskEntry& entry);
   void lose_disk(DiskId id);
+  void restore_lost_disk(Disk& disk);
+  Result<> put_damage(const proto::DamageEntry& entry);
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void put_history(const proto::HistoryEntry& entry);
@@ -72,7 +74,11 @@ class StateMachine {
   Copy& get_or_add_copy(Volume& volume, Disk& disk);
   void reserve_copy(const Volume& volume, Copy& copy, Disk& disk);
   void add_coverage(Volume& volume, Disk& disk, const SequenceRanges& ranges);
+  void put_copy(Volume& volume, const Copy& copy);
   void erase_copy(Volume& volume, DiskId disk);
+  void add_lost_copy(Volume& volume, const Copy& copy);
+  void erase_lost_copy(Volume& volume, DiskId disk);
+  void erase_unneeded_lost_copies(Volume& volume);
   void set_primary(Volume& volume, DiskId primary);
 
   ClusterState state_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/seeded_bug.h"
+#include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
 #include "rpc/range_codec.h"
 
@@ -37,9 +38,7 @@ FillSource::FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_
       number_(Epoch{order.number()}),
       ranges_(decode_ranges(order.ranges())),
       on_chunk_ready_(std::move(on_chunk_ready)),
-      next_block_(std::min(first_block, kMaxVolumeBlocks)) {
-  for (const uint64_t disk : order.repair_sources()) repair_sources_.push_back(DiskId{disk});
-}
+      next_block_(std::min(first_block, kMaxVolumeBlocks)) {}
 
 Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
   return encode_fill_payload(decode_ranges(order.ranges()), {});
@@ -52,7 +51,7 @@ void FillSource::read_chunk(uint64_t max_data_bytes) {
   is_reading_ = true;
   host_.get_store().scan_blocks(
       volume_, {.versions = ranges_, .first_block = next_block_, .max_data_bytes = max_data_bytes},
-      lifetime_.guard([this](ScanResult result) { handle_scan(std::move(result)); }));
+      lifetime_.guard([this](const ScanResult& result) { handle_scan(result); }));
 }
 
 void FillSource::advance() {
@@ -62,33 +61,9 @@ void FillSource::advance() {
   chunk_.reset();
 }
 
-void FillSource::handle_scan(ScanResult result) {
-  const auto damaged = std::ranges::find(result.extents, ExtentKind::kDamaged, &Extent::kind);
-  if (damaged != result.extents.end()) {
-    if (damaged == result.extents.begin()) {
-      return resolve_damage({damaged->first_block, damaged->version});
-    }
-    result.next_block = damaged->first_block;
-    result.extents.erase(damaged, result.extents.end());
-  }
-  if (is_bug_seeded("fill_omits_tombstones")) {
-    std::erase_if(result.extents,
-                  [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
-  }
+void FillSource::handle_scan(const ScanResult& result) {
+  host_.get_damage_tracker().record_damage(volume_, list_damaged_blocks(result.extents));
   set_chunk(result.extents, result.next_block);
-}
-
-void FillSource::resolve_damage(DamagedBlock block) {
-  const auto on_outcome = [this, block](RepairOutcome outcome) {
-    if (outcome == RepairOutcome::kSuperseded) return set_chunk({}, block.block + 1);
-    if (outcome == RepairOutcome::kLost) {
-      return set_chunk({{ExtentKind::kDamaged, block.block, 1, block.version}}, block.block + 1);
-    }
-    is_reading_ = false;
-    read_chunk(kBlockBytes);
-  };
-  host_.get_repairer().repair_blocks(volume_, {block}, repair_sources_,
-                                     lifetime_.guard(on_outcome));
 }
 
 void FillSource::set_chunk(const std::vector<Extent>& extents, uint64_t next_block) {

@@ -4,14 +4,14 @@
 #include <optional>
 
 #include "common/lifetime.h"
-#include "replication/repair/block_repairer.h"
+#include "replication/replica_host.h"
 #include "rpc/fill_messages.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
 
 // The source's side of one fill: turns the copy's blocks into FillData frames, one at a time.
-// A damaged block is repaired first, and is never sent as data.
+// A damaged block is sent as a marker with its version, which source and target then repair.
 class FillSource {
  public:
   struct Chunk {
@@ -40,15 +40,13 @@ class FillSource {
   bool is_finished() const { return is_finished_; }
 
  private:
-  void handle_scan(ScanResult result);
-  void resolve_damage(DamagedBlock block);
+  void handle_scan(const ScanResult& result);
   void set_chunk(const std::vector<Extent>& extents, uint64_t next_block);
 
   ReplicaHost& host_;
   const VolumeId volume_;
   const Epoch number_;
   const SequenceRanges ranges_;
-  std::vector<DiskId> repair_sources_;
   std::function<void()> on_chunk_ready_;
   uint64_t next_block_;
   bool is_reading_ = false;

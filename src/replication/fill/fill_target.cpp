@@ -1,5 +1,8 @@
 #include "replication/fill/fill_target.h"
 
+#include "common/seeded_bug.h"
+#include "replication/repair/damage_tracker.h"
+
 namespace buddy {
 
 std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, Epoch number,
@@ -10,11 +13,18 @@ std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, E
   return copy->exists && copy->fill_progress.ranges == ranges ? copy->fill_progress.next_block : 0;
 }
 
-bool store_fill_chunk(Store& store, const FillData& header, FillPayload payload) {
+bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload) {
+  Store& store = host.get_store();
   const auto resume_block = find_resume_block(store, header.volume, header.number, payload.ranges);
   // A release clears the progress, so a fill that was running then cannot skip the deleted blocks.
   if (!resume_block || header.first_block > *resume_block || header.next_block > kMaxVolumeBlocks) {
     return false;
+  }
+  const std::vector<DamagedBlock> damaged = list_damaged_blocks(payload.extents);
+  if (!damaged.empty() && !is_bug_seeded("fill_target_ignores_damage_markers")) {
+    // Creates the copy, so that the damage is recorded before the progress that includes it.
+    store.write_extents(header.volume, header.number, {}, {payload.ranges, *resume_block});
+    host.get_damage_tracker().record_damage(header.volume, damaged);
   }
   store.write_extents(header.volume, header.number, std::move(payload.extents),
                       {std::move(payload.ranges), std::max(header.next_block, *resume_block)});

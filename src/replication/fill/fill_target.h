@@ -5,9 +5,9 @@
 
 #include <optional>
 
+#include "replication/replica_host.h"
 #include "replication/wire_codec.h"
 #include "rpc/fill_messages.h"
-#include "storage/store.h"
 
 namespace buddy {
 
@@ -16,6 +16,6 @@ std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, E
                                           const SequenceRanges& ranges);
 
 // Stores the chunk, unless it is outdated or does not continue the recorded progress.
-[[nodiscard]] bool store_fill_chunk(Store& store, const FillData& header, FillPayload payload);
+[[nodiscard]] bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload);
 
 }  // namespace buddy

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
+#include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
 
@@ -30,7 +31,7 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
   CHECK(copy == nullptr || copy->promise < get_epoch());
   store.record_promise(volume_, get_epoch(), link_->get_peer());
   promise_position_ = store.get_position();
-  start_sequence_ = store.find_copy(volume_)->watermark;
+  start_sequence_ = choose_start_sequence(*store.find_copy(volume_));
   host_.notify_when_durable(volume_);
 }
 
@@ -75,26 +76,26 @@ void Proposal::advance() {
 
 void Proposal::send_prepare() {
   const CopyState& copy = *host_.get_store().find_copy(volume_);
+  const ProposedLog log = make_proposed_log(copy);
   sent_session_ = link_->get_session();
   const Sequence keep_through =
       is_bug_seeded("prepare_ignores_keep_through") ? 0 : grant_.keep_through();
-  link_->send(
-      Prepare{.volume = volume_,
-              .epoch = get_epoch(),
-              .start_sequence = start_sequence_,
-              .keep_through = grant_.is_other_member() ? start_sequence_ : keep_through,
-              .attach_generation =
-                  is_bug_seeded("prepare_omits_attachment") ? 0 : copy.attachment.generation,
-              .attached_client = copy.attachment.client,
-              .is_other_member = grant_.is_other_member() ? 1U : 0U,
-              .is_proposer_restarted = is_restarted_ ? 1U : 0U},
-      encode_tail(copy.tail));
+  link_->send(Prepare{.volume = volume_,
+                      .epoch = get_epoch(),
+                      .start_sequence = start_sequence_,
+                      .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
+                      .attach_generation =
+                          is_bug_seeded("prepare_omits_attachment") ? 0 : log.attachment.generation,
+                      .attached_client = log.attachment.client,
+                      .is_other_member = grant_.is_other_member() ? 1U : 0U,
+                      .is_proposer_restarted = is_restarted_ ? 1U : 0U},
+              encode_tail(log.tail));
 }
 
 void Proposal::send_commit() {
   const CopyState& copy = *host_.get_store().find_copy(volume_);
   CHECK_EQ(copy.promise, get_epoch());
-  CHECK_EQ(copy.watermark, start_sequence_);
+  CHECK_EQ(choose_start_sequence(copy), start_sequence_);
   sent_session_ = host_.get_control_session();
   proto::CommitRequest& request = *host_.get_control_batch().add_commit_requests();
   request.set_volume(grant_.volume());

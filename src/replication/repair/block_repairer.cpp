@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/log.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -21,16 +20,21 @@ BlockRepairer::BlockRepairer(ReplicaHost& host)
 
 void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                                   const std::vector<DiskId>& sources, Callback callback) {
-  const auto group =
-      std::make_shared<Group>(Group{blocks.size(), RepairOutcome::kRepaired, std::move(callback)});
+  const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback)});
   for (const DamagedBlock& block : blocks) {
-    log_event(LogLevel::kWarning, "block_damaged", "volume={} block={} version={}", volume,
-              block.block, block.version);
     Repair& repair = repairs_[++last_request_id_];
     repair = {volume, block, {}, host_.get_runtime().get_time() + kRepairTimeout, group};
     for (const DiskId source : sources) repair.unanswered_links.push_back(host_.get_link(source));
   }
   poll_timer_->start(Duration::zero());
+}
+
+void BlockRepairer::apply_kept_log(const proto::KeptLog& log) {
+  const VolumeId volume{log.volume()};
+  const CopyState* copy = host_.get_store().find_copy(volume);
+  if (copy != nullptr && copy->exists && log.keep_through() <= copy->get_last_sequence()) {
+    host_.get_store().advance_watermark(volume, log.keep_through());
+  }
 }
 
 void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
@@ -45,16 +49,19 @@ void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
     return link->send(BlockReply{request.request_id, BlockOutcome::kAbsent});
   }
   // An entry in the tail may differ from the committed entry with the same sequence.
-  const bool may_be_in_tail =
-      request.version > copy->watermark && request.version <= copy->get_last_sequence();
+  const bool may_be_in_tail = std::ranges::any_of(copy->tail, [&](const LogEntry& entry) {
+    return entry.sequence == request.version && request.block >= entry.first_block &&
+           request.block < entry.first_block + entry.block_count;
+  });
   const Epoch promise = copy->promise;
   const ScanRequest scan{.versions = {{request.version - 1, kMaxSequence}},
                          .first_block = request.block,
                          .end_block = request.block + 1};
-  store.scan_blocks(request.volume, scan, [=](const ScanResult& result) {
+  store.scan_blocks(request.volume, scan, [=, &store](const ScanResult& result) {
     BlockReply reply{request.request_id, BlockOutcome::kAbsent};
     // A release in the meantime leaves the result unspecified.
-    if (copy->promise != promise || (result.extents.empty() && may_be_in_tail)) {
+    if (store.find_copy(request.volume)->promise != promise ||
+        (result.extents.empty() && may_be_in_tail)) {
       reply.outcome = BlockOutcome::kUnknown;
     } else if (!result.extents.empty() && result.extents[0].version > request.version) {
       reply.outcome = BlockOutcome::kSuperseded;
@@ -92,7 +99,8 @@ void BlockRepairer::poll() {
   for (const auto& [request_id, repair] : repairs_) {
     if (repair.unanswered_links.empty()) {
       finished.emplace_back(request_id, RepairOutcome::kLost);
-    } else if (now >= repair.deadline) {
+    } else if (now >= repair.deadline ||
+               std::ranges::none_of(repair.unanswered_links, &PeerLink::is_reachable)) {
       finished.emplace_back(request_id, RepairOutcome::kUnavailable);
     } else {
       for (const auto& link : repair.unanswered_links) {
@@ -106,10 +114,16 @@ void BlockRepairer::poll() {
 }
 
 void BlockRepairer::finish_repair(uint64_t request_id, RepairOutcome outcome) {
-  const std::shared_ptr<Group> group = repairs_.at(request_id).group;
-  repairs_.erase(request_id);
-  group->outcome = std::max(group->outcome, outcome);
-  if (--group->remaining_count == 0) group->callback(group->outcome);
+  const Repair repair = std::move(repairs_.extract(request_id).mapped());
+  RepairResult& result = repair.group->result;
+  result.outcome = std::max(result.outcome, outcome);
+  if (outcome != RepairOutcome::kRepaired) result.unrepaired_blocks.push_back(repair.block);
+  if (outcome == RepairOutcome::kUnavailable) {
+    for (const auto& link : repair.unanswered_links) {
+      result.unanswered_sources.insert(link->get_peer());
+    }
+  }
+  if (--repair.group->remaining_count == 0) repair.group->callback(result);
 }
 
 }  // namespace buddy

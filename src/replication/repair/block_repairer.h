@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "replication/replica_host.h"
@@ -18,18 +19,27 @@ enum class RepairOutcome {
   kUnavailable,  // A copy that may hold the block did not answer. Try again later.
 };
 
+struct RepairResult {
+  RepairOutcome outcome = RepairOutcome::kRepaired;
+  std::vector<DamagedBlock> unrepaired_blocks;
+  // The sources that may hold one of those blocks.
+  std::set<DiskId> unanswered_sources;
+};
+
 // Replaces blocks that fail their checksum from other copies, and answers such requests. A version
 // identifies a block's content, so any copy that holds the version is a safe source, however stale.
 class BlockRepairer {
  public:
-  using Callback = std::function<void(RepairOutcome)>;
+  using Callback = std::function<void(const RepairResult&)>;
 
   explicit BlockRepairer(ReplicaHost& host);
 
-  // `blocks` is not empty. The callback never runs inside the call.
+  // `blocks` is not empty. It does not wait for unreachable sources. The callback never runs inside
+  // the call.
   void repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      const std::vector<DiskId>& sources, Callback callback);
 
+  void apply_kept_log(const proto::KeptLog& log);
   void handle_request(const std::shared_ptr<PeerLink>& link, const BlockRequest& request);
   void handle_reply(DiskId sender, const BlockReply& reply, Buffer data);
 
@@ -38,7 +48,7 @@ class BlockRepairer {
  private:
   struct Group {
     size_t remaining_count = 0;
-    RepairOutcome outcome = RepairOutcome::kRepaired;
+    RepairResult result;
     Callback callback;
   };
 

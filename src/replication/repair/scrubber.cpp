@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
 #include "rpc/server_condition.h"
 
@@ -16,16 +17,13 @@ constexpr Duration kIdleInterval = 10s;
 
 }  // namespace
 
-Scrubber::Scrubber(ReplicaHost& host, SourceLister list_sources)
-    : host_(host),
-      list_sources_(std::move(list_sources)),
-      timer_(host.get_runtime().create_timer([this] { scan_next_chunk(); })) {
+Scrubber::Scrubber(ReplicaHost& host)
+    : host_(host), timer_(host.get_runtime().create_timer([this] { scan_next_chunk(); })) {
   timer_->start(add_jitter(host_.get_runtime(), kIdleInterval));
 }
 
 // Each pass starts at a random volume, so that frequent restarts starve none.
 void Scrubber::start_pass() {
-  previous_damaged_count_ = std::exchange(damaged_count_, 0);
   remaining_volumes_ = host_.get_store().list_copies();
   if (remaining_volumes_.empty()) return;
   const uint64_t shift = host_.get_runtime().generate_random() % remaining_volumes_.size();
@@ -56,20 +54,9 @@ void Scrubber::handle_scan(VolumeId volume, const ScanResult& result) {
   const uint64_t scanned_bytes = count_data_bytes(result.extents);
   scrubbed_bytes_ += scanned_bytes;
 
-  std::vector<DamagedBlock> damaged;
-  for (const Extent& extent : result.extents) {
-    if (extent.kind != ExtentKind::kDamaged) continue;
-    for (uint64_t index = 0; index < extent.block_count; ++index) {
-      damaged.push_back({extent.first_block + index, extent.version});
-    }
-  }
-  if (damaged.empty()) return schedule_next_chunk(scanned_bytes);
-  host_.get_repairer().repair_blocks(
-      volume, damaged, list_sources_(volume),
-      [this, scanned_bytes, count = damaged.size()](RepairOutcome outcome) {
-        if (outcome >= RepairOutcome::kLost) damaged_count_ += count;
-        schedule_next_chunk(scanned_bytes + count * kBlockBytes);
-      });
+  const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
+  host_.get_damage_tracker().record_damage(volume, damaged);
+  schedule_next_chunk(scanned_bytes + damaged.size() * kBlockBytes);
 }
 
 void Scrubber::schedule_next_chunk(uint64_t scanned_bytes) {

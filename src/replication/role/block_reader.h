@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "common/lifetime.h"
-#include "replication/repair/block_repairer.h"
+#include "replication/repair/damage_tracker.h"
 #include "replication/role/read_queue.h"
 #include "replication/volume_view.h"
 
@@ -21,12 +22,12 @@ class BlockReader {
   void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback) {
     auto on_read = [=, this, callback = std::move(callback)](ReadResult result) {
       if (result.damaged_blocks.empty()) return callback(ReplyStatus::kOk, std::move(result.data));
-      auto on_repaired = [=, this](RepairOutcome outcome) {
-        if (outcome == RepairOutcome::kRepaired) {
+      auto on_repaired = [=, this](const RepairResult& repair) {
+        if (repair.outcome == RepairOutcome::kRepaired) {
           return read_blocks(first_block, block_count, callback);
         }
-        const bool is_lost = outcome == RepairOutcome::kLost;
-        callback(is_lost ? ReplyStatus::kDamaged : ReplyStatus::kUnavailable, Buffer());
+        host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
+        callback(is_final(repair) ? ReplyStatus::kDamaged : ReplyStatus::kUnavailable, Buffer());
       };
       host_.get_repairer().repair_blocks(volume_, result.damaged_blocks,
                                          view_.list_other_copies(host_.get_store().get_disk_id()),
@@ -47,6 +48,17 @@ class BlockReader {
   }
 
  private:
+  // A read waits for an absent copy only as long as the controller does: until the pair is rebuilt.
+  bool is_final(const RepairResult& repair) const {
+    if (repair.outcome != RepairOutcome::kUnavailable) {
+      return repair.outcome == RepairOutcome::kLost;
+    }
+    return view_.is_buddy_complete &&
+           std::ranges::none_of(repair.unanswered_sources, [this](DiskId source) {
+             return view_.has_member(source) || host_.get_link(source)->is_reachable();
+           });
+  }
+
   ReplicaHost& host_;
   const VolumeId volume_;
   const VolumeView& view_;

@@ -151,14 +151,22 @@ void Deployment::mark_disks_damaged(const SimulatedServer& server) {
   for (const auto& [id, disk] : get_state().disks) {
     if (disk.server->name == server.get_name()) observations_.damaged_disks.insert(id);
   }
-  // A registration may still be on its way to the log.
-  for (const auto& [loop, disk] : server.get_latest_disks())
-    observations_.damaged_disks.insert(disk);
+  // A registration may still be on its way to the log. A recorded one is another server's disk, of
+  // which this server has opened a duplicate.
+  for (const auto& [loop, disk] : server.get_latest_disks()) {
+    if (get_state().disks.find(disk) == nullptr) observations_.damaged_disks.insert(disk);
+  }
 }
 
 bool Deployment::has_full_redundancy() const {
-  if (administrator_->has_pending_removal()) return false;
+  if (administrator_->has_pending_removal() || observations_.is_disk_displaced ||
+      !observations_.bad_sector_server.empty()) {
+    return false;
+  }
   const ClusterState& state = get_state();
+  for (const DiskId id : observations_.displaced_disks) {
+    if (!observations_.damaged_disks.contains(id) && state.disks.find(id)->is_lost) return false;
+  }
   for (const DiskId id : observations_.damaged_disks) {
     const Disk* disk = state.disks.find(id);
     if (disk == nullptr || !disk->is_lost) return false;

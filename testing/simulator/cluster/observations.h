@@ -27,6 +27,14 @@ struct Observations {
   // Disks that a fault emptied, rolled back, corrupted or declared lost. The checkers expect
   // nothing of their content.
   std::set<DiskId> damaged_disks;
+  // Intact disks whose server once started without them. They may be recorded as lost meanwhile.
+  std::set<DiskId> displaced_disks;
+  bool is_disk_displaced = false;
+  // The only server with unreadable data blocks, if any. Its disks are checked like all others, and
+  // another server must keep each of those blocks intact.
+  std::string bad_sector_server;
+  // Only then may a damaged block have no intact copy.
+  bool is_block_damaged_everywhere = false;
   // Errors that an injected fault justifies, besides the retryable ones.
   std::set<ErrorCode> expected_errors;
   // The volumes whose deletion has been requested, with their names.

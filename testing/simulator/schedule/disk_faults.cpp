@@ -66,13 +66,50 @@ FaultRepair roll_back_disk(const FaultTarget& target) {
 
 FaultRepair corrupt_disk(const FaultTarget& target) {
   if (!target.cluster.has_full_redundancy()) return {};
-  target.cluster.get_observations().expected_errors.insert(ErrorCode::kDamaged);
   const size_t block_count = target.random.generate_between(1, 12);
   target.cluster.corrupt_disk(target.server, block_count, target.random.generate_bool(0.6));
   // Without a restart, the server's memory hides most of the damage.
   if (target.random.generate_bool(0.3)) return {};
   target.server.kill();
   return [&server = target.server] { server.start(); };
+}
+
+FaultRepair add_bad_sectors(const FaultTarget& target) {
+  SimulatedCluster& cluster = target.cluster;
+  const bool is_repeated = cluster.get_observations().bad_sector_server == target.server.get_name();
+  if (!is_repeated && !cluster.has_full_redundancy()) return {};
+  // After a crash, the tail is read from the disk.
+  const bool is_crash = target.random.generate_bool(0.5);
+  if (is_crash) target.server.kill();
+  cluster.add_bad_sectors(target.server, target.random.generate_bool(0.5) ? 8 : 10'000);
+  if (!is_crash) return {};
+  return [&server = target.server] { server.start(); };
+}
+
+// The server runs for a while without its disk: with an empty one, or a duplicate of another's.
+FaultRepair displace_disk(const FaultTarget& target) {
+  SimulatedCluster& cluster = target.cluster;
+  const auto is_registered = [&](const SimulatedServer& server) {
+    const auto record = cluster.get_state().servers.find(server.get_name());
+    return record != cluster.get_state().servers.end() &&
+           std::ranges::all_of(server.get_latest_disks(),
+                               [&](const auto& entry) {
+                                 return std::ranges::count(record->second.disks, entry.second) == 1;
+                               }) &&
+           record->second.disks.size() == server.get_loop_options().size();
+  };
+  SimulatedServer& other = target.random.select_element(cluster.get_servers());
+  if (!cluster.has_full_redundancy() || !is_registered(target.server)) return {};
+  const bool is_duplicate =
+      &other != &target.server && is_registered(other) && target.random.generate_bool(0.3);
+  const auto return_disk = cluster.displace_disk(
+      target.server,
+      is_duplicate ? other.get_host().get_disk().take_snapshot() : SimulatedDisk::Snapshot{});
+  target.server.start();
+  return [return_disk, &server = target.server] {
+    return_disk();
+    server.start();
+  };
 }
 
 FaultRepair destroy_server(const FaultTarget& target) {
@@ -88,10 +125,16 @@ FaultRepair destroy_server(const FaultTarget& target) {
 }
 
 constexpr FaultKind kFaults[] = {
-    {"slow_disk", 3, slow_down_disk},     {"hung_disk", 3, hang_disk},
-    {"full_disk", 2, fill_disk},          {"disk_errors", 2, fail_disk},
-    {"wipe_attempt", 2, wipe_disk},       {"rollback_attempt", 3, roll_back_disk},
-    {"corrupt_attempt", 2, corrupt_disk}, {"destroy_attempt", 1, destroy_server},
+    {"slow_disk", 3, slow_down_disk},
+    {"hung_disk", 3, hang_disk},
+    {"full_disk", 2, fill_disk},
+    {"disk_errors", 2, fail_disk},
+    {"wipe_attempt", 2, wipe_disk},
+    {"rollback_attempt", 3, roll_back_disk},
+    {"corrupt_attempt", 2, corrupt_disk},
+    {"destroy_attempt", 1, destroy_server},
+    {"bad_sector_attempt", 2, add_bad_sectors},
+    {"displace_attempt", 2, displace_disk},
 };
 
 }  // namespace

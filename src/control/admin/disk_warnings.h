@@ -1,0 +1,14 @@
+#pragma once
+
+// The parts of the cluster's status that name a server whose disk needs an operator.
+
+#include "control/leader_context.h"
+
+namespace buddy {
+
+// Sets the count of damaged blocks, and adds a warning for each of the first few disks with any.
+void describe_damage(const ClusterState& state, proto::ClusterStatus& status);
+// Adds a warning for each of the first few servers whose registration is being refused.
+void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status);
+
+}  // namespace buddy

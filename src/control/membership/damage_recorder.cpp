@@ -1,0 +1,41 @@
+#include "control/membership/damage_recorder.h"
+
+#include "common/seeded_bug.h"
+
+namespace buddy {
+
+void DamageRecorder::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  if (message.has_damage_report()) record_report(sender, message.damage_report());
+  // Statistics arrive once a second, which paces the repetition.
+  if (!message.has_statistics() || is_bug_seeded("retained_tail_is_no_repair_source")) return;
+  for (const proto::CopyDamage& damage : sender.damage.copies()) {
+    const Volume* volume = context_.state.volumes.find(VolumeId{damage.volume()});
+    if (volume != nullptr && !volume->is_unconfirmed) send_kept_logs(sender, *volume);
+  }
+}
+
+void DamageRecorder::record_report(const Disk& sender, const proto::DamageReport& report) {
+  const auto pending = pending_indexes_.find(sender.id);
+  const bool is_pending =
+      pending != pending_indexes_.end() && pending->second > context_.state.log_index;
+  if (!is_pending && report.SerializeAsString() == sender.damage.SerializeAsString()) return;
+  proto::LogEntry entry;
+  entry.mutable_put_damage()->set_disk(sender.index);
+  *entry.mutable_put_damage()->mutable_report() = report;
+  pending_indexes_[sender.id] = context_.queue.add_entry(std::move(entry));
+}
+
+void DamageRecorder::send_kept_logs(const Disk& damaged_disk, const Volume& volume) {
+  for (const Copy& copy : volume.copies) {
+    const Disk& source = context_.get_disk(copy.disk);
+    if (copy.keep_through == 0 || !sessions_.has_session(source) ||
+        !context_.state.awaits_repair(volume, damaged_disk.id, source.id)) {
+      continue;
+    }
+    proto::KeptLog& log = *sessions_.get_outbox(source).add_kept_logs();
+    log.set_volume(to_integer(volume.id));
+    log.set_keep_through(copy.keep_through);
+  }
+}
+
+}  // namespace buddy

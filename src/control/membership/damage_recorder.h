@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "control/membership/server_sessions.h"
+
+namespace buddy {
+
+// Logs the disks' damage reports, so that every later leader keeps the copies that a repair needs,
+// and prepares those copies to answer.
+class DamageRecorder {
+ public:
+  DamageRecorder(LeaderContext& context, ServerSessions& sessions)
+      : context_(context), sessions_(sessions) {}
+
+  // Call it before handling the message's fill results, which may depend on the report.
+  void handle_message(const Disk& sender, const proto::ServerMessage& message);
+
+ private:
+  void record_report(const Disk& sender, const proto::DamageReport& report);
+  void send_kept_logs(const Disk& damaged_disk, const Volume& volume);
+
+  LeaderContext& context_;
+  ServerSessions& sessions_;
+  // The log index of each disk's last queued report.
+  std::map<DiskId, uint64_t> pending_indexes_;
+};
+
+}  // namespace buddy

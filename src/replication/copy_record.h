@@ -1,0 +1,23 @@
+#pragma once
+
+// The record that a store keeps with each copy: the latest view, for a restore of the control
+// plane, and the blocks that are known to be damaged.
+
+#include <string>
+
+#include "rpc/control.pb.h"
+#include "storage/store.h"
+
+namespace buddy {
+
+// Does nothing if the copy does not exist or has a later view. The store makes mutations durable in
+// order, so the view precedes every promise and write that depends on it.
+void store_view(Store& store, const proto::VolumeView& view);
+// The serialized view, or an empty string if the copy has had none.
+std::string load_view(const CopyState& copy);
+
+// In `blocks`, the range (b, b + n] stands for the n blocks from block b. The copy exists.
+void store_damaged_blocks(Store& store, VolumeId volume, const SequenceRanges& blocks);
+SequenceRanges load_damaged_blocks(const CopyState& copy);
+
+}  // namespace buddy

@@ -1,0 +1,61 @@
+#pragma once
+
+// A restart may find tail entries damaged, which then cannot be sent in a prepare.
+//
+// The logs of two members differ only in their length, so an entry that both hold is as good as
+// committed. A proposer therefore starts the new epoch after its last damaged entry. Each member
+// applies its own version, and the damaged blocks are then repaired like any others. If the other
+// member lacks that entry, it was never acknowledged, and the shorter log is used instead.
+
+#include <algorithm>
+#include <deque>
+
+#include "common/seeded_bug.h"
+#include "storage/store.h"
+
+namespace buddy {
+
+// The sequence of the last damaged tail entry, or 0.
+inline Sequence find_last_damaged_sequence(const CopyState& copy) {
+  for (auto entry = copy.tail.rbegin(); entry != copy.tail.rend(); ++entry) {
+    if (!entry->damaged_blocks.empty()) return entry->sequence;
+  }
+  return 0;
+}
+
+// What a proposer sends: its intact entries, and the state that precedes them.
+struct ProposedLog {
+  Sequence start_sequence = 0;
+  Attachment attachment;
+  std::deque<LogEntry> tail;
+};
+
+inline Sequence choose_start_sequence(const CopyState& copy) {
+  return is_bug_seeded("damaged_tail_is_sent")
+             ? copy.watermark
+             : std::max(copy.watermark, find_last_damaged_sequence(copy));
+}
+
+inline ProposedLog make_proposed_log(const CopyState& copy) {
+  ProposedLog log{choose_start_sequence(copy), copy.attachment};
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.sequence > log.start_sequence) {
+      log.tail.push_back(entry);
+    } else if (entry.kind == EntryKind::kAttach) {
+      log.attachment = entry.attachment;
+    }
+  }
+  return log;
+}
+
+// Whether the other member refuses a restarted proposer's log, and proposes its own.
+inline bool must_use_other_log(const CopyState& other_copy, Sequence start_sequence,
+                               size_t entry_count) {
+  const Sequence proposed_last_sequence = start_sequence + entry_count;
+  // Only a restarted proposer can have lost acknowledged entries.
+  const bool is_longer = other_copy.get_last_sequence() > proposed_last_sequence &&
+                         find_last_damaged_sequence(other_copy) <= proposed_last_sequence;
+  return is_longer || other_copy.get_last_sequence() < start_sequence;
+}
+
+}  // namespace buddy

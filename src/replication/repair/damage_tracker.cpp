@@ -1,0 +1,225 @@
+#include "replication/repair/damage_tracker.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "replication/copy_record.h"
+#include "replication/wire_codec.h"
+
+namespace buddy {
+namespace {
+
+// Beyond these counts, the closest ranges are merged, so a check also reads intact blocks.
+constexpr size_t kMaxRangeCount = 4096;
+constexpr size_t kMaxStoredRangeCount = 32;
+// Reading a bad sector can take seconds, so checks become rare while the sources stay the same.
+constexpr Duration kMinCheckInterval = 500ms;
+constexpr Duration kMaxCheckInterval = 30s;
+// Repairs are outside the re-copy budget, so they have a low limit of their own: 4 MiB/s.
+constexpr Duration kDelayPerBlock = 1ms;
+constexpr uint64_t kChunkBlocks = 32;
+constexpr Duration kDurabilityPollInterval = 10ms;
+
+// Returns a superset of `blocks` with at most `max_count` ranges.
+SequenceRanges merge_closest_ranges(SequenceRanges blocks, size_t max_count) {
+  const auto ranges = blocks.get_ranges();
+  if (ranges.size() <= max_count) return blocks;
+  std::vector<SequenceRange> gaps;
+  for (size_t index = 1; index < ranges.size(); ++index) {
+    gaps.push_back({ranges[index - 1].through, ranges[index].after});
+  }
+  std::ranges::stable_sort(gaps, {}, [](SequenceRange gap) { return gap.through - gap.after; });
+  gaps.resize(ranges.size() - max_count);
+  for (const SequenceRange gap : gaps) blocks.add(gap);
+  return blocks;
+}
+
+std::vector<DamagedBlock> list_damaged_tail_blocks(const CopyState& copy) {
+  std::vector<DamagedBlock> blocks;
+  for (const LogEntry& entry : copy.tail) {
+    for (const uint64_t block : entry.damaged_blocks) blocks.push_back({block, entry.sequence});
+  }
+  return blocks;
+}
+
+}  // namespace
+
+std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents) {
+  std::vector<DamagedBlock> blocks;
+  for (const Extent& extent : extents) {
+    if (extent.kind != ExtentKind::kDamaged) continue;
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      blocks.push_back({extent.first_block + index, extent.version});
+    }
+  }
+  return blocks;
+}
+
+bool DamageTracker::Damage::add_blocks(const std::vector<DamagedBlock>& damaged) {
+  const std::pair previous(block_count, highest_version);
+  for (const DamagedBlock& block : damaged) {
+    highest_version = std::max(highest_version, block.version);
+    if (blocks.contains(block.block + 1)) continue;
+    blocks.add(SequenceRange{block.block, block.block + 1});
+    ++block_count;
+  }
+  blocks = merge_closest_ranges(std::move(blocks), kMaxRangeCount);
+  return previous != std::pair(block_count, highest_version);
+}
+
+DamageTracker::DamageTracker(ReplicaHost& host, SourceLister list_sources)
+    : host_(host),
+      list_sources_(std::move(list_sources)),
+      check_timer_(host.get_runtime().create_timer([this] { advance_check(); })) {
+  for (const VolumeId volume : host.get_store().list_copies()) {
+    const CopyState& copy = *host.get_store().find_copy(volume);
+    Damage damage{.blocks = load_damaged_blocks(copy)};
+    // A lower bound until the first check.
+    damage.block_count = damage.blocks.get_ranges().size();
+    damage.add_blocks(list_damaged_tail_blocks(copy));
+    if (damage.block_count > 0) copies_[volume].damage = std::move(damage);
+  }
+}
+
+void DamageTracker::record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks) {
+  Store& store = host_.get_store();
+  if (blocks.empty() || !store.find_copy(volume)->exists) return;
+  if (check_ && check_->volume == volume && check_->remaining.add_blocks(blocks)) {
+    check_->remaining.exhausted_sources.clear();
+  }
+  DamagedCopy& copy = copies_[volume];
+  if (copy.damage.add_blocks(blocks)) {
+    log_event(LogLevel::kWarning, "block_damaged", "volume={} block={} version={} block_count={}",
+              volume, blocks.front().block, blocks.front().version, blocks.size());
+    copy.damage.exhausted_sources.clear();
+    copy.check_interval = {};
+    copy.check_time = {};
+    // Starts a batch, which takes the report along.
+    host_.get_control_batch();
+  }
+  if (!load_damaged_blocks(*store.find_copy(volume)).contains(copy.damage.blocks)) {
+    store_damaged_blocks(store, volume,
+                         merge_closest_ranges(copy.damage.blocks, kMaxStoredRangeCount));
+  }
+}
+
+void DamageTracker::forget_copy(VolumeId volume) {
+  copies_.erase(volume);
+  if (check_ && check_->volume == volume) check_.reset();
+}
+
+void DamageTracker::maintain() {
+  for (auto& [volume, copy] : copies_) update_sources(volume, copy);
+  if (!check_) start_due_check();
+}
+
+void DamageTracker::add_report(proto::ServerMessage& batch) {
+  proto::DamageReport report;
+  for (const auto& [volume, copy] : copies_) {
+    proto::CopyDamage& message = *report.add_copies();
+    message.set_volume(to_integer(volume));
+    message.set_block_count(copy.damage.block_count);
+    message.set_first_block(copy.damage.blocks.get_ranges().front().after);
+    for (const DiskId source : copy.damage.exhausted_sources) {
+      message.add_exhausted_sources(to_integer(source));
+    }
+  }
+  std::string bytes = report.SerializeAsString();
+  if (reported_session_ == host_.get_control_session() && reported_bytes_ == bytes) return;
+  reported_session_ = host_.get_control_session();
+  reported_bytes_ = std::move(bytes);
+  *batch.mutable_damage_report() = std::move(report);
+}
+
+uint64_t DamageTracker::count_damaged_blocks() const {
+  uint64_t block_count = 0;
+  for (const auto& [volume, copy] : copies_) block_count += copy.damage.block_count;
+  return block_count;
+}
+
+void DamageTracker::update_sources(VolumeId volume, DamagedCopy& copy) {
+  std::vector<std::shared_ptr<PeerLink>> links;
+  std::vector<DiskId> reachable_sources;
+  for (const DiskId source : list_sources_(volume)) {
+    const PeerLink& link = *links.emplace_back(host_.get_link(source));
+    if (link.is_reachable() && !link.is_connecting()) reachable_sources.push_back(source);
+  }
+  copy.source_links = std::move(links);
+  if (std::exchange(copy.reachable_sources, reachable_sources) == reachable_sources) return;
+  copy.check_interval = {};
+  copy.check_time = {};
+}
+
+void DamageTracker::start_due_check() {
+  const auto next = std::ranges::min_element(
+      copies_, {}, [](const auto& entry) { return entry.second.check_time; });
+  if (next == copies_.end() || host_.get_runtime().get_time() < next->second.check_time) return;
+  auto& [volume, copy] = *next;
+  check_ = std::make_unique<Check>();
+  check_->volume = volume;
+  check_->sources = copy.reachable_sources;
+  check_->unchecked_blocks = copy.damage.blocks;
+  check_->remaining.exhausted_sources = {check_->sources.begin(), check_->sources.end()};
+  // Scans do not see these until they are applied.
+  const auto tail_blocks = list_damaged_tail_blocks(*host_.get_store().find_copy(volume));
+  check_->remaining.add_blocks(tail_blocks);
+  if (!tail_blocks.empty()) check_->remaining.exhausted_sources.clear();
+  copy.check_time = MonotonicTime::max();
+  check_timer_->start(Duration::zero());
+}
+
+void DamageTracker::advance_check() {
+  Store& store = host_.get_store();
+  if (!check_) return;
+  if (check_->unchecked_blocks.empty()) {
+    if (!check_->end_position) check_->end_position = store.get_position();
+    if (store.get_durable_position() >= *check_->end_position) return finish_check();
+    return check_timer_->start(kDurabilityPollInterval);
+  }
+  const SequenceRange range = check_->unchecked_blocks.get_ranges().front();
+  store.scan_blocks(
+      check_->volume,
+      {.versions = SequenceRanges::make_complete(),
+       .first_block = range.after,
+       .end_block = range.through,
+       .max_data_bytes = kChunkBlocks * kBlockBytes},
+      check_->lifetime.guard([this](const ScanResult& result) { handle_scan(result); }));
+}
+
+void DamageTracker::handle_scan(const ScanResult& result) {
+  check_->unchecked_blocks = check_->unchecked_blocks.subtract({{0, result.next_block}});
+  const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
+  const Duration delay =
+      kDelayPerBlock * (count_data_bytes(result.extents) / kBlockBytes + damaged.size());
+  if (damaged.empty()) return check_timer_->start(delay);
+  host_.get_repairer().repair_blocks(
+      check_->volume, damaged, check_->sources,
+      check_->lifetime.guard([this, delay](const RepairResult& repair) {
+        check_->remaining.add_blocks(repair.unrepaired_blocks);
+        for (const DiskId source : repair.unanswered_sources) {
+          check_->remaining.exhausted_sources.erase(source);
+          std::erase(check_->sources, source);
+        }
+        check_timer_->start(delay);
+      }));
+}
+
+void DamageTracker::finish_check() {
+  const std::unique_ptr<Check> check = std::move(check_);
+  store_damaged_blocks(host_.get_store(), check->volume,
+                       merge_closest_ranges(check->remaining.blocks, kMaxStoredRangeCount));
+  if (check->remaining.block_count == 0) {
+    log_event(LogLevel::kInfo, "damage_cleared", "volume={}", check->volume);
+    copies_.erase(check->volume);
+  } else {
+    DamagedCopy& copy = copies_.at(check->volume);
+    copy.damage = std::move(check->remaining);
+    copy.check_interval = std::clamp(2 * copy.check_interval, kMinCheckInterval, kMaxCheckInterval);
+    // New damage or a new source during the check has already made the next one due.
+    copy.check_time =
+        std::min(copy.check_time, host_.get_runtime().get_time() + copy.check_interval);
+  }
+  start_due_check();
+}
+
+}  // namespace buddy

@@ -1,0 +1,89 @@
+#pragma once
+
+// Remembers the damaged blocks of one store until each is repaired or overwritten, retries their
+// repair, and reports them to the controller.
+//
+// The controller keeps a copy for as long as a damaged one may need it. So damage is stored before
+// any later mutation, and is reported as gone only when its repair is durable.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "common/lifetime.h"
+#include "replication/repair/block_repairer.h"
+
+namespace buddy {
+
+class DamageTracker {
+ public:
+  using SourceLister = std::function<std::vector<DiskId>(VolumeId)>;
+
+  // `list_sources` names the other copies of a volume. Nothing changes the store before the first
+  // call of record_damage or maintain.
+  DamageTracker(ReplicaHost& host, SourceLister list_sources);
+
+  void record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks);
+  // The copy has been released.
+  void forget_copy(VolumeId volume);
+  // Call every kHeartbeatInterval, once a controller has accepted the store.
+  void maintain();
+  // Adds the report to a batch that is about to leave, unless its session has received it.
+  void add_report(proto::ServerMessage& batch);
+  uint64_t count_damaged_blocks() const;
+
+ private:
+  struct Damage {
+    // Returns false if all of them were known.
+    bool add_blocks(const std::vector<DamagedBlock>& damaged);
+
+    // As in copy_record.h. May include intact blocks.
+    SequenceRanges blocks;
+    uint64_t block_count = 0;
+    Sequence highest_version = 0;
+    // See proto::CopyDamage.
+    std::set<DiskId> exhausted_sources;
+  };
+
+  struct DamagedCopy {
+    Damage damage;
+    // Holding the links keeps their reachability up to date.
+    std::vector<std::shared_ptr<PeerLink>> source_links;
+    std::vector<DiskId> reachable_sources;
+    MonotonicTime check_time{};
+    Duration check_interval{};
+  };
+
+  // One pass over a copy's damaged blocks, which reads them and tries to repair them.
+  struct Check {
+    VolumeId volume{};
+    std::vector<DiskId> sources;
+    SequenceRanges unchecked_blocks;
+    Damage remaining;
+    // Set once every block is checked: the store position that includes the repairs.
+    std::optional<StorePosition> end_position;
+    Lifetime lifetime;
+  };
+
+  void update_sources(VolumeId volume, DamagedCopy& copy);
+  void start_due_check();
+  void advance_check();
+  void handle_scan(const ScanResult& result);
+  void finish_check();
+
+  ReplicaHost& host_;
+  SourceLister list_sources_;
+  std::map<VolumeId, DamagedCopy> copies_;
+  std::unique_ptr<Check> check_;
+  std::unique_ptr<Timer> check_timer_;
+  uint64_t reported_session_ = 0;
+  std::string reported_bytes_;
+};
+
+// The blocks of the kDamaged extents.
+std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents);
+
+}  // namespace buddy

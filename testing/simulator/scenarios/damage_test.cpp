@@ -1,0 +1,207 @@
+// Bad sectors stay local: the block is repaired or reported, and everything else serves.
+
+#include <gmock/gmock.h>
+
+#include "checkers/sector_content.h"
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+constexpr uint64_t kBlock = 16;
+
+class DamageTest : public ScenarioTest {
+ protected:
+  void start_without_scrub(uint32_t wait_seconds = kShortWaitSeconds) {
+    ClusterOptions options = make_options(wait_seconds, /*server_count=*/5);
+    options.settings.set_scrub_bytes_per_second(0);
+    options.io_timeout = 50s;
+    start_cluster(options);
+    cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+    cluster->run_for(3s);
+  }
+
+  // Makes the newest stored version of `block` unreadable.
+  static void damage_block(SimulatedServer& server, uint64_t block) {
+    FileContent& file = *server.get_host().get_disk().find_file("store-0");
+    WriteId newest{};
+    const auto identify = [block](ByteSpan content) {
+      return identify_sector(content, block * kSectorsPerBlock).value_or(WriteId{});
+    };
+    static_cast<void>(file.find_blocks([&](ByteSpan content) {
+      newest = std::max(newest, identify(content));
+      return false;
+    }));
+    ASSERT_NE(newest, WriteId{});
+    for (const uint64_t offset_bytes :
+         file.find_blocks([&](ByteSpan content) { return identify(content) == newest; })) {
+      file.add_bad_sector(offset_bytes);
+    }
+  }
+
+  void expect_loss_of_block() { cluster->get_observations().is_block_damaged_everywhere = true; }
+
+  Result<> read_block(uint64_t block) {
+    return cluster->execute_io(volume, VolumeHistory::Kind::kRead, block * kSectorsPerBlock,
+                               kSectorsPerBlock);
+  }
+
+  bool is_reported_damaged(uint64_t block) {
+    const Result<> result = read_block(block);
+    return !result && result.error().code == ErrorCode::kDamaged;
+  }
+
+  bool is_pair_complete() {
+    const Volume& record = cluster->get_volume(volume);
+    return record.is_complete(record.primary) && record.is_complete(record.buddy);
+  }
+
+  // Leaves the only intact version of kBlock on old_buddy, which is down and has been replaced.
+  void rebuild_around_damage() {
+    damage_block(*old_primary, kBlock);
+    cluster->crash_server(*old_buddy);
+    ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy) && is_pair_complete(); }));
+  }
+
+  proto::ClusterStatus get_status() {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    return cluster->execute_request(request).value_or(proto::AdminReply()).status();
+  }
+};
+
+TEST_F(DamageTest, RebuildPassesDamagedBlockAndKeepsItsOnlyIntactVersion) {
+  start_without_scrub();
+  rebuild_around_damage();
+  EXPECT_TRUE(read_block(kBlock + 1));
+  EXPECT_TRUE(is_reported_damaged(kBlock));
+
+  for (SimulatedProcess* process : cluster->list_processes()) {
+    if (process == old_buddy) continue;
+    process->lose_power();
+    process->start();
+  }
+  cluster->run_for(60s);
+  EXPECT_NE(find_copy(*old_buddy), nullptr);
+  EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(status.traffic().damaged_block_count(), 2);
+  EXPECT_EQ(status.volumes().degraded(), 1);
+  EXPECT_THAT(status.warnings(),
+              testing::Contains(testing::HasSubstr(old_primary->get_name() + " has 1 damaged")));
+
+  expect_convergence();
+  EXPECT_EQ(get_status().traffic().repaired_block_count(), 2);
+}
+
+TEST_F(DamageTest, MarkerIsRepairedAfterItsSourceIsRemoved) {
+  start_without_scrub();
+  rebuild_around_damage();
+  cluster->crash_server(*old_primary);
+  cluster->run_for(3s);
+  ASSERT_TRUE(set_mode(*old_primary, proto::MODE_REMOVED));
+  old_primary->destroy_host();
+  cluster->run_for(30s);
+  expect_convergence();
+}
+
+TEST_F(DamageTest, TailOfRetainedCopyIsRepairSource) {
+  start_without_scrub();
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+  rebuild_around_damage();
+  expect_convergence();
+}
+
+TEST_F(DamageTest, OverwriteEndsTheWaitForTheAbsentCopy) {
+  start_without_scrub();
+  rebuild_around_damage();
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+  EXPECT_TRUE(wait_until_synchronized());
+}
+
+TEST_F(DamageTest, ReadWaitsForAwaitedCopyWithoutDelayingWrites) {
+  start_without_scrub(/*wait_seconds=*/900);
+  damage_block(*old_primary, kBlock);
+  replace_buddy();
+  std::optional<Result<>> read;
+  get_client().submit_request(volume, VolumeHistory::Kind::kRead, kBlock * kSectorsPerBlock,
+                              kSectorsPerBlock, [&](Result<> result) { read = std::move(result); });
+  const Epoch epoch = get_epoch();
+  for (int count = 0; count < 50; ++count) {
+    cluster->run_for(370ms);
+    EXPECT_LT(measure_write(100), 50ms);
+  }
+  EXPECT_EQ(get_epoch(), epoch);
+  EXPECT_FALSE(read);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return read.has_value(); }));
+  EXPECT_TRUE(read && *read);
+}
+
+TEST_F(DamageTest, BlockThatNoCopyHoldsDoesNotStopADrain) {
+  start_without_scrub();
+  expect_loss_of_block();
+  damage_block(*old_primary, kBlock);
+  damage_block(*old_buddy, kBlock);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
+  EXPECT_TRUE(is_reported_damaged(kBlock));
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+  expect_convergence();
+}
+
+TEST_F(DamageTest, DamagedTailIsRepairedFromTheOtherMember) {
+  // Bit 0 selects the primary, and bit 1 the buddy. Each loses another block of the last write.
+  for (const int damaged_members : {1, 2, 3}) {
+    for (const bool is_primary_first : {true, false}) {
+      start_without_scrub(/*wait_seconds=*/900);
+      ASSERT_TRUE(cluster->write_blocks(volume, kBlock, 2));
+      cluster->crash_server(*old_primary);
+      cluster->crash_server(*old_buddy);
+      if ((damaged_members & 1) != 0) damage_block(*old_primary, kBlock);
+      if ((damaged_members & 2) != 0) damage_block(*old_buddy, kBlock + 1);
+      (is_primary_first ? old_primary : old_buddy)->start();
+      cluster->run_for(1s);
+      expect_convergence();
+      EXPECT_EQ(cluster->get_fill_bytes(), 0);
+    }
+  }
+}
+
+TEST_F(DamageTest, DamagedEntryThatOnlyOneMemberHoldsIsDropped) {
+  for (const bool is_primary_first : {true, false}) {
+    start_without_scrub(/*wait_seconds=*/900);
+    partition_processes(*old_primary, *old_buddy);
+    submit_write(kBlock);
+    cluster->run_for(50ms);
+    get_client().kill();
+    cluster->crash_server(*old_primary);
+    cluster->crash_server(*old_buddy);
+    damage_block(*old_primary, kBlock);
+    get_network().heal_partitions();
+    (is_primary_first ? old_primary : old_buddy)->start();
+    cluster->run_for(1s);
+    expect_convergence();
+  }
+}
+
+TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
+  start_without_scrub();
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock, 2));
+  expect_loss_of_block();
+  cluster->crash_server(*old_primary);
+  old_buddy->destroy_host();
+  damage_block(*old_primary, kBlock);
+  old_primary->start();
+  cluster->run_for(3s);
+  EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  proto::AdminRequest removal = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
+  removal.mutable_set_server_mode()->set_is_forced(true);
+  ASSERT_TRUE(cluster->execute_request(removal));
+  ASSERT_TRUE(wait_until_synchronized());
+  EXPECT_TRUE(read_block(kBlock + 1));
+  EXPECT_TRUE(is_reported_damaged(kBlock));
+}
+
+}  // namespace
+}  // namespace buddy

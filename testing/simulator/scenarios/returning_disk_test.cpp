@@ -1,0 +1,112 @@
+// An intact disk that was recorded as lost is used again, and an outdated one never is.
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+class ReturningDiskTest : public ScenarioTest {
+ protected:
+  bool is_lost(DiskId disk) { return cluster->get_state().disks.find(disk)->is_lost; }
+
+  // Starts the buddy with an empty disk, and writes block 3 without it. The result puts its disk
+  // back, and leaves it without power.
+  std::function<void()> start_buddy_without_disk() {
+    const DiskId disk = cluster->get_volume(volume).buddy;
+    auto return_disk = cluster->displace_disk(*old_buddy, {});
+    old_buddy->start();
+    EXPECT_TRUE(cluster->run_until([&] { return is_lost(disk); }));
+    EXPECT_TRUE(cluster->write_blocks(volume, 3));
+    return return_disk;
+  }
+};
+
+TEST_F(ReturningDiskTest, StartWithoutDiskCostsOnlyAReplay) {
+  start_cluster();
+  const auto return_disk = start_buddy_without_disk();
+  cluster->run_for(15s);
+  return_disk();
+  expect_convergence();
+  EXPECT_TRUE(is_member(*old_buddy));
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 16);
+}
+
+TEST_F(ReturningDiskTest, RecordOfLostCopySurvivesControllerRestarts) {
+  ClusterOptions options = make_options();
+  options.snapshot_interval_records = 2;
+  start_cluster(options);
+  const auto return_disk = start_buddy_without_disk();
+  cluster->run_for(5s);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.lose_power();
+  return_disk();
+  expect_convergence();
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 16);
+}
+
+TEST_F(ReturningDiskTest, ReturningDiskRestoresVolumeWhoseLastCompleteCopyIsDestroyed) {
+  start_cluster();
+  const auto return_disk = start_buddy_without_disk();
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+  // The checkers could not read the only copy of the old blocks.
+  cluster->set_sample_probabilities(0, 0);
+  cluster->wipe_server(*old_primary);
+  old_primary->destroy_host();
+  proto::AdminRequest removal = make_mode_request(old_primary->get_name(), proto::MODE_REMOVED);
+  removal.mutable_set_server_mode()->set_is_forced(true);
+  ASSERT_NE(&get_buddy(), old_buddy);
+  ASSERT_TRUE(cluster->execute_request(removal));
+  EXPECT_FALSE(cluster->read_written_blocks(volume));
+  return_disk();
+  expect_convergence();
+}
+
+TEST_F(ReturningDiskTest, DiskThatReturnsAfterTheRebuildIsEmptiedAndUsed) {
+  start_cluster();
+  const auto return_disk = start_buddy_without_disk();
+  ASSERT_TRUE(wait_until_synchronized());
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  return_disk();
+  expect_convergence();
+  EXPECT_EQ(old_buddy->get_host().get_disk().take_snapshot().size(), 1);
+}
+
+TEST_F(ReturningDiskTest, RemovedServerThatReturnsDuringTheRebuildKeepsItsCopy) {
+  start_cluster();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->run_for(1s);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  expect_convergence();
+  EXPECT_FALSE(is_lost(disk));
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 2);
+}
+
+TEST_F(ReturningDiskTest, OldImageOfLostDiskDoesNotReturn) {
+  start_cluster();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  const auto old_image = old_buddy->get_host().get_disk().take_snapshot();
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  cluster->run_for(2s);
+  static_cast<void>(start_buddy_without_disk());
+  cluster->roll_back_server(*old_buddy, old_image);
+  old_buddy->start();
+  EXPECT_FALSE(cluster->run_until([&] { return !is_lost(disk); }, 10s));
+  expect_convergence();
+}
+
+TEST_F(ReturningDiskTest, DuplicateOnAnotherServerIsRefused) {
+  start_cluster();
+  const auto return_disk =
+      cluster->displace_disk(*old_buddy, old_primary->get_host().get_disk().take_snapshot());
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->crash_server(*old_primary);
+  old_buddy->start();
+  cluster->run_for(10s);
+  return_disk();
+  expect_convergence();
+  EXPECT_EQ(cluster->get_state().disks.size(), cluster->get_servers().size());
+}
+
+}  // namespace
+}  // namespace buddy

@@ -1,0 +1,154 @@
+"""Damaged blocks stay local, as a client of the gateway sees it."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import MIB, wait_until
+
+BLOCK_BYTES = 4096
+DAMAGED_OFFSET = 16 * BLOCK_BYTES
+
+
+def get_store(cluster, server):
+    return Path(cluster.get_processes()[server]["data_directory"]) / "loop-0.store"
+
+
+def corrupt_block(path, block):
+    """Inverts one byte of the only occurrence of `block` in the file."""
+    with open(path, "r+b", buffering=0) as file:
+        offset = file.read().index(block)
+        os.pwrite(file.fileno(), bytes([block[0] ^ 0xFF]), offset)
+        os.fsync(file.fileno())
+
+
+def get_damage(cluster):
+    copies = cluster.get_volume("disk")["copies"]
+    return {copy["server"]: copy["damaged_block_count"] for copy in copies
+            if copy["damaged_block_count"]}
+
+
+def test_rebuild_passes_a_damaged_block_and_keeps_its_intact_copy(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.run("settings", "set", "scrub_bytes_per_second=0", "server_wait_seconds=1")
+    original = cluster.create_volume("disk")
+    data = os.urandom(8 * MIB)
+    cluster.write_volume("disk", data)
+    cluster.kill(original["buddy"])
+    end = DAMAGED_OFFSET + BLOCK_BYTES
+    corrupt_block(get_store(cluster, original["primary"]), data[DAMAGED_OFFSET:end])
+
+    wait_until(lambda: cluster.get_volume("disk")["reason"] == "a member has damaged blocks",
+               "the full copy finishes")
+    volume = cluster.get_volume("disk")
+    assert volume["retained"] == [original["buddy"]]
+    assert get_damage(cluster) == {volume["primary"]: 1, volume["buddy"]: 1}
+    assert f"on {volume['primary']}, the first at offset {DAMAGED_OFFSET}" in cluster.run(
+        "volume", "show", "disk").stdout
+    assert f"server {volume['primary']} has 1 damaged block" in cluster.run("status").stdout
+    assert cluster.read_volume("disk", len(data) - end, end) == data[end:]
+    with cluster.connect("disk") as handle, pytest.raises(nbd.Error) as error:
+        handle.pread(BLOCK_BYTES, DAMAGED_OFFSET)
+    assert error.value.errno == "EIO"
+    assert "disk" in cluster.run_failing("server-admin", "remove", original["buddy"])
+
+    cluster.start(original["buddy"])
+    cluster.wait_until_healthy()
+    cluster.destroy(original["primary"])
+    assert cluster.read_volume("disk", len(data)) == data
+
+
+def test_damaged_tail_block_costs_one_repair(create_cluster):
+    cluster = create_cluster("--servers", 3, "--set", "settings.is_rebalance_enabled=false")
+    cluster.run("settings", "set", "hold_down_seconds=1")
+    volume = cluster.create_volume("disk")
+    neighbor = next(
+        other for other in (cluster.create_volume(f"other{index}") for index in range(9))
+        if volume["primary"] in (other["primary"], other["buddy"]))
+    data, block = os.urandom(MIB), os.urandom(BLOCK_BYTES)
+    cluster.write_volume(neighbor["name"], data)
+    store = get_store(cluster, volume["primary"])
+    with cluster.connect("disk") as handle:
+        handle.pwrite(bytes(BLOCK_BYTES), 0)
+        # Without the buddy's acknowledgement, the write stays in the primary's tail. The second
+        # write confirms its batch, so that the damage is not taken for a torn write.
+        cluster.pause(volume["buddy"])
+        for index, content in enumerate((block, os.urandom(BLOCK_BYTES))):
+            handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(content)), index * BLOCK_BYTES)
+            wait_until(lambda: content in store.read_bytes(), "the primary stores the write")
+        cluster.kill(volume["primary"])
+        corrupt_block(store, block)
+        cluster.resume(volume["buddy"])
+        cluster.start(volume["primary"])
+        while handle.aio_in_flight():
+            handle.poll(-1)
+    cluster.wait_until_healthy()
+
+    assert list(store.parent.glob("*.quarantined-*")) == []
+    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+    cluster.kill(volume["buddy"])
+    assert cluster.read_volume("disk", BLOCK_BYTES) == block
+    assert cluster.read_volume(neighbor["name"], len(data)) == data
+
+
+@pytest.fixture
+def checksummed_file_system(scratch_directory):
+    """Yields (image, directory) of a btrfs, which answers EIO for a block corrupted in its image.
+
+    It is mounted in a mount namespace that ends with this process.
+    """
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("mounting an image needs loop devices")
+    image = scratch_directory / "image"
+    image.touch()
+    os.truncate(image, 256 * MIB)
+    subprocess.run(["mkfs.btrfs", "--quiet", "--mixed", image], check=True, capture_output=True)
+    script = f"mount -o loop {image} /mnt && echo && exec cat"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this kernel cannot mount btrfs")
+        yield image, Path(f"/proc/{holder.pid}/root/mnt")
+
+
+def test_read_error_of_the_kernel_is_repaired(checksummed_file_system, create_cluster):
+    image, mount_point = checksummed_file_system
+    cluster = create_cluster("--servers", 3, "--no-start")
+    for name, server in cluster.get_processes("server").items():
+        (mount_point / name).mkdir()
+        Path(server["data_directory"]).rmdir()
+        Path(server["data_directory"]).symlink_to(mount_point / name)
+    cluster.up()
+    cluster.run("settings", "set", "scrub_bytes_per_second=0")
+    volume = cluster.create_volume("disk")
+    data = os.urandom(MIB)
+    cluster.write_volume("disk", data)
+    block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
+    store = get_store(cluster, volume["primary"])
+    store_offset = store.read_bytes().index(block)
+
+    def is_unreadable():
+        command = ["dd", f"if={store}", "iflag=direct", "bs=4096", "count=1", "of=/dev/null",
+                   f"skip={store_offset // BLOCK_BYTES}"]
+        subprocess.run(["dd", f"if={store}", "iflag=nocache", "count=0"], capture_output=True)
+        return "Input/output error" in subprocess.run(command, capture_output=True, text=True,
+                                                      env={"LC_ALL": "C"}).stderr
+
+    # The image holds the block once for each member.
+    content = image.read_bytes()
+    with open(image, "r+b", buffering=0) as file:
+        for offset in (content.index(block), content.rindex(block)):
+            os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset)
+            if is_unreadable():
+                break
+            os.pwrite(file.fileno(), block, offset)
+    assert is_unreadable()
+
+    assert cluster.read_volume("disk", len(data)) == data
+    wait_until(lambda: cluster.get_status()["traffic"]["repaired_block_count"] == 1,
+               "the repair is counted")
+    assert {server["state"] for server in cluster.get_servers().values()} == {"up"}
+    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
