@@ -27,8 +27,9 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       copies_(context_, sessions_, placement_, reconfigurator_, routes_),
       creator_(context_, placement_),
       confirmer_(context_, sessions_, creator_),
-      change_writer_(context_, placement_, registrar_, creator_, confirmer_),
-      admin_(context_, change_writer_, creator_, queries),
+      lineages_(context_, placement_),
+      change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
+      admin_(context_, change_writer_, creator_, lineages_, queries),
       traffic_(runtime.get_time()),
       planner_(create_recovery_planner(copies_)),
       query_sources_{context_, traffic_, *planner_},
@@ -57,6 +58,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   confirmer_.handle_message(*sender, message);
   damage_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
+  lineages_.handle_message(*sender, message);
   if (message.has_statistics()) {
     traffic_.add_report(message.statistics(), context_.runtime.get_time());
   }
@@ -91,6 +93,7 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     });
     handle_volume_change(changes.volumes[index]);
   }
+  lineages_.handle_state_change();
   if (changes.are_settings_changed) planner_->on_settings_changed();
   // A primary should learn of its epoch before its clients do.
   sessions_.flush_outboxes();

@@ -48,6 +48,7 @@ class Leader {
   CopyOperations copies_;
   VolumeCreator creator_;
   VolumeConfirmer confirmer_;
+  LineageService lineages_;
   ChangeWriter change_writer_;
   AdminService admin_;
   FleetStatistics traffic_;

@@ -90,6 +90,11 @@ class LeaderContext {
   // Queues a change of `volume`, which then gets no epoch and no release until it is applied.
   void add_volume_entry(VolumeId volume, proto::LogEntry entry);
   bool has_pending_change(VolumeId volume) const;
+  // Makes the queued change of `source` count as a change of `target` too.
+  void copy_pending_change(VolumeId source, VolumeId target) {
+    const uint64_t index = get_activity(source).pending_index;
+    get_activity(target).pending_index = index;
+  }
   // A restart or the loss of the disk is queued.
   bool has_pending_change(const Disk& disk) {
     return get_activity(disk).pending_index > state.log_index;

@@ -15,10 +15,11 @@ constexpr Duration kRetryInterval = 5ms;
 }  // namespace
 
 AdminService::AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-                           QueryService& queries)
+                           LineageService& lineages, QueryService& queries)
     : context_(context),
       changes_(changes),
       creator_(creator),
+      lineages_(lineages),
       queries_(queries),
       backups_(context.log, context.connections),
       timer_(context.runtime.create_timer([this] { execute_waiting_calls(); })) {}
@@ -57,7 +58,7 @@ bool AdminService::must_wait(const Request& request) const {
   if (pending_request_ids_.contains(request.request_id())) return true;
   if (request.has_create_volumes()) {
     return context_.queue.get_record_count() >= kMaxQueuedRecordCount ||
-           creator_.is_awaiting_disks();
+           creator_.is_awaiting_disks() || creator_.has_changing_parent(request.create_volumes());
   }
   if (const std::string* name = get_changed_volume_name(request)) {
     const auto entry = context_.state.volume_ids.find(*name);
@@ -133,6 +134,16 @@ void AdminService::send_change_reply(const Call& call) {
           send_admin_result(context_.connections, connection, id, result);
         });
   }
+  if (!request.has_create_snapshot() && !request.has_roll_back_volume())
+    return send_changed_object(call);
+  lineages_.call_when_finished(*get_changed_volume_name(request), request.request_id(),
+                               [this, call](const Result<>& result) {
+                                 result ? send_changed_object(call) : send_result(call, result);
+                               });
+}
+
+void AdminService::send_changed_object(const Call& call) {
+  const Request& request = call.request;
   Request query;
   query.set_request_id(request.request_id());
   if (const std::string* name = get_changed_volume_name(request)) {

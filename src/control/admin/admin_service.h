@@ -21,7 +21,7 @@ namespace buddy {
 class AdminService {
  public:
   AdminService(LeaderContext& context, ChangeWriter& changes, VolumeCreator& creator,
-               QueryService& queries);
+               LineageService& lineages, QueryService& queries);
 
   void handle_request(ConnectionId connection, proto::AdminRequest request);
   void handle_closed_connection(ConnectionId connection);
@@ -40,12 +40,15 @@ class AdminService {
   Result<> execute_change(const Call& call);
   void send_ticket(const Call& call);
   void send_result(const Call& call, const Result<>& result);
-  // Replies with the current state of the object that the request changed.
+  // Replies once the recorded change has had its effect.
   void send_change_reply(const Call& call);
+  // Replies with the current state of the object that the request changed.
+  void send_changed_object(const Call& call);
 
   LeaderContext& context_;
   ChangeWriter& changes_;
   VolumeCreator& creator_;
+  LineageService& lineages_;
   QueryService& queries_;
   BackupSender backups_;
   std::list<Call> waiting_calls_;

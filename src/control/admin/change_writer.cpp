@@ -28,6 +28,10 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_delete_volume()) return delete_volume(request);
+  if (request.has_create_snapshot() || request.has_delete_snapshot() ||
+      request.has_roll_back_volume()) {
+    return change_lineage(request);
+  }
   if (request.has_confirm_volume()) {
     return find_volume(context_.state, request.confirm_volume().name())
         .and_then([&](const Volume* volume) {
@@ -87,12 +91,29 @@ Result<> ChangeWriter::set_volume_limits(const Request& request) {
 }
 
 Result<> ChangeWriter::delete_volume(const Request& request) {
-  return find_volume(context_.state, request.delete_volume().name()).map([&](const Volume* volume) {
-    log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
-    proto::LogEntry entry = make_entry(request);
-    entry.set_delete_volume(to_integer(volume->id));
-    context_.add_volume_entry(volume->id, std::move(entry));
-  });
+  return find_volume(context_.state, request.delete_volume().name())
+      .and_then([&](const Volume* volume) -> Result<> {
+        RETURN_IF_ERROR(LineageService::check_no_snapshots(*volume));
+        log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
+        proto::LogEntry entry = make_entry(request);
+        entry.set_delete_volume(to_integer(volume->id));
+        context_.add_volume_entry(volume->id, std::move(entry));
+        return {};
+      });
+}
+
+Result<> ChangeWriter::change_lineage(const Request& request) {
+  const Result<const Volume*> found =
+      find_volume(context_.state, *get_changed_volume_name(request));
+  RETURN_IF_ERROR(found);
+  const Volume& volume = **found;
+  if (request.has_create_snapshot()) {
+    return lineages_.create_snapshot(volume, request.create_snapshot(), make_entry(request));
+  }
+  if (request.has_delete_snapshot()) {
+    return lineages_.delete_snapshot(volume, request.delete_snapshot().name(), make_entry(request));
+  }
+  return lineages_.start_rollback(volume, request.roll_back_volume().name(), make_entry(request));
 }
 
 Result<> ChangeWriter::set_server_mode(const Request& request) {

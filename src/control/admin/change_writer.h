@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/admin/volume_creator.h"
+#include "control/lineage/lineage_service.h"
 #include "control/membership/registrar.h"
 #include "control/restore/volume_confirmer.h"
 
@@ -10,12 +11,13 @@ namespace buddy {
 class ChangeWriter {
  public:
   ChangeWriter(LeaderContext& context, Placement& placement, Registrar& registrar,
-               VolumeCreator& creator, VolumeConfirmer& confirmer)
+               VolumeCreator& creator, VolumeConfirmer& confirmer, LineageService& lineages)
       : context_(context),
         placement_(placement),
         registrar_(registrar),
         creator_(creator),
-        confirmer_(confirmer) {}
+        confirmer_(confirmer),
+        lineages_(lineages) {}
 
   // The object that `request` changes has no other change in the log queue.
   Result<> queue_change(const proto::AdminRequest& request);
@@ -24,6 +26,7 @@ class ChangeWriter {
   Result<> resize_volume(const proto::AdminRequest& request);
   Result<> set_volume_limits(const proto::AdminRequest& request);
   Result<> delete_volume(const proto::AdminRequest& request);
+  Result<> change_lineage(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);
   Result<> update_settings(const proto::AdminRequest& request);
 
@@ -32,6 +35,7 @@ class ChangeWriter {
   Registrar& registrar_;
   VolumeCreator& creator_;
   VolumeConfirmer& confirmer_;
+  LineageService& lineages_;
 };
 
 }  // namespace buddy

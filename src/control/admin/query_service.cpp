@@ -1,6 +1,7 @@
 #include "control/admin/query_service.h"
 
 #include "control/admin/disk_warnings.h"
+#include "control/lineage/lineage_queries.h"
 #include "control/placement/placement.h"
 #include "rpc/validation.h"
 
@@ -165,6 +166,7 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
       copy.set_first_damaged_offset_bytes(damage->first_block() * kBlockBytes);
     }
   };
+  describe_lineage(state_, volume, description);
   add_copy(volume.primary, "primary");
   add_copy(volume.buddy, "buddy");
   for (const Copy& copy : volume.copies) {

@@ -10,10 +10,22 @@ std::string make_existence_subject(const std::string& volume_name) {
   return fmt::format("the existence of volume '{}'", volume_name);
 }
 
+std::string make_snapshot_subject(const std::string& volume_name, const std::string& name) {
+  return fmt::format("the existence of snapshot '{}@{}'", volume_name, name);
+}
+
 // A resize needs none, because a volume never shrinks. A creation's volumes are protected by
 // RequestTicket.last_volume_id.
 std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_delete_volume()) return make_existence_subject(request.delete_volume().name());
+  if (request.has_delete_snapshot()) {
+    return make_snapshot_subject(request.delete_snapshot().volume(),
+                                 request.delete_snapshot().name());
+  }
+  if (request.has_create_snapshot()) {
+    return make_snapshot_subject(request.create_snapshot().volume(),
+                                 request.create_snapshot().name());
+  }
   if (request.has_set_volume_limits()) {
     return fmt::format("the limits of volume '{}'", request.set_volume_limits().name());
   }
@@ -28,6 +40,9 @@ std::string make_subject(const proto::AdminRequest& request) {
 const std::string* get_changed_volume_name(const proto::AdminRequest& request) {
   if (request.has_resize_volume()) return &request.resize_volume().name();
   if (request.has_set_volume_limits()) return &request.set_volume_limits().name();
+  if (request.has_create_snapshot()) return &request.create_snapshot().volume();
+  if (request.has_delete_snapshot()) return &request.delete_snapshot().volume();
+  if (request.has_roll_back_volume()) return &request.roll_back_volume().volume();
   if (request.has_confirm_volume()) return &request.confirm_volume().name();
   return request.has_delete_volume() ? &request.delete_volume().name() : nullptr;
 }

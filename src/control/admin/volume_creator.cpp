@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
 #include "control/state/snapshot.h"
 #include "rpc/validation.h"
 
@@ -42,6 +43,14 @@ bool VolumeCreator::is_awaiting_disks() const {
          });
 }
 
+bool VolumeCreator::has_changing_parent(const proto::CreateVolumes& request) const {
+  return std::ranges::any_of(request.volumes(), [this](const proto::VolumeSpecification& volume) {
+    if (volume.parent().empty()) return false;
+    const auto parent = resolve_snapshot(context_.state, volume.parent());
+    return parent && context_.has_pending_change(VolumeId{parent->volume()});
+  });
+}
+
 Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
                                        const proto::CreateVolumes& request) {
   Result<std::vector<PlannedVolume>> volumes = check_request(record.id(), request);
@@ -53,13 +62,20 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     proto::LogEntry entry;
     proto::VolumeEntry& volume_entry = *entry.mutable_put_volume();
     volume_entry.set_id(to_integer(last_volume_id_));
-    *volume_entry.mutable_specification() = *volume.specification;
+    *volume_entry.mutable_specification() = volume.specification;
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
+    if (volume.parent) {
+      volume_entry.mutable_lineage()->set_revision(to_integer(context_.allocate_epoch()));
+      *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
+    }
     if (&volume == &volumes->back() && !is_bug_seeded("creation_is_repeated_after_deletion"))
       *entry.mutable_request() = record;
     record_volume(std::move(entry), volume.pair);
-    reserved_names_.insert(volume.specification->name());
+    // The snapshot's deletion must see the clone.
+    if (volume.parent)
+      context_.copy_pending_change(last_volume_id_, VolumeId{volume.parent->volume()});
+    reserved_names_.insert(volume.specification.name());
   }
   return {};
 }
@@ -76,6 +92,25 @@ void VolumeCreator::call_when_started(const proto::CreateVolumes& request, Callb
   finish_timer_->start(0s);
 }
 
+Result<VolumeCreator::PlannedVolume> VolumeCreator::plan_volume(
+    const proto::VolumeSpecification& specification) const {
+  PlannedVolume volume{specification};
+  if (!specification.parent().empty()) {
+    const auto parent = resolve_parent(context_.state, specification.parent());
+    RETURN_IF_ERROR(parent);
+    volume.parent = *parent;
+    volume.specification.clear_parent();
+    if (specification.size_bytes() == 0) volume.specification.set_size_bytes(parent->size_bytes());
+    if (volume.specification.size_bytes() < parent->size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a clone of '{}' needs at least its {} bytes, not {}",
+                        specification.parent(), parent->size_bytes(), specification.size_bytes());
+    }
+  }
+  RETURN_IF_ERROR(validate_volume(volume.specification));
+  return volume;
+}
+
 Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
     uint64_t request_id, const proto::CreateVolumes& request) const {
   const ClusterState& state = context_.state;
@@ -86,7 +121,8 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
   std::vector<PlannedVolume> volumes;
   std::set<std::string_view> names;
   for (const proto::VolumeSpecification& specification : request.volumes()) {
-    RETURN_IF_ERROR(validate_volume(specification));
+    Result<PlannedVolume> planned = plan_volume(specification);
+    RETURN_IF_ERROR(planned);
     const std::string& name = specification.name();
     const std::string& zone = specification.preferred_zone();
     if (!zone.empty() && std::ranges::find(state.zone_names, zone) == state.zone_names.end()) {
@@ -98,7 +134,7 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
         (exists && state.volumes.find(entry->second)->creation_request_id != request_id)) {
       return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", name);
     }
-    if (!exists) volumes.push_back({&specification});
+    if (!exists) volumes.push_back(std::move(*planned));
   }
   if (state.volumes.size() + reserved_names_.size() + volumes.size() > kMaxVolumeCount) {
     return make_error(ErrorCode::kOutOfRange, "a cluster holds at most {} volumes",
@@ -109,14 +145,14 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
 
 Result<> VolumeCreator::place_volumes(std::vector<PlannedVolume>& volumes) {
   for (PlannedVolume& volume : volumes) {
-    const proto::VolumeSpecification& specification = *volume.specification;
+    const proto::VolumeSpecification& specification = volume.specification;
     if (const auto pair =
             placement_.reserve_pair(specification.size_bytes(), specification.preferred_zone())) {
       volume.pair = *pair;
       continue;
     }
     for (const PlannedVolume& placed : std::span(volumes.data(), &volume)) {
-      placement_.release_pair(placed.pair, placed.specification->size_bytes());
+      placement_.release_pair(placed.pair, placed.specification.size_bytes());
     }
     if (context_.monitor.get_reachable_count() < 2) {
       return make_error(ErrorCode::kUnavailable, "volume '{}' needs 2 servers, but {} is reachable",

@@ -20,6 +20,8 @@ class VolumeCreator {
   // True while a new leader still expects disks to reconnect. Placing the requests that accumulated
   // without a leader would fill the first disks that do.
   bool is_awaiting_disks() const;
+  // A volume that `request` would clone has a change in the log queue.
+  bool has_changing_parent(const proto::CreateVolumes& request) const;
   // Queues the volumes, and `record` with the last one. Volumes that an interrupted attempt of the
   // same request created are kept.
   Result<> create_volumes(const proto::RecordedRequest& record,
@@ -42,10 +44,12 @@ class VolumeCreator {
   };
 
   struct PlannedVolume {
-    const proto::VolumeSpecification* specification = nullptr;
+    proto::VolumeSpecification specification;  // With a size, and without the parent's name.
+    std::optional<proto::SnapshotReference> parent;
     Placement::Pair pair;
   };
 
+  Result<PlannedVolume> plan_volume(const proto::VolumeSpecification& specification) const;
   // Returns the specifications that are new.
   Result<std::vector<PlannedVolume>> check_request(uint64_t request_id,
                                                    const proto::CreateVolumes& request) const;

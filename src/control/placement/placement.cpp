@@ -199,9 +199,10 @@ void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
 }
 
 const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member) {
-  return choose_reserved_partner(remaining_member, volume.size_bytes, &volume, [&](const Disk&) {
-    return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
-  });
+  return choose_reserved_partner(
+      remaining_member, volume.get_reserved_bytes(), &volume, [&](const Disk&) {
+        return context_.runtime.generate_random() % (kNoiseCopyCount * volume.size_bytes + 1);
+      });
 }
 
 bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const {
@@ -234,7 +235,7 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (is_on_probation(disk) ? kIsOnProbation : 0) +
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +
-        (get_reservable_bytes(disk) < volume.size_bytes ? kLacksSpaceForFullCopy : 0);
+        (get_reservable_bytes(disk) < volume.get_reserved_bytes() ? kLacksSpaceForFullCopy : 0);
     return Score{penalty, hash_copy(volume.id, disk.id)};
   };
   // The usual result is a partner without a penalty, and a higher hash rules out most others.

@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_service.h"
+#include "rpc/lineage.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -54,6 +56,7 @@ void CopyOperations::handle_session_change(const Disk& disk) {
 void CopyOperations::handle_deleted_volume(VolumeId volume, std::span<const DiskId> former_disks) {
   for (const FillKey& key : find_fills(volume, {})) end_fill(key, FillOutcome::kVoided);
   context_.erase_activity(volume);
+  parent_copy_epochs_.erase(volume);
   for (const DiskId disk : former_disks) {
     send_release(volume, context_.get_disk(disk), context_.allocate_epoch());
   }
@@ -92,7 +95,8 @@ bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   if (is_volume_busy(id) || disk.is_lost) return false;
   const Volume& volume = *context_.state.volumes.find(id);
   const Copy* copy = volume.find_copy(disk_id);
-  const uint64_t size_bytes = copy != nullptr && copy->is_reserved ? 0 : volume.size_bytes;
+  const uint64_t size_bytes =
+      copy != nullptr && copy->is_reserved ? 0 : volume.get_reserved_bytes();
   if (placement_.get_reservable_bytes(disk) < size_bytes) return false;
   proto::LogEntry entry;
   *entry.mutable_reserve_copy() = make_copy_change(id, disk);
@@ -116,6 +120,13 @@ bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
     for (const FillKey& key : find_fills(id, disk_id)) end_fill(key, FillOutcome::kVoided);
   }
 
+  // The copy may also be the source for clones.
+  for (auto clone = context_.state.clones.lower_bound({id, VolumeId{}});
+       clone != context_.state.clones.end() && clone->first == id; ++clone) {
+    for (const FillKey& key : find_fills(clone->second, disk_id))
+      end_fill(key, FillOutcome::kVoided);
+  }
+
   const Disk& disk = context_.get_disk(disk_id);
   proto::LogEntry entry;
   *entry.mutable_release_copy() = make_copy_change(id, disk);
@@ -128,25 +139,80 @@ bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
   return true;
 }
 
-Epoch CopyOperations::start_fill(const FillPlan& plan) {
-  const Volume* volume = context_.state.volumes.find(plan.volume);
-  if (volume == nullptr || volume->is_unconfirmed || plan.source == plan.target) return {};
+std::optional<CopyOperations::Fill> CopyOperations::check_history_fill(const Volume& volume,
+                                                                       const FillPlan& plan) const {
   for (const DiskId disk : {plan.source, plan.target}) {
-    if (volume->find_copy(disk) == nullptr || releasing_copies_.contains({plan.volume, disk}) ||
-        context_.has_pending_change(context_.get_disk(disk))) {
+    if (volume.find_copy(disk) == nullptr || releasing_copies_.contains({volume.id, disk}))
       return {};
-    }
   }
   Fill fill{&context_.get_disk(plan.source), &context_.get_disk(plan.target)};
   const auto ranges = plan.ranges.get_ranges();
   for (const SequenceRange& range : ranges.first(std::min(ranges.size(), kMaxFillRangeCount))) {
     fill.ranges.add(range);
   }
-  if (ranges.empty() || ranges.back().through > volume->start_sequence ||
-      !volume->find_copy(plan.source)->coverage.contains(fill.ranges) ||
-      !sessions_.has_session(*fill.source)) {
+  if (ranges.empty() || ranges.back().through > volume.start_sequence ||
+      !volume.find_copy(plan.source)->coverage.contains(fill.ranges)) {
     return {};
   }
+  return fill;
+}
+
+std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volume& clone,
+                                                                      const FillPlan& plan) const {
+  const Volume* parent =
+      context_.state.volumes.find(VolumeId{clone.get_lineage().parent().volume()});
+  if (parent == nullptr || !clone.is_complete(plan.target)) return {};
+  const bool is_valid =
+      plan.target == clone.primary
+          ? parent->is_complete(plan.source) && !parent->is_unconfirmed &&
+                !parent->get_lineage().has_parent() &&
+                !releasing_copies_.contains({parent->id, plan.source})
+          : plan.target == clone.buddy && plan.source == clone.primary && has_parent_blocks(clone);
+  if (!is_valid) return {};
+  return Fill{&context_.get_disk(plan.source),
+              &context_.get_disk(plan.target),
+              {{0, kParentVersion}},
+              clone.epoch};
+}
+
+bool CopyOperations::has_parent_blocks(const Volume& clone) const {
+  const auto entry = parent_copy_epochs_.find(clone.id);
+  return entry != parent_copy_epochs_.end() && entry->second == clone.epoch;
+}
+
+// The clone becomes independent only while it has no other copy, whose coverage would then include
+// blocks that it lacks. A fill that does not count is repeated, and resumes at its end.
+void CopyOperations::finish_parent_copy(const FillKey& key) {
+  const Fill fill = fills_.at(key);
+  const Volume& clone = *context_.state.volumes.find(key.first);
+  if (clone.epoch != fill.clone_epoch || context_.has_pending_change(clone.id)) {
+    return end_fill(key, FillOutcome::kVoided);
+  }
+  if (fill.target->id == clone.primary && !is_bug_seeded("clone_is_independent_with_one_copy")) {
+    parent_copy_epochs_[clone.id] = clone.epoch;
+  } else if (clone.has_only_complete_members()) {
+    log_event(LogLevel::kInfo, "clone_independent", "volume={}", clone.name);
+    parent_copy_epochs_.erase(clone.id);
+    proto::Lineage lineage = clone.get_lineage();
+    lineage.clear_parent();
+    queue_lineage(context_, clone, std::move(lineage));
+  }
+  erase_fill(key);
+  context_.queue.call_when_applied(
+      [this, key] { planner_->on_fill_ended(key.first, key.second, FillOutcome::kRecorded); });
+}
+
+Epoch CopyOperations::start_fill(const FillPlan& plan) {
+  const Volume* volume = context_.state.volumes.find(plan.volume);
+  if (volume == nullptr || volume->is_unconfirmed || plan.source == plan.target) return {};
+  const std::optional<Fill> checked =
+      plan.is_parent_copy ? check_parent_copy(*volume, plan) : check_history_fill(*volume, plan);
+  if (!checked || !sessions_.has_session(*checked->source) ||
+      context_.has_pending_change(*checked->source) ||
+      context_.has_pending_change(*checked->target)) {
+    return {};
+  }
+  const Fill& fill = *checked;
 
   for (const FillKey& key : find_fills(plan.volume, plan.target)) {
     if (fills_.at(key).target == fill.target) erase_fill(key);
@@ -154,7 +220,7 @@ Epoch CopyOperations::start_fill(const FillPlan& plan) {
   const FillKey key{plan.volume, context_.allocate_epoch()};
   send_fill_order(*volume, key.second, fill, plan);
   fills_by_disk_.insert({{plan.source, key}, {plan.target, key}});
-  fills_.emplace(key, std::move(fill));
+  fills_.emplace(key, fill);
   return key.second;
 }
 
@@ -164,13 +230,23 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
   order.set_volume(to_integer(volume.id));
   order.set_number(to_integer(number));
   order.set_target(to_integer(plan.target));
-  encode_ranges(fill.ranges, *order.mutable_ranges());
-  order.set_keep_through(volume.is_member(plan.source)
-                             ? fill.ranges.get_ranges().back().through
-                             : volume.find_copy(plan.source)->keep_through);
   order.set_is_full_copy(plan.is_full_copy);
   order.set_priority(plan.priority);
   sessions_.add_address(*fill.source, plan.target);
+  const proto::Lineage& lineage = volume.get_lineage();
+  // Other fills of a dependent clone omit kParentVersion, so that their progress is never mistaken
+  // for that of a fill with all of the parent's blocks.
+  encode_ranges(lineage.has_parent() && !plan.is_parent_copy
+                    ? fill.ranges.subtract({{0, kParentVersion}})
+                    : fill.ranges,
+                *order.mutable_ranges());
+  if (plan.is_parent_copy) {
+    if (plan.target == volume.primary) *order.mutable_parent() = lineage.parent();
+    return;
+  }
+  order.set_keep_through(volume.is_member(plan.source)
+                             ? fill.ranges.get_ranges().back().through
+                             : volume.find_copy(plan.source)->keep_through);
 }
 
 void CopyOperations::cancel_fill(VolumeId volume, Epoch number) {
@@ -202,10 +278,11 @@ void CopyOperations::handle_fill_result(const Disk& sender, const proto::FillRes
   const auto fill = fills_.find(key);
   if (fill == fills_.end() || fill->second.target != &sender) return;
   planner_->on_fill_progress(key.first, key.second, result.received_bytes());
+  context_.add_position(sender, result.durable_position());
+  if (fill->second.clone_epoch != Epoch{}) return finish_parent_copy(key);
   proto::LogEntry entry;
   *entry.mutable_add_coverage() = make_copy_change(key.first, sender);
   encode_ranges(fill->second.ranges, *entry.mutable_add_coverage()->mutable_ranges());
-  context_.add_position(sender, result.durable_position());
   context_.add_volume_entry(key.first, std::move(entry));
   erase_fill(key);
   context_.queue.call_when_applied(

@@ -42,6 +42,7 @@ class CopyOperations final : public RecoveryContext {
   bool reserve_copy(VolumeId volume, DiskId disk) override;
   bool release_copy(VolumeId volume, DiskId disk) override;
   Epoch start_fill(const FillPlan& plan) override;
+  bool has_parent_blocks(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;
   bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
@@ -54,6 +55,8 @@ class CopyOperations final : public RecoveryContext {
     const Disk* source = nullptr;
     const Disk* target = nullptr;
     SequenceRanges ranges;
+    // For a copy of the parent's blocks: the clone's epoch, in which alone the result counts.
+    Epoch clone_epoch{};
   };
 
   struct EndedFill {
@@ -61,6 +64,10 @@ class CopyOperations final : public RecoveryContext {
     FillOutcome outcome;
   };
 
+  // These return the fill of `plan`, or nothing if the protocol forbids it.
+  std::optional<Fill> check_history_fill(const Volume& volume, const FillPlan& plan) const;
+  std::optional<Fill> check_parent_copy(const Volume& clone, const FillPlan& plan) const;
+  void finish_parent_copy(const FillKey& key);
   void handle_fill_result(const Disk& sender, const proto::FillResult& result);
   void handle_fill_report(const Disk& sender, const proto::FillReport& report);
   void send_fill_order(const Volume& volume, Epoch number, const Fill& fill, const FillPlan& plan);
@@ -85,6 +92,7 @@ class CopyOperations final : public RecoveryContext {
   std::map<FillKey, Fill> fills_;
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;
   std::set<CopyKey> releasing_copies_;
+  std::map<VolumeId, Epoch> parent_copy_epochs_;  // See has_parent_blocks.
   std::vector<EndedFill> ended_fills_;
   // Reported copies without a record that a grant or a queued change may still record.
   std::set<CopyKey> unrecorded_copies_;

@@ -10,7 +10,8 @@
 namespace buddy {
 
 void CopySizes::record_report(const Volume& volume, DiskId disk, const proto::CopyReport& report) {
-  add_copy(volume, disk).stored_bytes = std::min(report.stored_bytes(), volume.size_bytes);
+  add_copy(volume, disk).stored_bytes =
+      std::min(report.stored_bytes(), volume.get_reserved_bytes());
   if (disk == volume.primary) volumes_[volume.id].last_sequence = report.last_sequence();
 }
 
@@ -78,7 +79,7 @@ uint64_t CopySizes::estimate_volume_bytes(const Volume& volume) const {
     bytes = std::max(bytes, size->stored_bytes);
     has_base_report |= has_base_data(copy);
   }
-  return has_base_report ? bytes : volume.size_bytes;
+  return has_base_report ? bytes : volume.get_reserved_bytes();
 }
 
 }  // namespace buddy

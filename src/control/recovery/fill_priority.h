@@ -13,9 +13,10 @@ enum class FillPriority : uint8_t {
   kReplay,
   kFullCopy,
   kDrain,
+  kClone,
   kRebalance,
 };
 
-inline constexpr size_t kFillPriorityCount = 6;
+inline constexpr size_t kFillPriorityCount = 7;
 
 }  // namespace buddy

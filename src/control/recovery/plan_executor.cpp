@@ -137,7 +137,7 @@ bool PlanExecutor::can_continue_fill(const Volume& volume, const RunningFill& fi
                                      const VolumePlan& plan) const {
   return plan.step == PlanStep::kFill && plan.target == fill.flow.target &&
          plan.priority == fill.priority && plan.range.after == fill.range.after &&
-         volume.find_copy(fill.flow.source) != nullptr &&
+         (plan.is_parent_copy || volume.find_copy(fill.flow.source) != nullptr) &&
          inputs_.disks.get_availability(fill.flow.source).is_readable;
 }
 
@@ -178,7 +178,8 @@ bool PlanExecutor::start_fill(VolumeId volume, VolumeTask& task, const VolumePla
                                             .target = plan.target,
                                             .ranges = {plan.range},
                                             .is_full_copy = plan.is_full_copy,
-                                            .priority = to_integer(plan.priority)});
+                                            .priority = to_integer(plan.priority),
+                                            .is_parent_copy = plan.is_parent_copy});
   if (number == Epoch{}) return false;
   task.fill = {.number = number,
                .flow = {plan.source, plan.target},

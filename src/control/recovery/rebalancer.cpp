@@ -56,7 +56,7 @@ void Rebalancer::end_all_moves() {
 }
 
 void Rebalancer::start_move(const Volume& volume, Move move) {
-  add_pending_change(moves_[volume.id] = {move, volume.size_bytes}, 1);
+  add_pending_change(moves_[volume.id] = {move, volume.get_reserved_bytes()}, 1);
   on_move_started_(volume.id);
 }
 
@@ -172,12 +172,12 @@ void Rebalancer::move_volume_to(const Disk& target) {
     if (partner.server == target.server) continue;
     for (const VolumeId volume_id : partner.volumes) {
       const Volume& volume = *state.volumes.find(volume_id);
-      if (!volume.is_member(partner_id) || volume.size_bytes > reservable_bytes) continue;
+      if (!volume.is_member(partner_id) || volume.get_reserved_bytes() > reservable_bytes) continue;
       const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
       const double utilization = get_min_utilization(outgoing_disk);
       if (utilization <= best_utilization || !is_movable(volume)) continue;
 
-      const auto size_bytes = static_cast<int64_t>(volume.size_bytes);
+      const auto size_bytes = static_cast<int64_t>(volume.get_reserved_bytes());
       if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
         continue;
       const auto get_separation = [&](const Disk& disk) {

@@ -51,6 +51,9 @@ struct FillPlan {
   SequenceRanges ranges;
   bool is_full_copy = false;
   uint32_t priority = 0;
+  // Brings a member of a clone its parent's blocks, instead of `ranges`. The primary gets them from
+  // a complete copy of the parent, and then the buddy from the primary.
+  bool is_parent_copy = false;
 };
 
 enum class FillOutcome {
@@ -97,6 +100,9 @@ class RecoveryContext {
   // is invalid, the source has no session, or either copy is being released. The core records the
   // result. A fill survives reconfigurations.
   virtual Epoch start_fill(const FillPlan& plan) = 0;
+  // The primary of this clone has received its parent's blocks in the current epoch. When the buddy
+  // has too, the core ends the dependency.
+  virtual bool has_parent_blocks(const Volume& /*clone*/) const { return false; }
   // No event follows, except on_volume_changed if the result was already in flight.
   virtual void cancel_fill(VolumeId volume, Epoch number) = 0;
 

@@ -13,10 +13,10 @@ constexpr double kPayloadShare = 0.89;
 
 // Indexed by WaitReason and by FillPriority.
 constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {
-    "unconfirmed", "no_member", "missing_data", "new_buddy", "absent_copy", "no_space"};
+    "unconfirmed", "no_member", "missing_data", "new_buddy", "absent_copy", "no_space", "parent"};
 constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
-    "service restoration", "urgent repair",        "replay",
-    "full copy",           "pre-copy for a drain", "pre-copy for rebalancing"};
+    "service restoration", "urgent repair",           "replay", "full copy", "pre-copy for a drain",
+    "copy of its parent",  "pre-copy for rebalancing"};
 
 }  // namespace
 
@@ -87,7 +87,9 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
       return describe_absence(plan.target);
     case WaitReason::kNoSpace:
       return fmt::format("a server with {} of space above its free-space floor",
-                         format_size(volume.size_bytes));
+                         format_size(volume.get_reserved_bytes()));
+    case WaitReason::kParent:
+      return "a complete copy of its parent";
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -34,6 +35,10 @@ class VolumePlanner {
                                   get_disk(other).is_readable &&
                                   get_disk(other).availability != Availability::kExpired;
     VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
+    if (plan.step == PlanStep::kNone && volume_.has_only_complete_members() &&
+        volume_.get_lineage().has_parent()) {
+      return plan_parent_copy();
+    }
     plan.released_disk = choose_release(plan, is_pair_complete);
     return plan;
   }
@@ -72,7 +77,7 @@ class VolumePlanner {
   }
 
   bool has_space(DiskId disk) const {
-    return is_reserved(disk) || context_.get_reservable_bytes(disk) >= volume_.size_bytes;
+    return is_reserved(disk) || context_.get_reservable_bytes(disk) >= volume_.get_reserved_bytes();
   }
 
   // The sequences that a fill may bring to `disk` in this configuration.
@@ -313,6 +318,33 @@ class VolumePlanner {
     // A buddy that replaced its primary directly would first have to wait out the lease.
     if (!hints_.has_renewed_pair || survivor != volume_.primary) plan.candidate = outgoing_disk;
     return plan;
+  }
+
+  // A healthy clone copies its parent's blocks: to the primary, and from there to the buddy.
+  VolumePlan plan_parent_copy() const {
+    const Volume* parent =
+        context_.get_state().volumes.find(VolumeId{volume_.get_lineage().parent().volume()});
+    if (parent == nullptr || parent->get_lineage().has_parent())
+      return make_wait(WaitReason::kParent);
+    VolumePlan plan{.step = PlanStep::kFill,
+                    .source = volume_.primary,
+                    .target = volume_.buddy,
+                    .range = {0, kParentVersion},
+                    .priority = FillPriority::kClone,
+                    .is_full_copy = true,
+                    .is_parent_copy = true,
+                    .estimated_bytes = sizes_.estimate_missing_bytes(*parent, DiskId{})};
+    if (context_.has_parent_blocks(volume_)) return plan;
+    // The clones of one parent alternate between its members.
+    const bool is_primary_first = (to_integer(volume_.id) + hints_.failure_count) % 2 == 0;
+    const DiskId first = is_primary_first ? parent->primary : parent->buddy;
+    plan.target = volume_.primary;
+    for (const DiskId member : {first, parent->get_other_member(first)}) {
+      plan.source = member;
+      if (member != plan.target && parent->is_complete(member) && get_disk(member).is_readable)
+        return plan;
+    }
+    return make_wait(WaitReason::kParent);
   }
 
   bool can_continue_move(DiskId target) const {

@@ -27,9 +27,10 @@ enum class WaitReason : uint8_t {
   kNewBuddy,     // The remaining member has yet to replace the other.
   kAbsentCopy,   // The target is awaited or held down.
   kNoSpace,
+  kParent,  // No copy of a clone's parent can send its blocks.
 };
 
-inline constexpr size_t kWaitReasonCount = 6;
+inline constexpr size_t kWaitReasonCount = 7;
 
 // A planned replacement of the member `from`.
 struct Move {
@@ -47,6 +48,7 @@ struct VolumePlan {
   SequenceRange range;
   FillPriority priority{};
   bool is_full_copy = false;
+  bool is_parent_copy = false;  // See FillPlan.
   uint64_t estimated_bytes = 0;
   // A copy to release now, beside the step, or 0.
   DiskId released_disk{};

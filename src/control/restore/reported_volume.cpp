@@ -27,6 +27,8 @@ Volume ReportedVolume::merge_views(Volume volume) const {
     const Volume& view = *report.view;
     volume.size_bytes = std::max(volume.size_bytes, view.size_bytes);
     if (volume.name.empty()) volume.name = view.name;
+    if (view.get_lineage().revision() > volume.get_lineage().revision())
+      volume.lineage = view.lineage;
     if (view.epoch <= volume.epoch) continue;
     volume.epoch = view.epoch;
     volume.primary = view.primary;

@@ -16,6 +16,7 @@ Copy make_regular_copy(const Volume& volume, DiskId disk, bool is_complete) {
 void encode_restore_fields(const Volume& volume, proto::VolumeView& view) {
   view.set_name(volume.name);
   view.set_start_sequence(volume.start_sequence);
+  if (volume.lineage) *view.mutable_lineage() = *volume.lineage;
   for (const Copy& copy : volume.copies) {
     if (copy.coverage.empty() || copy.coverage.is_complete()) continue;
     const Copy regular = make_regular_copy(volume, copy.disk, /*is_complete=*/false);
@@ -35,6 +36,7 @@ Volume decode_volume(const proto::VolumeView& view) {
                 .start_sequence = view.start_sequence(),
                 .size_bytes = view.size_bytes(),
                 .name = view.name()};
+  if (view.has_lineage()) volume.lineage = std::make_shared<const proto::Lineage>(view.lineage());
   volume.copies = {make_regular_copy(volume, volume.primary, view.is_primary_complete()),
                    make_regular_copy(volume, volume.buddy, view.is_buddy_complete())};
   for (const uint64_t disk : view.retained()) {

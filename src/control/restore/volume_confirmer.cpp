@@ -3,6 +3,7 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/log.h"
+#include "control/lineage/lineage_service.h"
 
 namespace buddy {
 namespace {
@@ -94,6 +95,10 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     return {};
   }
   volume.is_unconfirmed = false;
+  if (volume.lineage) {
+    volume.lineage = std::make_shared<const proto::Lineage>(
+        remove_pending_requests(*volume.lineage, context_.allocate_epoch()));
+  }
   if (!record_volume(volume)) {
     return make_error(ErrorCode::kUnavailable, "a change of its name is in flight");
   }

@@ -1,6 +1,7 @@
 #include "control/routing/route_service.h"
 
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
 #include "control/state/prefetch.h"
 #include "rpc/validation.h"
 
@@ -64,6 +65,17 @@ void RouteService::answer_lookups(ConnectionId connection,
   if (session_entry == sessions_.end()) return;
   Session& session = session_entry->second;
   for (const std::string& name : names) {
+    if (const auto snapshot = resolve_snapshot(context_.state, name)) {
+      proto::Route& route = *get_outbox(session).add_routes();
+      route.set_name(name);
+      *route.mutable_snapshot() = *snapshot;
+      const Volume& volume = *context_.state.volumes.find(VolumeId{snapshot->volume()});
+      for (const proto::VolumeSnapshot& other : volume.get_lineage().snapshots()) {
+        if (is_pending(other) || other.sequence() > snapshot->sequence()) break;
+        *route.mutable_snapshot()->add_earlier_snapshots() = other;
+      }
+      continue;
+    }
     const auto entry = context_.state.volume_ids.find(name);
     if (entry == context_.state.volume_ids.end()) {
       get_outbox(session).add_unknown_names(name);

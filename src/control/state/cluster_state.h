@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,8 +30,8 @@ struct Copy {
   SequenceRanges coverage;
   // For a former member, the start_sequence of the configuration that replaced it. Otherwise 0.
   Sequence keep_through = 0;
-  // The volume's whole size counts in Disk::reserved_bytes. True once the copy has been complete or
-  // admitted as a full copy; false for a buddy that joined empty.
+  // Volume::get_reserved_bytes() counts in Disk::reserved_bytes. True once the copy has been
+  // complete or admitted as a full copy; false for a buddy that joined empty.
   bool is_reserved = false;
 };
 
@@ -56,7 +58,16 @@ struct Volume {
   // Restored from a backup, and the servers' reports have not yet confirmed the configuration. The
   // volume gets no grant, fill or release.
   bool is_unconfirmed = false;
+  // Null if the volume never had a snapshot or a parent.
+  std::shared_ptr<const proto::Lineage> lineage;
 
+  const proto::Lineage& get_lineage() const {
+    return lineage ? *lineage : proto::Lineage::default_instance();
+  }
+  // The space that a whole copy needs.
+  uint64_t get_reserved_bytes() const {
+    return size_bytes + (lineage ? lineage->snapshot_bytes() : 0);
+  }
   bool has_started() const { return epoch != Epoch{}; }
   bool is_member(DiskId disk) const { return disk == primary || disk == buddy; }
   DiskId get_other_member(DiskId member) const { return member == primary ? buddy : primary; }
@@ -69,6 +80,10 @@ struct Volume {
   bool is_complete(DiskId disk) const {
     const Copy* copy = find_copy(disk);
     return copy != nullptr && copy->coverage.is_complete();
+  }
+
+  bool has_only_complete_members() const {
+    return copies.size() == 2 && lost_copies.empty() && is_complete(primary) && is_complete(buddy);
   }
 };
 
@@ -152,6 +167,8 @@ struct ClusterState {
   IndexedMap<VolumeId, Volume> volumes;
   std::map<std::string, VolumeId, std::less<>> volume_ids;
   VolumeId last_volume_id{};
+  // Derived: each parent with the clones that still read from it.
+  std::set<std::pair<VolumeId, VolumeId>> clones;
 
   IndexedMap<DiskId, Disk> disks;
   std::vector<const Disk*> disks_by_index;

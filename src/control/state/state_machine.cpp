@@ -116,6 +116,11 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kChangeVolume:
       change_volume(entry.change_volume());
       break;
+    case Entry::kSetLineage:
+      if (Volume* volume = begin_change(VolumeId{entry.set_lineage().volume()}, false)) {
+        set_lineage(*volume, entry.set_lineage().lineage());
+      }
+      break;
     case Entry::kDeleteVolume:
       delete_volume(VolumeId{entry.delete_volume()});
       break;
@@ -246,6 +251,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.max_bytes_per_second = specification.limits().max_bytes_per_second();
   volume.creation_request_id = entry.creation_request_id();
   volume.is_unconfirmed = entry.is_unconfirmed();
+  if (entry.has_lineage()) set_lineage(volume, entry.lineage());
   state_.volume_ids[volume.name] = id;
   state_.last_volume_id = std::max(state_.last_volume_id, id);
   if (SequenceRanges& ids = state_.unrecorded_volume_ids; ids.contains(entry.id())) {
@@ -294,8 +300,20 @@ void StateMachine::delete_volume(VolumeId id) {
   }
   while (!volume->lost_copies.empty()) erase_lost_copy(*volume, volume->lost_copies.back().disk);
   set_primary(*volume, DiskId{});
+  state_.clones.erase({VolumeId{volume->get_lineage().parent().volume()}, id});
   state_.volume_ids.erase(volume->name);
   state_.volumes.erase(id);
+}
+
+void StateMachine::set_lineage(Volume& volume, const proto::Lineage& lineage) {
+  const proto::Lineage& previous = volume.get_lineage();
+  for (const Copy& copy : volume.copies) {
+    if (!copy.is_reserved) continue;
+    state_.disks[copy.disk].reserved_bytes += lineage.snapshot_bytes() - previous.snapshot_bytes();
+  }
+  state_.clones.erase({VolumeId{previous.parent().volume()}, volume.id});
+  if (lineage.has_parent()) state_.clones.emplace(VolumeId{lineage.parent().volume()}, volume.id);
+  volume.lineage = std::make_shared<const proto::Lineage>(lineage);
 }
 
 void StateMachine::put_disk(const proto::DiskEntry& entry) {
@@ -439,7 +457,7 @@ Copy& StateMachine::get_or_add_copy(Volume& volume, Disk& disk) {
 }
 
 void StateMachine::reserve_copy(const Volume& volume, Copy& copy, Disk& disk) {
-  if (!std::exchange(copy.is_reserved, true)) disk.reserved_bytes += volume.size_bytes;
+  if (!std::exchange(copy.is_reserved, true)) disk.reserved_bytes += volume.get_reserved_bytes();
 }
 
 void StateMachine::add_coverage(Volume& volume, Disk& disk, const SequenceRanges& ranges) {
@@ -458,7 +476,7 @@ void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   const auto copy = std::ranges::find(volume.copies, disk_id, &Copy::disk);
   if (copy == volume.copies.end()) return;
   Disk& disk = state_.disks[disk_id];
-  if (copy->is_reserved) disk.reserved_bytes -= volume.size_bytes;
+  if (copy->is_reserved) disk.reserved_bytes -= volume.get_reserved_bytes();
   disk.volumes.erase(volume.id);
   volume.copies.erase(copy);
 }

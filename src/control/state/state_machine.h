@@ -59,6 +59,8 @@ class StateMachine {
                             Sequence start_sequence);
   void change_volume(const proto::VolumeChange& change);
   void delete_volume(VolumeId id);
+  // Also updates the reservations and ClusterState::clones.
+  void set_lineage(Volume& volume, const proto::Lineage& lineage);
   void put_disk(const proto::DiskEntry& entry);
   void lose_disk(DiskId id);
   void restore_lost_disk(Disk& disk);

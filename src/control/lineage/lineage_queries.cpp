@@ -1,0 +1,98 @@
+#include "control/lineage/lineage_queries.h"
+
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+// A read of a clone passes through one server for each ancestor whose blocks it has not copied.
+constexpr int kMaxAncestorCount = 8;
+
+const Volume* find_parent(const ClusterState& state, const Volume& volume) {
+  return state.volumes.find(VolumeId{volume.get_lineage().parent().volume()});
+}
+
+std::string get_snapshot_name(const Volume& volume, Sequence sequence) {
+  const auto* snapshot =
+      find_snapshot(volume.get_lineage(), sequence, &proto::VolumeSnapshot::sequence);
+  return snapshot != nullptr ? snapshot->name() : "(deleted)";
+}
+
+}  // namespace
+
+Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
+                                                  std::string_view path) {
+  const std::optional<SnapshotPath> names = split_snapshot_path(path);
+  if (!names) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid snapshot {}: expected VOLUME@SNAPSHOT",
+                      quote_text(path));
+  }
+  const auto entry = state.volume_ids.find(names->volume);
+  if (entry == state.volume_ids.end()) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(names->volume));
+  }
+  const auto* snapshot = find_snapshot(state.volumes.find(entry->second)->get_lineage(),
+                                       names->snapshot, &proto::VolumeSnapshot::name);
+  if (snapshot == nullptr) {
+    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(path));
+  }
+  if (is_pending(*snapshot)) {
+    return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}' has not been taken yet", path);
+  }
+  proto::SnapshotReference reference;
+  reference.set_volume(to_integer(entry->second));
+  reference.set_sequence(snapshot->sequence());
+  reference.set_size_bytes(snapshot->size_bytes());
+  return reference;
+}
+
+Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path) {
+  Result<proto::SnapshotReference> parent = resolve_snapshot(state, path);
+  RETURN_IF_ERROR(parent);
+  int ancestor_count = 0;
+  for (const Volume* ancestor = state.volumes.find(VolumeId{parent->volume()}); ancestor != nullptr;
+       ancestor = find_parent(state, *ancestor)) {
+    if (++ancestor_count <= kMaxAncestorCount) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a clone of '{}' would depend on more than {} ancestors; wait until they "
+                      "have copied their parents' blocks",
+                      path, kMaxAncestorCount);
+  }
+  return parent;
+}
+
+std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume,
+                                     Sequence sequence) {
+  std::vector<std::string> names;
+  for (auto entry = state.clones.lower_bound({volume, VolumeId{}});
+       entry != state.clones.end() && entry->first == volume; ++entry) {
+    const Volume& clone = *state.volumes.find(entry->second);
+    if (clone.get_lineage().parent().sequence() == sequence) names.push_back(clone.name);
+  }
+  return names;
+}
+
+void describe_lineage(const ClusterState& state, const Volume& volume,
+                      proto::VolumeDescription& description) {
+  const proto::Lineage& lineage = volume.get_lineage();
+  for (const proto::VolumeSnapshot& snapshot : lineage.snapshots()) {
+    proto::SnapshotDescription& described = *description.add_snapshots();
+    described.set_name(snapshot.name());
+    described.set_size_bytes(snapshot.size_bytes());
+    described.set_creation_time(snapshot.creation_time());
+    described.set_is_pending(is_pending(snapshot));
+    for (std::string& name : list_clones(state, volume.id, snapshot.sequence())) {
+      described.add_clones(std::move(name));
+    }
+  }
+  description.set_snapshot_reserved_bytes(lineage.snapshot_bytes());
+  if (const Volume* parent = find_parent(state, volume)) {
+    description.set_parent(parent->name + "@" +
+                           get_snapshot_name(*parent, lineage.parent().sequence()));
+  }
+  if (lineage.has_rollback()) {
+    description.set_rollback_snapshot(get_snapshot_name(volume, lineage.rollback().sequence()));
+  }
+}
+
+}  // namespace buddy

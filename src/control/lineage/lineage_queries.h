@@ -1,0 +1,27 @@
+#pragma once
+
+// Questions about snapshots and clones that the cluster state answers.
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "control/state/cluster_state.h"
+#include "rpc/lineage.h"
+
+namespace buddy {
+
+// Fails unless `path` is VOLUME@SNAPSHOT and that snapshot can be read.
+Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state, std::string_view path);
+
+// Like resolve_snapshot, but also fails if a further clone would exceed the limit on generations.
+Result<proto::SnapshotReference> resolve_parent(const ClusterState& state, std::string_view path);
+
+// The names of the clones that still read from the snapshot of `volume` at `sequence`.
+std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume, Sequence sequence);
+
+// Sets the fields about snapshots, the parent and the rollback.
+void describe_lineage(const ClusterState& state, const Volume& volume,
+                      proto::VolumeDescription& description);
+
+}  // namespace buddy

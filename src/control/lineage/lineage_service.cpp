@@ -1,0 +1,304 @@
+#include "control/lineage/lineage_service.h"
+
+#include <fmt/ranges.h>
+
+#include "common/check.h"
+#include "common/log.h"
+#include "control/lineage/lineage_queries.h"
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+using Snapshot = proto::VolumeSnapshot;
+
+constexpr Duration kSnapshotTimeout = 20s;
+constexpr Duration kWaiterCheckInterval = 1s;
+constexpr size_t kMaxListedNames = 5;
+
+std::string format_names(const std::vector<std::string>& names) {
+  const size_t count = std::min(names.size(), kMaxListedNames);
+  return fmt::format("{}{}", fmt::join(std::span(names).first(count), ", "),
+                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
+}
+
+Result<> check_changeable(const Volume& volume) {
+  if (volume.is_unconfirmed) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is unconfirmed after a restore",
+                      volume.name);
+  }
+  if (volume.get_lineage().has_rollback()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being rolled back",
+                      volume.name);
+  }
+  return {};
+}
+
+// Snapshots keep no more than their sizes, nor more than the primary stored after the last of them.
+// A clone has yet to store its parent's blocks.
+uint64_t bound_snapshot_bytes(const proto::Lineage& lineage, uint64_t stored_bytes) {
+  uint64_t total_size_bytes = 0;
+  for (const Snapshot& snapshot : lineage.snapshots()) {
+    if (!is_pending(snapshot)) total_size_bytes += snapshot.size_bytes();
+  }
+  return std::min(total_size_bytes, stored_bytes + lineage.parent().size_bytes());
+}
+
+template <typename Predicate>
+void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
+  auto& snapshots = *lineage.mutable_snapshots();
+  snapshots.erase(std::remove_if(snapshots.begin(), snapshots.end(), is_erased), snapshots.end());
+}
+
+// Records that a pending request has failed with `code`.
+proto::LogEntry make_failure_entry(uint64_t request_id, ErrorCode code) {
+  proto::LogEntry entry;
+  entry.mutable_add_counters();  // Changes nothing.
+  entry.mutable_request()->set_id(request_id);
+  entry.mutable_request()->set_error_code(to_integer(code));
+  return entry;
+}
+
+Error make_failure(ErrorCode code, const std::string& volume_name) {
+  if (code == ErrorCode::kNoSpace) {
+    return {code, fmt::format("no space for a snapshot of volume '{}': each of its servers must "
+                              "reserve the volume's used bytes in addition to its size",
+                              volume_name)};
+  }
+  if (code == ErrorCode::kAttachedElsewhere) {
+    return {code, fmt::format("volume '{}' is attached; disconnect its client before a rollback",
+                              volume_name)};
+  }
+  if (code == ErrorCode::kDamaged) {
+    return {code, fmt::format("volume '{}' is only partly rolled back, because blocks of the "
+                              "snapshot are damaged on every copy",
+                              volume_name)};
+  }
+  return {code,
+          fmt::format("the snapshot of volume '{}' was deleted before it was taken", volume_name)};
+}
+
+}  // namespace
+
+void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage lineage,
+                   proto::LogEntry entry) {
+  CHECK(!context.has_pending_change(volume.id));
+  lineage.set_revision(to_integer(context.allocate_epoch()));
+  entry.mutable_set_lineage()->set_volume(to_integer(volume.id));
+  *entry.mutable_set_lineage()->mutable_lineage() = std::move(lineage);
+  context.add_volume_entry(volume.id, std::move(entry));
+}
+
+proto::Lineage remove_pending_requests(proto::Lineage lineage, Epoch revision) {
+  lineage.set_revision(to_integer(revision));
+  lineage.clear_rollback();
+  erase_snapshots(lineage, is_pending);
+  return lineage;
+}
+
+LineageService::LineageService(LeaderContext& context, Placement& placement)
+    : context_(context),
+      placement_(placement),
+      timer_(context.runtime.create_timer([this] { finish_waiters(); })) {}
+
+Result<> LineageService::create_snapshot(const Volume& volume, const proto::CreateSnapshot& request,
+                                         proto::LogEntry entry) {
+  RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
+  RETURN_IF_ERROR(check_changeable(volume));
+  proto::Lineage lineage = volume.get_lineage();
+  if (find_snapshot(lineage, request.name(), &Snapshot::name) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot '{}@{}' already exists", volume.name,
+                      request.name());
+  }
+  if (lineage.snapshots_size() >= kMaxSnapshotsPerVolume) {
+    return make_error(ErrorCode::kOutOfRange, "volume '{}' already has the maximum of {} snapshots",
+                      volume.name, kMaxSnapshotsPerVolume);
+  }
+  Snapshot& snapshot = *lineage.add_snapshots();
+  snapshot.set_name(request.name());
+  snapshot.set_size_bytes(volume.size_bytes);
+  snapshot.set_creation_time(request.creation_time());
+  snapshot.set_request_id(entry.request().id());
+  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
+  return {};
+}
+
+Result<> LineageService::delete_snapshot(const Volume& volume, const std::string& name,
+                                         proto::LogEntry entry) {
+  RETURN_IF_ERROR(check_changeable(volume));
+  const Snapshot* snapshot = find_snapshot(volume.get_lineage(), name, &Snapshot::name);
+  if (snapshot == nullptr) {
+    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
+                      quote_text(volume.name + "@" + name));
+  }
+  const auto clones = list_clones(context_.state, volume.id, snapshot->sequence());
+  if (!clones.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "snapshot '{}@{}' has clones that still read from it: {}; wait until they "
+                      "have copied it, or delete them",
+                      volume.name, name, format_names(clones));
+  }
+  if (is_pending(*snapshot)) {
+    context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
+  }
+  proto::Lineage lineage = volume.get_lineage();
+  erase_snapshots(lineage, [&](const Snapshot& other) { return other.name() == name; });
+  lineage.set_snapshot_bytes(
+      std::min(lineage.snapshot_bytes(), bound_snapshot_bytes(lineage, lineage.snapshot_bytes())));
+  log_event(LogLevel::kInfo, "snapshot_deleted", "volume={} snapshot={}", volume.name, name);
+  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
+  return {};
+}
+
+Result<> LineageService::start_rollback(const Volume& volume, const std::string& name,
+                                        proto::LogEntry entry) {
+  RETURN_IF_ERROR(check_changeable(volume));
+  const auto snapshot = resolve_snapshot(context_.state, volume.name + "@" + name);
+  RETURN_IF_ERROR(snapshot);
+  proto::Lineage lineage = volume.get_lineage();
+  if (const Snapshot* pending = find_snapshot(lineage, Sequence{0}, &Snapshot::sequence)) {
+    return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}@{}' has not been taken yet",
+                      volume.name, pending->name());
+  }
+  lineage.mutable_rollback()->set_request_id(entry.request().id());
+  lineage.mutable_rollback()->set_sequence(snapshot->sequence());
+  log_event(LogLevel::kInfo, "rollback_requested", "volume={} snapshot={}", volume.name, name);
+  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
+  return {};
+}
+
+Result<> LineageService::check_no_snapshots(const Volume& volume) {
+  std::vector<std::string> names;
+  for (const Snapshot& snapshot : volume.get_lineage().snapshots()) {
+    names.push_back(snapshot.name());
+  }
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume '{}' has snapshots: {}; delete them first", volume.name,
+                    format_names(names));
+}
+
+void LineageService::call_when_finished(const std::string& volume_name, uint64_t request_id,
+                                        Callback callback) {
+  waiters_.push_back({volume_name, request_id, context_.runtime.get_time() + kSnapshotTimeout,
+                      std::move(callback)});
+  timer_->start(0s);
+}
+
+void LineageService::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  for (const proto::LineageReport& report : message.lineage_reports()) {
+    handle_report(sender, report);
+  }
+}
+
+void LineageService::handle_state_change() {
+  if (!waiters_.empty()) timer_->start(0s);
+}
+
+void LineageService::handle_report(const Disk& sender, const proto::LineageReport& report) {
+  const Volume* volume = context_.state.volumes.find(VolumeId{report.volume()});
+  if (volume == nullptr || volume->is_unconfirmed || volume->primary != sender.id ||
+      volume->epoch != Epoch{report.epoch()} || context_.has_pending_change(volume->id)) {
+    return;
+  }
+  proto::Lineage lineage = volume->get_lineage();
+  if (report.snapshot_sequence() > lineage.decided_sequence()) {
+    return decide_snapshots(*volume, report);
+  }
+  if (lineage.has_rollback() && report.rollback_request_id() == lineage.rollback().request_id()) {
+    lineage.clear_rollback();
+    return queue_lineage(
+        context_, *volume, std::move(lineage),
+        report.rollback_error_code() != 0
+            ? make_failure_entry(report.rollback_request_id(),
+                                 static_cast<ErrorCode>(report.rollback_error_code()))
+            : proto::LogEntry());
+  }
+  const uint64_t bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
+  if (bytes >= lineage.snapshot_bytes()) return;
+  lineage.set_snapshot_bytes(bytes);
+  queue_lineage(context_, *volume, std::move(lineage));
+}
+
+// The entry follows every write that was acknowledged before the named request, so it also serves
+// the pending requests before that one.
+void LineageService::decide_snapshots(const Volume& volume, const proto::LineageReport& report) {
+  proto::Lineage lineage = volume.get_lineage();
+  const Sequence sequence = report.snapshot_sequence();
+  lineage.set_decided_sequence(sequence);
+  const Snapshot* last =
+      find_snapshot(lineage, report.snapshot_request_id(), &Snapshot::request_id);
+  if (last == nullptr || !is_pending(*last)) {
+    return queue_lineage(context_, volume, std::move(lineage));
+  }
+  std::vector<uint64_t> request_ids;
+  for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
+    if (!is_pending(snapshot)) continue;
+    snapshot.set_sequence(sequence);
+    // The volume may have grown, and been written there, since the request.
+    snapshot.set_size_bytes(volume.size_bytes);
+    request_ids.push_back(snapshot.request_id());
+    if (&snapshot == last) break;
+  }
+  const uint64_t bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
+  if (try_reserve_space(volume, subtract_saturating(bytes, lineage.snapshot_bytes()))) {
+    lineage.set_snapshot_bytes(bytes);
+    log_event(LogLevel::kInfo, "snapshot_created", "volume={} snapshot={} sequence={}", volume.name,
+              last->name(), sequence);
+  } else {
+    erase_snapshots(lineage,
+                    [&](const Snapshot& snapshot) { return snapshot.sequence() == sequence; });
+    for (const uint64_t id : request_ids) {
+      context_.queue.add_entry(make_failure_entry(id, ErrorCode::kNoSpace));
+    }
+  }
+  queue_lineage(context_, volume, std::move(lineage));
+}
+
+bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes) {
+  const auto lacks_space = [&](const Copy& copy) {
+    return copy.is_reserved &&
+           placement_.get_reservable_bytes(context_.get_disk(copy.disk)) < growth_bytes;
+  };
+  if (std::ranges::any_of(volume.copies, lacks_space)) return false;
+  for (const Copy& copy : volume.copies) {
+    if (copy.is_reserved) placement_.hold_space(context_.get_disk(copy.disk), growth_bytes);
+  }
+  return true;
+}
+
+std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const {
+  const ClusterState& state = context_.state;
+  const auto entry = state.volume_ids.find(waiter.volume_name);
+  if (entry == state.volume_ids.end()) {
+    return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", waiter.volume_name);
+  }
+  const proto::Lineage& lineage = state.volumes.find(entry->second)->get_lineage();
+  if (lineage.rollback().request_id() == waiter.request_id) return std::nullopt;
+  if (const Snapshot* snapshot = find_snapshot(lineage, waiter.request_id, &Snapshot::request_id)) {
+    if (!is_pending(*snapshot)) return Result<>();
+    if (context_.runtime.get_time() < waiter.deadline) return std::nullopt;
+    return make_error(ErrorCode::kTimeout,
+                      "volume '{}' has not served for {} s; snapshot '{}' will be taken when it "
+                      "does, unless it is deleted first",
+                      waiter.volume_name, kSnapshotTimeout / 1s, snapshot->name());
+  }
+  // A failure has a second record, after the one that accepted the request.
+  const auto record =
+      std::find_if(state.recent_requests.rbegin(), state.recent_requests.rend(),
+                   [&](const auto& other) { return other.id() == waiter.request_id; });
+  if (record == state.recent_requests.rend() || record->error_code() == 0) return Result<>();
+  return tl::unexpected(
+      make_failure(static_cast<ErrorCode>(record->error_code()), waiter.volume_name));
+}
+
+void LineageService::finish_waiters() {
+  waiters_.remove_if([this](const Waiter& waiter) {
+    const std::optional<Result<>> outcome = get_outcome(waiter);
+    if (outcome) waiter.callback(*outcome);
+    return outcome.has_value();
+  });
+  if (!waiters_.empty()) timer_->start(kWaiterCheckInterval);
+}
+
+}  // namespace buddy

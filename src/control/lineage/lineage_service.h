@@ -1,0 +1,67 @@
+#pragma once
+
+// Creates and deletes snapshots, and starts rollbacks.
+//
+// A request is first recorded as pending in the volume's Lineage, which the views carry. The
+// primary acts on it and reports, and the outcome is recorded in turn. Either side may fail at any
+// step, because its successor finds the same pending request.
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "control/placement/placement.h"
+
+namespace buddy {
+
+// Queues `entry` as a change of `volume` that replaces its lineage. `volume` has no other change in
+// the log queue.
+void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage lineage,
+                   proto::LogEntry entry = {});
+
+// For a restore. A pending request may have been carried out since, and must not be repeated.
+proto::Lineage remove_pending_requests(proto::Lineage lineage, Epoch revision);
+
+class LineageService {
+ public:
+  using Callback = std::function<void(Result<>)>;
+
+  LineageService(LeaderContext& context, Placement& placement);
+
+  // As for queue_lineage. `entry` records the administrative request.
+  Result<> create_snapshot(const Volume& volume, const proto::CreateSnapshot& request,
+                           proto::LogEntry entry);
+  Result<> delete_snapshot(const Volume& volume, const std::string& name, proto::LogEntry entry);
+  Result<> start_rollback(const Volume& volume, const std::string& name, proto::LogEntry entry);
+  // Fails, naming the snapshots, if deleting `volume` would destroy any.
+  static Result<> check_no_snapshots(const Volume& volume);
+
+  // `callback` runs with the outcome of the recorded request once it is no longer pending.
+  void call_when_finished(const std::string& volume_name, uint64_t request_id, Callback callback);
+
+  void handle_message(const Disk& sender, const proto::ServerMessage& message);
+  void handle_state_change();
+
+ private:
+  struct Waiter {
+    std::string volume_name;
+    uint64_t request_id = 0;
+    MonotonicTime deadline;  // For a snapshot.
+    Callback callback;
+  };
+
+  void handle_report(const Disk& sender, const proto::LineageReport& report);
+  void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
+  // Holds `growth_bytes` on each whole copy of `volume`, unless one of them lacks the space.
+  bool try_reserve_space(const Volume& volume, uint64_t growth_bytes);
+  // Empty while the request is pending.
+  std::optional<Result<>> get_outcome(const Waiter& waiter) const;
+  void finish_waiters();
+
+  LeaderContext& context_;
+  Placement& placement_;
+  std::list<Waiter> waiters_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/identifiers.h"
+#include "rpc/lineage.pb.h"
+
+namespace buddy {
+
+inline constexpr int kMaxSnapshotsPerVolume = 64;
+
+// The block version of what a clone copies from its parent. No write has it, because the first
+// entry of a log is an attach or a snapshot.
+inline constexpr Sequence kParentVersion = 1;
+
+struct SnapshotPath {
+  std::string volume;
+  std::string snapshot;
+};
+
+// Splits VOLUME@SNAPSHOT. Empty if `text` has no '@', which no volume name contains.
+inline std::optional<SnapshotPath> split_snapshot_path(std::string_view text) {
+  const size_t separator = text.find('@');
+  if (separator == std::string_view::npos) return std::nullopt;
+  return SnapshotPath{std::string(text.substr(0, separator)),
+                      std::string(text.substr(separator + 1))};
+}
+
+inline bool is_pending(const proto::VolumeSnapshot& snapshot) {
+  return snapshot.sequence() == 0;
+}
+
+// The oldest snapshot for which `get_key` returns `key`, or null.
+template <typename Key, typename Projection>
+const proto::VolumeSnapshot* find_snapshot(const proto::Lineage& lineage, const Key& key,
+                                           Projection get_key) {
+  const auto snapshot = std::ranges::find(lineage.snapshots(), key, get_key);
+  return snapshot == lineage.snapshots().end() ? nullptr : &*snapshot;
+}
+
+}  // namespace buddy
