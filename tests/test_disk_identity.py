@@ -135,12 +135,16 @@ def test_store_of_another_server_is_refused(cluster, accident):
 def test_store_that_is_moved_while_open_takes_no_write_and_returns(cluster):
     buddy = cluster.get_volume("disk")["buddy"]
     store = get_directory(cluster, buddy) / "loop-0.store"
+    # A failed disk is not awaited.
+    cluster.run("budget", "set", "--server", "0")
     moved = store.rename(store.with_suffix(".moved"))
     cluster.write_volume("disk", UPDATE)
     wait_until(lambda: cluster.get_servers()[buddy]["state"] == "failed", "the store fails")
     cluster.kill(buddy)
     moved.rename(store)
     cluster.start(buddy)
+    wait_until(lambda: cluster.get_servers()[buddy]["state"] == "up", "it registers")
+    cluster.run("budget", "set", "--server", "100MiB/s")
     assert_replayed(cluster, buddy)
 
 

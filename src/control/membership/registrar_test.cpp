@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "control/testing/fake_cluster.h"
 
@@ -87,6 +87,37 @@ TEST_F(RegistrationTest, OutdatedDuplicateAtAnotherAddressDoesNotRetireTheOrigin
   EXPECT_FALSE(is_lost(buddy.get_disk()));
   buddy.description.set_address(address);
   EXPECT_EQ(restart(buddy, 50), proto::REGISTRATION_ACCEPTED);
+}
+
+TEST_F(RegistrationTest, RefusesDuplicateOfLiveDiskAndStoreOfAnotherLoop) {
+  FakeServer& duplicate = add_server("zone-0");
+  duplicate.stop();
+  duplicate.description.set_name(buddy.description.name());
+  duplicate.heartbeat.set_disk(buddy.heartbeat.disk());
+  EXPECT_EQ(restart(duplicate, 0), proto::REGISTRATION_REFUSED);
+  EXPECT_THAT(call("get_status <>").status().warnings(),
+              testing::Contains(testing::HasSubstr("is a duplicate of disk")));
+  duplicate.stop();
+
+  buddy.description.set_loop_count(2);
+  buddy.description.set_loop_index(1);
+  EXPECT_EQ(restart(buddy, 0), proto::REGISTRATION_REFUSED);
+  EXPECT_FALSE(is_lost(buddy.get_disk()));
+}
+
+TEST_F(RegistrationTest, LostDiskReturnsAsFurtherLoopBesideItsReplacement) {
+  const DiskId old_disk = buddy.get_disk();
+  buddy.format_disk();
+  ASSERT_EQ(restart(buddy, 0), proto::REGISTRATION_ACCEPTED);
+  FakeServer& second_loop = add_server("zone-0");
+  second_loop.stop();
+  second_loop.description = buddy.description;
+  second_loop.description.set_loop_count(2);
+  second_loop.description.set_loop_index(1);
+  second_loop.heartbeat.set_disk(to_integer(old_disk));
+  EXPECT_EQ(restart(second_loop, 0), proto::REGISTRATION_ACCEPTED);
+  EXPECT_TRUE(get_volume().is_complete(old_disk));
+  EXPECT_FALSE(is_lost(buddy.get_disk()));
 }
 
 TEST_F(RegistrationTest, RetiresForkThatIsAheadOfTheRecordedPosition) {

@@ -170,6 +170,13 @@ bool Deployment::has_full_redundancy() const {
   for (const DiskId id : observations_.damaged_disks) {
     const Disk* disk = state.disks.find(id);
     if (disk == nullptr || !disk->is_lost) return false;
+    // A lost disk returns if its server still has it.
+    const SimulatedServer& server =
+        *std::ranges::find(servers_, disk->server->name, &SimulatedServer::get_name);
+    const auto is_same_disk = [id](const auto& entry) { return entry.second == id; };
+    if (!server.is_destroyed() && std::ranges::any_of(server.get_latest_disks(), is_same_disk)) {
+      return false;
+    }
   }
   return std::ranges::all_of(state.volumes, [&](const auto& entry) {
     return !entry.second.has_started() || state.get_redundant_coverage(entry.second).is_complete();
