@@ -61,7 +61,7 @@ void ControlSession::send_heartbeat() {
 void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(store_.get_disk_id()));
   heartbeat.set_incarnation(incarnation_);
-  heartbeat.set_lacks_leader(!connection_->has_session());
+  heartbeat.set_lacks_leader(!connection_->has_session() || is_awaiting_reply_);
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
   heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);
@@ -107,6 +107,7 @@ void ControlSession::send_registration() {
 void ControlSession::send_batch() {
   if (get_session() != 0) {
     handlers_.complete_batch(batch_);
+    is_awaiting_reply_ |= has_requests(batch_);
     connection_->send_to_leader(FrameType::kServerMessage, batch_);
   }
   batch_.Clear();
@@ -117,6 +118,7 @@ void ControlSession::handle_frame(const Frame& frame) {
   if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) {
     return log_event(LogLevel::kWarning, "controller_frame_invalid", "type={}", frame.type);
   }
+  is_awaiting_reply_ = false;
   // After a restart, a deposed leader may be the first to answer.
   const bool is_deposed = connection_->get_term() < record_.term;
   if (message.has_register_reply() &&

@@ -13,6 +13,11 @@ namespace buddy {
 // What becomes of a store that this process may no longer use.
 enum class StoreDisposal { kReopen, kQuarantine };
 
+// Whether volumes wait for the leader's reply to `message`.
+inline bool has_requests(const proto::ServerMessage& message) {
+  return !message.partner_requests().empty() || !message.commit_requests().empty();
+}
+
 // A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
 class ControlSession {
@@ -68,6 +73,8 @@ class ControlSession {
   const uint64_t incarnation_;
   bool is_accepted_ = false;
   bool is_refused_ = false;
+  // No message has arrived since a request for a grant or a commit left.
+  bool is_awaiting_reply_ = false;
   uint64_t session_count_ = 0;
   DurableRecord record_;
   bool is_position_saved_ = true;

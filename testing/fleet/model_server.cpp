@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "rpc/timing.h"
+#include "server/control_session.h"
 
 namespace buddy::fleet {
 
@@ -67,6 +68,7 @@ void ModelServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(disk_));
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_sent_time(host_.get_time().time_since_epoch().count());
+  heartbeat.set_lacks_leader(!connection_->has_session() || is_awaiting_reply_);
   heartbeat.set_used_bytes(used_bytes_);
   heartbeat.set_rate_lease_number(lease_number_);
 }
@@ -127,11 +129,13 @@ void ModelServer::send_batch() {
       }
     }
   }
+  is_awaiting_reply_ |= is_accepted_ && has_requests(batch_);
   if (is_accepted_) connection_->send_to_leader(FrameType::kServerMessage, batch_);
   batch_.Clear();
 }
 
 void ModelServer::handle_message(const proto::ControllerMessage& message) {
+  is_awaiting_reply_ = false;
   if (message.has_register_reply()) {
     is_accepted_ = message.register_reply().outcome() == proto::REGISTRATION_ACCEPTED;
     repeat_proposals(/*is_new_session=*/true);

@@ -79,6 +79,7 @@ class ModelServer {
 
   uint64_t incarnation_ = 0;
   bool is_accepted_ = false;
+  bool is_awaiting_reply_ = false;
   std::vector<DiskId> partners_;
   std::set<VolumeId> proposing_volumes_;
   Duration next_report_time_{};

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kDamageRetryInterval = 1s;
 constexpr Duration kAppendTimeout = 5s;
-constexpr Duration kRepeatWindow = 30s;
 constexpr Duration kSnapshotSliceInterval = 2ms;
 constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
 
@@ -27,7 +26,7 @@ ReplicatedLog::ReplicatedLog(Runtime& runtime, const ControllerOptions& options,
       queue_([this] {
         if (is_leader_ && !append_) timer_->start(0s);
       }),
-      takeover_policy_(options.index, runtime.get_time()),
+      takeover_policy_(runtime.get_time()),
       timer_(runtime.create_timer([this] { handle_timer(); })),
       step_down_timer_(
           runtime.create_timer([this] { step_down("a server saw a later position"); })),
@@ -98,7 +97,6 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
                                            : make_error(ErrorCode::kDamaged, "malformed record");
     if (!result) break;
     bytes_since_snapshot_ += bytes.size();
-    takeover_policy_.record_progress(runtime_.get_time(), !record.has_takeover());
   }
   if (result && page.head.last_index <= state.log_index &&
       page.head != LogHead{state.term, state.log_index}) {
@@ -115,7 +113,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
     return timer_->start(page.records.empty() ? kRetryInterval : 0s);
   }
   if (should_take_over(start_time)) return take_over();
-  timer_->start(kLogPollInterval);
+  timer_->start(takeover_policy_.get_poll_interval());
 }
 
 void ReplicatedLog::read_snapshot() {
@@ -135,7 +133,7 @@ void ReplicatedLog::read_snapshot() {
 void ReplicatedLog::replace_state(StateMachine machine) {
   machine_ = std::move(machine);
   bytes_since_snapshot_ = 0;
-  takeover_policy_.record_progress(runtime_.get_time(), false);
+  takeover_policy_.restart_timeout(runtime_.get_time());
   handlers_.on_state_changed(nullptr);
 }
 
@@ -145,12 +143,8 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
   const ClusterState& state = get_state();
   leader_disk_count_ = record.reachable_disk_count();
   // Takeovers that are replayed from the past say nothing about the present.
-  if (record.has_takeover() && state.term > get_highest_seen_term()) {
-    takeover_policy_.record_contention(runtime_.get_time());
-    takeover_policy_.record_new_leader(runtime_.get_time(), state.volumes.size());
-    if (record.takeover().is_repeated()) takeover_policy_.record_return();
-  }
-  takeover_policy_.record_append(runtime_.get_time());
+  const bool is_takeover = record.has_takeover() && state.term > get_highest_seen_term();
+  takeover_policy_.record_append(runtime_.get_time(), is_takeover, state.volumes.size());
   if (contains_position(state, position_file_.get_position())) {
     position_file_.set_position(get_log_position(state));
   }
@@ -174,14 +168,13 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
     }
     return false;
   }
-  const MonotonicTime now = runtime_.get_time();
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
-  const uint32_t disk_count = handlers_.get_reachable_disk_count();
-  const auto evidence =
-      assess_fleet(leader_disk_count_, disk_count, handlers_.get_leaderless_disk_count());
-  return has_no_other_leader || takeover_policy_.is_leader_silent(read_start_time, now, evidence) ||
-         takeover_policy_.is_leader_isolated(leader_disk_count_, disk_count, now);
+  return has_no_other_leader ||
+         takeover_policy_.should_take_over(
+             read_start_time, {.leader_disk_count = leader_disk_count_,
+                               .own_disk_count = handlers_.get_reachable_disk_count(),
+                               .is_server_waiting = handlers_.get_leaderless_disk_count() > 0});
 }
 
 bool ReplicatedLog::contains_seen_position() const {
@@ -197,8 +190,6 @@ void ReplicatedLog::take_over() {
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());
-  queued.record.mutable_takeover()->set_is_repeated(
-      append_count_ > 0 && runtime_.get_time() - confirmation_time_ < kRepeatWindow);
   if (state.log_index == 0 && !options_.is_restore_mode) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
@@ -244,7 +235,6 @@ void ReplicatedLog::read_back_append() {
                                       page->records.size() == 1 &&
                                       page->records[0] == append_->bytes;
                if (is_stored) return finish_append();
-               if (!is_leader_) takeover_policy_.record_contention(runtime_.get_time());
                step_down("the log has another head");
              }));
 }
@@ -286,7 +276,7 @@ void ReplicatedLog::step_down(std::string_view reason) {
   snapshot_callbacks_.clear();
   snapshot_timer_->stop();
   step_down_timer_->stop();
-  takeover_policy_.record_progress(runtime_.get_time(), false);
+  takeover_policy_.restart_timeout(runtime_.get_time());
   timer_->start(0s);
   if (!std::exchange(is_leader_, false)) return;
   log_event(LogLevel::kWarning, "leadership_lost", "term={} reason=\"{}\"", get_state().term,

@@ -27,6 +27,7 @@ std::string describe_state(const ClusterState& state) {
 
 TEST_F(ReplicatedLogTest, StandbyTakesOverAndKnowsLiveServers) {
   const uint64_t term = get_state().term;
+  servers.front().heartbeat.set_lacks_leader(true);
   world.get_network().isolate_host(*controller_hosts[get_leader()]);
   log.set_reachable(*controller_hosts[get_leader()], false);
   const uint32_t old_leader = get_leader();

@@ -5,94 +5,84 @@
 namespace buddy {
 namespace {
 
+constexpr HeartbeatSummary kIdleFleet{.leader_disk_count = 9, .own_disk_count = 9};
+constexpr HeartbeatSummary kWaitingFleet{9, 6, /*is_server_waiting=*/true};
+
 class TakeoverPolicyTest : public testing::Test {
  protected:
-  // Reads an unchanged head at every poll until the leader counts as silent. Returns the time
-  // taken.
-  Duration poll_until_silent(FleetEvidence evidence) {
+  // Polls an unchanged head until the takeover. Returns the time taken, in milliseconds.
+  double poll_until_takeover(const HeartbeatSummary& heartbeats, Duration read_latency = 0s) {
     const MonotonicTime start_time = now_;
-    while (!policy_.is_leader_silent(now_, now_, evidence)) now_ += kLogPollInterval;
-    return now_ - start_time;
-  }
-
-  // The log is unreadable for `duration`, and then shows `record_count` new records.
-  void read_records_after(Duration duration, int record_count) {
-    now_ += duration;
-    for (; record_count > 0; --record_count) policy_.record_progress(now_, /*is_same_leader=*/true);
-  }
-
-  void record_returns(int return_count, size_t volume_count) {
-    for (; return_count > 0; --return_count) {
-      policy_.record_contention(now_);
-      policy_.record_new_leader(now_, volume_count);
-      policy_.record_return();
+    while (!policy_.should_take_over(now_, heartbeats)) {
+      now_ += read_latency + policy_.get_poll_interval();
     }
-    policy_.record_progress(now_, /*is_same_leader=*/false);
+    return to_seconds(now_ - start_time) * 1000;
   }
 
-  void append_records(int record_count, Duration interval) {
+  // Returns whether the standby would have taken over meanwhile.
+  bool append_records(int record_count, Duration interval,
+                      const HeartbeatSummary& heartbeats = kIdleFleet) {
+    bool has_taken_over = false;
     for (; record_count > 0; --record_count) {
-      read_records_after(interval, 1);
-      policy_.record_append(now_);
+      now_ += interval;
+      policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
+      has_taken_over |= policy_.should_take_over(now_, heartbeats);
+    }
+    return has_taken_over;
+  }
+
+  void record_takeovers(int takeover_count) {
+    for (; takeover_count > 0; --takeover_count) {
+      policy_.record_append(now_, /*is_takeover=*/true, volume_count_);
     }
   }
 
+  size_t volume_count_ = 1;
   MonotonicTime now_{1h};
-  TakeoverPolicy policy_{0, now_};
+  TakeoverPolicy policy_{now_};
 };
 
-TEST_F(TakeoverPolicyTest, ToleratesALongerSilenceOnlyFromANewLeader) {
-  policy_.record_new_leader(now_, 150'000);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 2250ms);
-  now_ += 10s;
-  policy_.record_progress(now_, /*is_same_leader=*/false);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
+TEST_F(TakeoverPolicyTest, HurriesOnlyWhileAServerWaits) {
+  EXPECT_NEAR(poll_until_takeover(kIdleFleet), 1570, 30);
+  policy_.restart_timeout(now_);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 370, 30);
 }
 
-TEST_F(TakeoverPolicyTest, CountsAnEtcdElectionAsSilenceDuringAnOutage) {
-  read_records_after(500ms, 1);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 150ms);
+TEST_F(TakeoverPolicyTest, OverlapsTheTimeoutWithAnElectionInTheLog) {
+  append_records(1, 500ms);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 50);
 }
 
-TEST_F(TakeoverPolicyTest, LetsTheLeaderRecoverFromAnEtcdElectionWithoutAnOutage) {
-  read_records_after(500ms, 0);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 400ms);
+TEST_F(TakeoverPolicyTest, KeepsALeaderThatAppendsWheneverTheLogAnswers) {
+  EXPECT_FALSE(append_records(100, 2s, kWaitingFleet));
+  EXPECT_GT(poll_until_takeover(kWaitingFleet, /*read_latency=*/500ms), 2500);
 }
 
-TEST_F(TakeoverPolicyTest, DoesNotBackdateTheRecordsOfALeaderThatKeptAppending) {
-  read_records_after(2s, 20);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
+TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
+  record_takeovers(10);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 550);
+  record_takeovers(1000);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 15'370, 30);
+
+  volume_count_ = 150'000;
+  append_records(52, kLivenessInterval);
+  record_takeovers(3);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 4420, 30);
 }
 
-TEST_F(TakeoverPolicyTest, DropsTheMarginForASlowLeaderDuringAnOutage) {
-  ASSERT_EQ(poll_until_silent(FleetEvidence::kNone), 450ms);
-  read_records_after(0ms, 1);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kOutage), 450ms);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 900ms);
-}
-
-TEST_F(TakeoverPolicyTest, ExceedsTheMaximumAfterElevenReturnsInASmallCluster) {
-  record_returns(10, 1);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 1950ms);
-  record_returns(1, 1);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 3850ms);
-  record_returns(100, 1);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 14'400ms);
-}
-
-TEST_F(TakeoverPolicyTest, ExceedsTheMaximumAfterFourReturnsInALargeCluster) {
-  record_returns(3, 150'000);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 2250ms);
-  record_returns(1, 150'000);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 4500ms);
-}
-
-TEST_F(TakeoverPolicyTest, KeepsTheOverloadTimeoutUntilALeaderAppendsSteadily) {
-  record_returns(4, 150'000);
+TEST_F(TakeoverPolicyTest, KeepsTheBackoffUntilALeaderAppendsSteadily) {
+  volume_count_ = 150'000;
+  record_takeovers(3);
   append_records(300, 500ms);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kNone), 4500ms);
-  append_records(51, kLivenessInterval);
-  EXPECT_EQ(poll_until_silent(FleetEvidence::kLeaderless), 450ms);
+  EXPECT_GT(poll_until_takeover(kWaitingFleet), 3500);
+  append_records(52, kLivenessInterval);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 450);
+}
+
+TEST_F(TakeoverPolicyTest, ReplacesALeaderThatHearsFarFewerDisks) {
+  EXPECT_FALSE(append_records(100, kLivenessInterval, {8, 9}));
+  EXPECT_FALSE(append_records(15, kLivenessInterval, {6, 9}));
+  EXPECT_TRUE(append_records(2, kLivenessInterval, {6, 9}));
 }
 
 }  // namespace
