@@ -46,8 +46,7 @@ void MeteredRuntime::record_callback(std::chrono::steady_clock::time_point start
   ++callback_count_;
   if (is_time_charged_) uncharged_time_ += elapsed;
   if (uncharged_time_ < kMinPause) return;
-  host_.pause();
-  world_.schedule(std::exchange(uncharged_time_, {}), [this] { host_.resume(); });
+  world_.occupy_group(host_.get_event_group(), std::exchange(uncharged_time_, {}));
 }
 
 void MeteredRuntime::record_packet() {

@@ -18,8 +18,8 @@ struct ProcessorUse {
 // simulated network's sends in place of system calls.
 class MeteredRuntime final : public Runtime {
  public:
-  // With `is_time_charged`, the host pauses for the time that it has used. It always
-  // pauses for `packet_time` per packet.
+  // With `is_time_charged`, the host is busy for the time that it has used. It is always
+  // busy for `packet_time` per packet.
   MeteredRuntime(SimulatedWorld& world, SimulatedHost& host, bool is_time_charged,
                  Duration packet_time)
       : world_(world), host_(host), is_time_charged_(is_time_charged), packet_time_(packet_time) {}

@@ -41,6 +41,23 @@ void EventQueue::resume_group(Group& group) {
   }
 }
 
+void EventQueue::occupy_group(Group& group, Duration duration) {
+  group.busy_end_time_ = std::max(group.busy_end_time_, time_) + duration;
+  if (!std::exchange(group.is_busy_, true)) run_backlog(group);
+}
+
+void EventQueue::run_backlog(Group& group) {
+  while (group.busy_end_time_ <= time_ && !group.backlog_.empty()) {
+    const Entry entry = std::move(group.backlog_.front());
+    group.backlog_.pop_front();
+    if (entry.task->number == entry.number) run_task(entry);
+  }
+  group.is_busy_ = group.busy_end_time_ > time_;
+  if (group.is_busy_) {
+    schedule(group.busy_end_time_ - time_, [this, &group] { run_backlog(group); });
+  }
+}
+
 void EventQueue::run_for(Duration duration) {
   const Duration deadline = time_ + duration;
   while (run_next_event(deadline)) {
@@ -76,19 +93,27 @@ bool EventQueue::run_next_event(Duration deadline) {
       task.group->deferred_.push_back(std::move(entry));
       continue;
     }
+    if (task.group != nullptr && task.group->is_busy_) {
+      task.group->backlog_.push_back(std::move(entry));
+      continue;
+    }
     if (entry.deadline > time_) {
       time_ = entry.deadline;
       event_count_at_time_change_ = event_count_;
     }
-    ++event_count_;
-    CHECK_LT(event_count_ - event_count_at_time_change_, kMaxEventsPerInstant);
-    add_to_trace(time_.count() + entry.number);
-    task.number = 0;
-    running_group_ = task.group;
-    task.callback();
+    run_task(entry);
     return true;
   }
   return false;
+}
+
+void EventQueue::run_task(const Entry& entry) {
+  ++event_count_;
+  CHECK_LT(event_count_ - event_count_at_time_change_, kMaxEventsPerInstant);
+  add_to_trace(time_.count() + entry.number);
+  entry.task->number = 0;
+  running_group_ = entry.task->group;
+  entry.task->callback();
 }
 
 }  // namespace buddy

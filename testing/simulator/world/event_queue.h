@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -29,6 +30,9 @@ class EventQueue {
     friend class EventQueue;
     bool is_paused_ = false;
     std::vector<Entry> deferred_;
+    bool is_busy_ = false;
+    Duration busy_end_time_{};
+    std::deque<Entry> backlog_;
   };
 
   // A restartable callback. Destroying it cancels it, also from inside the callback.
@@ -61,6 +65,9 @@ class EventQueue {
   // The deferred events run in random order.
   void resume_group(Group& group);
 
+  // Charges processor time. The events that become due meanwhile then run in their order.
+  void occupy_group(Group& group, Duration duration);
+
   void run_for(Duration duration);
   // Evaluates `condition` after every event. Returns false if `timeout` passes first.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
@@ -87,6 +94,8 @@ class EventQueue {
   void push_task(std::shared_ptr<Task> task, Duration delay);
   // Returns false if no event is due at or before `deadline`.
   bool run_next_event(Duration deadline);
+  void run_task(const Entry& entry);
+  void run_backlog(Group& group);
 
   Random random_;
   Duration time_{};
