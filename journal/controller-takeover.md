@@ -108,3 +108,25 @@ lease. The figures are the stall of 99% in a shortened `zone-one-way` drill.
 
 The pause begins only once a heartbeat is unanswered. Otherwise two processes that were paused together
 would both wait.
+
+## Two timeouts and one back-off
+
+The rules above had grown to 18 durations and five ways to lengthen one timeout. Most of them guessed, from
+the log alone, whether a silence mattered. The servers know: a heartbeat now says whether a request is
+unanswered. So the timeout is short (300 ms) exactly when a takeover helps, and long (1.5 s) when it would only
+interrupt fills.
+
+| old rule | replacement |
+| --- | --- |
+| Three times the longest recent silence, with factors for an outage and for lost sessions | The long timeout while nobody waits |
+| Doubling for slow reads, and its recovery period | Seven reads must find no record, so the log's own speed sets the clock |
+| Backdating by up to 300 ms | A record is dated from the previous read |
+| The new leader's timeout, doubling for contention, doubling for returns | One allowance per volume, tripled by each takeover |
+| 75 ms per controller index | None: the compare-and-swap picks one standby |
+
+Seven durations remain, and every directed test passes unchanged, except that the one that requires a takeover
+within 750 ms now has a waiting server. The health estimator of the links was not used: it lengthens a timeout
+after a long delay, and an election in etcd is such a delay just when the timeout must be short.
+
+The cost is that a command, or a lookup by name, waits 1.5 s instead of 0.5 s for a leader that is paused or cut
+off while no volume is in trouble. A killed leader closes its sessions, which counts as waiting.
