@@ -7,31 +7,29 @@
 namespace buddy::storage {
 
 // Answers the queries of store.h from the three layers of a copy's index. A query takes its
-// snapshot of the layers when it is called.
+// view of the layers when it is called.
 class BlockReader {
  public:
   BlockReader(Device& device, PageCache& cache, const LogWriter& log)
       : device_(device), cache_(cache), log_(log) {}
 
-  Task<ReadResult> read_blocks(const Copy& copy, uint64_t first_block, uint64_t block_count);
+  Task<ReadResult> read_blocks(const Copy& copy, uint64_t first_block, uint64_t block_count,
+                               Sequence as_of);
   Task<ScanResult> scan_blocks(const Copy& copy, ScanRequest request);
   Task<std::vector<AllocationRun>> get_allocation(const Copy& copy, uint64_t first_block,
-                                                  uint64_t block_count);
+                                                  uint64_t block_count, Sequence as_of);
+  // Reads the directories of all runs, so that later queries need not.
+  Task<> load_directories(const CopyTable& copies);
 
   // Returns when the queries that are running now have finished, so that the segments which only
-  // their snapshots refer to can be reused. One caller at a time.
+  // their views refer to can be reused. One caller at a time.
   Task<> wait_for_running_queries();
 
   uint64_t get_damaged_block_count() const { return damaged_block_count_; }
 
  private:
-  struct TreeSearch;
-
   uint64_t begin_query();
   void end_query(uint64_t generation);
-  Task<Runs> find_runs(const Copy& copy, Lookup& lookup);
-  Task<> search_subtree(TreeSearch& search, Subtree subtree, uint64_t first_block);
-  Task<> prefetch_leaves(TreeSearch& search, Buffer page, uint64_t first_block, size_t first_slot);
   // Returns one block per entry, and turns the entries whose data is damaged into damage markers.
   Task<Buffer> read_entries(std::span<BlockEntry> entries);
 

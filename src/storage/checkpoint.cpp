@@ -1,5 +1,6 @@
 #include "storage/checkpoint.h"
 #include "common/seeded_bug.h"
+#include "storage/index_manifest.h"
 
 namespace buddy::storage {
 namespace {
@@ -26,26 +27,47 @@ Task<> move_victim_tails(Engine& engine) {
   }
 }
 
-Task<std::vector<CopyRoot>> rewrite_trees(Engine& engine) {
-  std::vector<CopyRoot> roots;
-  // Copies that are created meanwhile have no tree and no frozen delta.
-  for (auto& [volume, copy] : engine.copies.get_copies()) {
-    if (copy.frozen.empty() && copy.root.node.max_version == 0) continue;
-    const Subtree root = co_await engine.index_writer.rewrite_tree(volume, copy.root, copy.frozen);
-    roots.push_back({volume, root});
+// Drops the runs of released copies, and returns those that this checkpoint reclaims.
+std::vector<std::shared_ptr<SortedRun>> select_reclaimed_runs(Engine& engine) {
+  std::vector<std::shared_ptr<SortedRun>>& dropped = engine.dropped_runs;
+  for (const auto& [volume, copy] : engine.copies.get_copies()) {
+    if (!copy.frozen.is_reset()) continue;
+    for (const Shard& shard : *copy.shards)
+      dropped.insert(dropped.end(), shard.runs.begin(), shard.runs.end());
   }
-  co_return roots;
+  std::vector<std::shared_ptr<SortedRun>> selected;
+  for (uint64_t page_count = 0;
+       page_count < engine.geometry.get_max_reclaimed_pages() && !dropped.empty();
+       dropped.pop_back()) {
+    page_count += selected.emplace_back(dropped.back())->get_page_count();
+  }
+  return selected;
+}
+
+// Returns the index that includes the frozen deltas.
+Task<MergePlan> merge_index(Engine& engine, MergePolicy policy) {
+  engine.cleaner.begin_slice();
+  MergePlan plan = co_await plan_merges(engine.device, engine.geometry, engine.table, engine.copies,
+                                        engine.cleaner, policy);
+  const std::vector<std::shared_ptr<SortedRun>> reclaimed_runs = select_reclaimed_runs(engine);
+  double work = sum_runs(reclaimed_runs, &RunSummary::page_count) + engine.table.get_page_count();
+  for (const MergeJob& job : plan.jobs) work += job.work;
+  engine.progress.start_work(work);
+  co_await engine.merger.run_jobs(plan);
+  for (const auto& run : reclaimed_runs) co_await engine.merger.reclaim_run(run);
+  co_return plan;
 }
 
 Task<> write_table_pages(Engine& engine) {
   engine.table_pages.resize(engine.table.get_page_count());
   for (size_t index = 0; index < engine.table_pages.size(); ++index) {
+    engine.progress.record_work(1);
     BlockPointer& pointer = engine.table_pages[index];
     if (!engine.table.is_page_dirty(index) && !engine.table.is_in_victim(pointer.location))
       continue;
-    co_await engine.writer.wait_for_capacity();
-    pointer = engine.writer.append_page(engine.table.encode_page(index));
-    engine.cache.erase_page(pointer.location);
+    co_await engine.page_writer.wait_for_capacity();
+    pointer = engine.page_writer.append_page(engine.table.encode_page(index));
+    co_await engine.device.yield_periodically(SegmentTable::kPageSlots / 8);
   }
 }
 
@@ -59,9 +81,8 @@ Task<std::vector<BlockPointer>> write_manifest(Engine& engine, const Manifest& m
     const size_t offset_bytes = index * kManifestPageBytes;
     std::memcpy(page.data() + sizeof(BlockPointer), bytes.data() + offset_bytes,
                 std::min(kManifestPageBytes, bytes.size() - offset_bytes));
-    co_await engine.writer.wait_for_capacity();
-    pages.push_back(engine.writer.append_page(page));
-    engine.cache.erase_page(pages.back().location);
+    co_await engine.page_writer.wait_for_capacity();
+    pages.push_back(engine.page_writer.append_page(page));
   }
   co_return pages;
 }
@@ -72,18 +93,10 @@ void count_manifest_references(Engine& engine, const Manifest& manifest,
   engine.table.set_manifest_references(pages, manifest.tail_blocks);
 }
 
-void install_roots(Engine& engine, const std::vector<CopyRoot>& roots) {
-  for (const auto& [volume, root] : roots) {
-    Copy& copy = engine.copies.get_copies()[volume];
-    copy.root = root;
-    copy.frozen = {};
-    copy.update_stored_bytes();
-  }
-}
-
 void free_segments(Engine& engine, const LogCursor& log_start) {
   for (const auto& segments :
-       {engine.log.truncate_before(log_start), engine.writer.take_filled_segments()}) {
+       {engine.log.truncate_before(log_start), engine.page_writer.take_filled_segments(),
+        engine.data_writer.take_filled_segments()}) {
     for (const SegmentIndex segment : segments) engine.table.seal_segment(segment);
   }
   for (const SegmentIndex segment : engine.table.take_unreferenced_segments()) {
@@ -102,11 +115,11 @@ Result<> apply_manifest(Engine& engine, const Manifest& manifest) {
     }
     blocks = blocks.subspan(block_count);
   }
-  engine.copies.reset_counts();
-  // Restoring a release has reset the copy's delta.
-  for (auto& [volume, copy] : engine.copies.get_copies()) copy.active = {};
-  install_roots(engine, manifest.roots);
-  engine.index_writer.get_dropped_subtrees() = manifest.dropped_subtrees;
+  engine.copies.finish_restoring();
+  Result<StoredIndex> index = restore_index(manifest);
+  RETURN_IF_ERROR(index);
+  engine.copies.install_indexes(std::move(index->copies));
+  engine.dropped_runs = std::move(index->dropped_runs);
   engine.table_pages = manifest.table_pages;
   return {};
 }
@@ -118,22 +131,24 @@ Task<> load_table_pages(Engine& engine) {
   for (size_t index = 0; index < pointers.size(); ++index) {
     while (loads.size() < std::min(kMaxParallelPages, pointers.size() - index)) {
       loads.push_back(
-          engine.cache.load_page(pointers[index + loads.size()], IoPriority::kForeground));
+          engine.cache.read_page(pointers[index + loads.size()], IoPriority::kForeground));
     }
     Task<Buffer>& oldest = loads.front();
     const Buffer page = co_await oldest;
     loads.pop_front();
     engine.table.load_page(index, page);
-    engine.cache.erase_page(pointers[index].location);
   }
 }
 
 }  // namespace
 
-Task<> write_checkpoint(Engine& engine) {
-  std::vector<Subtree>& dropped_subtrees = engine.index_writer.get_dropped_subtrees();
-  if (dropped_subtrees.empty() && engine.cleaner.needs_pass(engine.log.get_position())) {
-    co_await engine.cleaner.start_pass(engine.log.get_position());
+Task<bool> write_checkpoint(Engine& engine, MergePolicy policy) {
+  engine.progress.start_work(1);
+  // Reclaiming the dropped runs may empty segments without moving anything.
+  if ((engine.dropped_runs.empty() || engine.cleaner.is_short_of_space()) &&
+      engine.cleaner.needs_pass(engine.log.get_position())) {
+    co_await engine.cleaner.start_pass(engine.log.get_position(), engine.log.get_appended_blocks(),
+                                       engine.copies.count_index_pages());
     co_await move_victim_tails(engine);
   }
 
@@ -144,34 +159,35 @@ Task<> write_checkpoint(Engine& engine) {
   // The checkpoint refers to data in the log.
   co_await engine.log.wait_until_durable(log_start);
 
-  engine.cleaner.begin_slice();
-  manifest.roots = co_await rewrite_trees(engine);
-  co_await engine.index_writer.reclaim_dropped_subtrees(engine.geometry.get_max_reclaimed_pages());
-  manifest.dropped_subtrees = dropped_subtrees;
+  MergePlan plan = co_await merge_index(engine, policy);
+  StoredIndex index{std::move(plan.indexes), engine.dropped_runs};
+  describe_index(index, manifest);
   co_await write_table_pages(engine);
   manifest.table_pages = engine.table_pages;
   const std::vector<BlockPointer> manifest_pages = co_await write_manifest(engine, manifest);
-  co_await engine.writer.flush();
+  co_await engine.data_writer.flush();
+  co_await engine.page_writer.flush();
   if (!is_bug_seeded("checkpoint_is_not_synced")) co_await engine.device.sync();
 
   engine.superblock.log_start = log_start;
   engine.superblock.manifest = manifest_pages.back();
   co_await engine.write_superblocks();
 
-  install_roots(engine, manifest.roots);
+  engine.copies.install_indexes(std::move(index.copies));
   count_manifest_references(engine, manifest, manifest_pages);
   co_await engine.reader.wait_for_running_queries();
+  co_await engine.merger.evict_released_runs();
   free_segments(engine, log_start);
   engine.cleaner.end_slice();
+  co_return plan.has_deferred_merges;
 }
 
-Task<> load_checkpoint(Engine& engine) {
-  if (engine.superblock.manifest.is_null()) co_return;
+Task<Manifest> load_checkpoint(Engine& engine) {
+  if (engine.superblock.manifest.is_null()) co_return Manifest();
   std::vector<BlockPointer> pages;
   std::vector<std::byte> bytes;
   for (BlockPointer next = engine.superblock.manifest; !next.is_null();) {
-    const Buffer page = co_await engine.cache.load_page(next, IoPriority::kForeground);
-    engine.cache.erase_page(next.location);
+    const Buffer page = co_await engine.cache.read_page(next, IoPriority::kForeground);
     bytes.insert(bytes.end(), page.data() + sizeof(BlockPointer), page.data() + kBlockBytes);
     pages.push_back(std::exchange(next, get_slot<BlockPointer>(page, 0)));
   }
@@ -182,6 +198,7 @@ Task<> load_checkpoint(Engine& engine) {
     co_await engine.device.fail(ErrorCode::kDamaged, "manifest: " + applied.error().message);
   co_await load_table_pages(engine);
   count_manifest_references(engine, *manifest, pages);
+  co_return *manifest;
 }
 
 }  // namespace buddy::storage

@@ -4,31 +4,42 @@ namespace buddy::storage {
 namespace {
 
 constexpr size_t kSegmentsPerStep = 1024;
+// This share of a pass's writes is admitted at its start, and the rest in step with its progress.
+constexpr double kInitialWriteShare = 0.125;
+// A slice's work, in checkpoint lengths. A full store moves about three blocks per block written.
+constexpr double kSliceLengths = 3;
 
 }  // namespace
 
-// Returns how much garbage a pass should free, which is 0 within the limits. It goes beyond the
-// limit, because each pass reads the whole index.
-uint64_t Cleaner::get_goal_blocks() const {
+uint64_t Cleaner::get_unreserved_blocks() const {
+  return subtract_saturating(pool_.get_free_blocks(), geometry_.get_reserved_blocks());
+}
+
+bool Cleaner::is_short_of_space() const {
+  return pool_.is_file_system_full() || pool_.get_free_blocks() < geometry_.get_low_free_blocks();
+}
+
+// Returns how much garbage must be freed before no pass is needed.
+uint64_t Cleaner::get_missing_blocks() const {
+  const uint64_t live_blocks = table_.get_live_blocks();
   const uint64_t garbage_blocks = table_.get_garbage_blocks();
-  const uint64_t limit_blocks = geometry_.get_garbage_limit_blocks(table_.get_live_blocks());
-  const uint64_t low_free_blocks = geometry_.get_low_free_blocks();
-  uint64_t goal_blocks = garbage_blocks > limit_blocks ? garbage_blocks - limit_blocks * 3 / 4 : 0;
-  if (pool_.get_free_blocks() < low_free_blocks) {
-    goal_blocks = std::max(goal_blocks, low_free_blocks * 5 / 4 - pool_.get_free_blocks());
-  }
-  if (pool_.is_file_system_full()) goal_blocks = std::max(goal_blocks, garbage_blocks / 2);
-  return garbage_blocks < geometry_.get_segment_blocks() ? 0 : goal_blocks;
+  if (garbage_blocks < geometry_.get_segment_blocks()) return 0;
+  return std::max(
+      {subtract_saturating(garbage_blocks, geometry_.get_garbage_limit_blocks(live_blocks)),
+       subtract_saturating(geometry_.get_low_free_blocks(), pool_.get_free_blocks()),
+       pool_.is_file_system_full() ? garbage_blocks / 2 : 0});
 }
 
 bool Cleaner::needs_pass(StorePosition log_position) const {
   return !is_pass_running_ && (was_pass_useful_ || log_position != start_position_) &&
-         get_goal_blocks() > 0;
+         get_missing_blocks() > 0;
 }
 
-Task<> Cleaner::start_pass(StorePosition log_position) {
+Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
+                           uint64_t index_page_count) {
   const uint64_t segment_blocks = geometry_.get_segment_blocks();
-  uint64_t goal_blocks = get_goal_blocks();
+  const uint64_t missing_blocks = get_missing_blocks();
+  const uint64_t pass_blocks = geometry_.get_pass_blocks(table_.get_live_blocks());
   start_position_ = log_position;
   start_garbage_blocks_ = table_.get_garbage_blocks();
 
@@ -36,20 +47,27 @@ Task<> Cleaner::start_pass(StorePosition log_position) {
   std::vector<uint64_t> counts(segment_blocks + 1);
   for (SegmentIndex segment = 0; segment < table_.get_segment_count(); ++segment) {
     if (table_.is_sealed(segment)) ++counts.at(table_.get_live_blocks(segment));
-    if (segment % kSegmentsPerStep == kSegmentsPerStep - 1) co_await device_.yield_periodically();
+    if (segment % kSegmentsPerStep == 0) co_await device_.yield_periodically(kSegmentsPerStep / 4);
   }
   // The victims are freed only after their live blocks have been written elsewhere.
   const uint64_t space_blocks =
       pool_.is_file_system_full() ? pool_.get_ready_blocks() : pool_.get_free_blocks();
-  const uint64_t max_moved_blocks = std::max(space_blocks / 2, segment_blocks);
+  const uint64_t max_moved_blocks =
+      std::max(std::min(space_blocks * 2 / 3, pass_blocks), segment_blocks);
+  uint64_t moved_blocks = 0;
+  uint64_t gain_blocks = 0;
   counts[segment_blocks] = 0;
   for (uint64_t live_blocks = 0; live_blocks < segment_blocks; ++live_blocks) {
-    const uint64_t gain_blocks = segment_blocks - live_blocks;
+    const uint64_t segment_gain = segment_blocks - live_blocks;
+    const uint64_t needed_count = std::max(
+        divide_rounding_up(subtract_saturating(pass_blocks, moved_blocks + gain_blocks),
+                           segment_blocks),
+        divide_rounding_up(subtract_saturating(2 * missing_blocks, gain_blocks), segment_gain));
     uint64_t& count = counts[live_blocks];
-    count = std::min({count, divide_rounding_up(goal_blocks, gain_blocks),
-                      (max_moved_blocks - remaining_blocks_) / std::max<uint64_t>(live_blocks, 1)});
-    goal_blocks = subtract_saturating(goal_blocks, count * gain_blocks);
-    remaining_blocks_ += count * live_blocks;
+    count = std::min({count, needed_count,
+                      (max_moved_blocks - moved_blocks) / std::max<uint64_t>(live_blocks, 1)});
+    gain_blocks += count * segment_gain;
+    moved_blocks += count * live_blocks;
   }
   // High segments go first, so that the file's end empties.
   for (SegmentIndex segment = table_.get_segment_count(); segment-- > 0;) {
@@ -58,35 +76,62 @@ Task<> Cleaner::start_pass(StorePosition log_position) {
       table_.set_victim(segment, count > 0);
       count = subtract_saturating(count, 1);
     }
-    if (segment % kSegmentsPerStep == kSegmentsPerStep - 1) co_await device_.yield_periodically();
+    if (segment % kSegmentsPerStep == 0) co_await device_.yield_periodically(kSegmentsPerStep / 4);
   }
+
   is_pass_running_ = true;
   cursor_ = {};
+  remaining_blocks_ = moved_blocks;
+  start_log_blocks_ = log_blocks;
+  // Admitting less than the gain makes up for the missing space.
+  admitted_blocks_ = std::min(gain_blocks - std::min(missing_blocks, gain_blocks / 2),
+                              subtract_saturating(get_unreserved_blocks(), moved_blocks));
+  index_page_count = std::max<uint64_t>(index_page_count, 1);
+  page_work_ = kWorkPerPage + static_cast<double>(moved_blocks) / index_page_count;
+  total_work_ = page_work_ * index_page_count;
+  finished_work_ = slice_work_ = 0;
+}
+
+bool Cleaner::admits_writes(uint64_t log_blocks, const CheckpointProgress& progress) const {
+  if (!is_pass_running_) return true;
+  const double fraction =
+      std::min((finished_work_ + slice_work_ * progress.get_fraction()) / total_work_, 1.0);
+  return log_blocks - start_log_blocks_ <=
+         admitted_blocks_ * (kInitialWriteShare + (1 - kInitialWriteShare) * fraction);
+}
+
+uint64_t Cleaner::get_defragmentation_blocks() const {
+  if (is_pass_running_ || pool_.is_file_system_full()) return 0;
+  return std::min({geometry_.get_pass_blocks(table_.get_live_blocks()),
+                   geometry_.get_max_checkpoint_blocks(), get_unreserved_blocks() / 2});
 }
 
 void Cleaner::begin_slice() {
-  const uint64_t budget_blocks = geometry_.get_checkpoint_blocks(table_.get_live_blocks());
-  slice_budget_blocks_ = is_pass_running_ ? static_cast<int64_t>(budget_blocks) : 0;
+  max_slice_work_ = kSliceLengths * geometry_.get_checkpoint_blocks(table_.get_live_blocks());
+  is_last_slice_ = true;
 }
 
-bool Cleaner::includes_subtree(VolumeId volume, uint64_t end_block) const {
-  return slice_budget_blocks_ > 0 && std::pair(volume, end_block) > cursor_;
-}
-
-void Cleaner::record_leaf(VolumeId volume, uint64_t end_block) {
+std::optional<double> Cleaner::add_to_slice(VolumeId volume, const Shard& shard,
+                                            uint64_t end_block) {
+  if (!is_pass_running_ || std::pair(volume, end_block) <= cursor_) return std::nullopt;
+  if (slice_work_ >= max_slice_work_) {
+    is_last_slice_ = false;
+    return std::nullopt;
+  }
   cursor_ = {volume, end_block};
-  --slice_budget_blocks_;
+  const double work = page_work_ * sum_runs(shard.runs, &RunSummary::page_count);
+  slice_work_ += work;
+  return work;
 }
 
 void Cleaner::record_moved_blocks(uint64_t block_count) {
-  slice_budget_blocks_ -= static_cast<int64_t>(block_count);
   remaining_blocks_ = subtract_saturating(remaining_blocks_, block_count);
   moved_block_count_ += block_count;
 }
 
 void Cleaner::end_slice() {
-  // A slice with budget left has skipped nothing.
-  if (!is_pass_running_ || slice_budget_blocks_ <= 0) return;
+  finished_work_ += std::exchange(slice_work_, 0);
+  if (!is_pass_running_ || !is_last_slice_) return;
   is_pass_running_ = false;
   remaining_blocks_ = 0;
   was_pass_useful_ = table_.get_garbage_blocks() < start_garbage_blocks_;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "storage/checkpoint_progress.h"
 #include "storage/segment_pool.h"
 #include "storage/segment_table.h"
+#include "storage/sorted_run.h"
 
 namespace buddy::storage {
 
@@ -9,7 +11,9 @@ namespace buddy::storage {
 //
 // A pass marks the emptiest segments as victims. Checkpoints then walk every copy's index once, a
 // bounded slice each, and move the blocks and pages that lie in victims. So no reverse map from
-// locations to blocks is needed, and moved data ends up in volume order. A restart ends the pass.
+// locations to blocks is needed, and moved data ends up in volume order. Most victims are free only
+// when the pass ends, so it starts while there is space for its moves and for the writes that it
+// admits. A restart ends the pass.
 class Cleaner {
  public:
   Cleaner(Device& device, const Geometry& geometry, SegmentTable& table, const SegmentPool& pool)
@@ -17,16 +21,22 @@ class Cleaner {
 
   // `log_position` tells whether anything has changed since a pass that freed nothing.
   bool needs_pass(StorePosition log_position) const;
-  Task<> start_pass(StorePosition log_position);
+  // Whether the capacity or the file system, and not only the file's size, calls for a pass.
+  bool is_short_of_space() const;
+  // The arguments are LogWriter's position and appended blocks, and the size of all runs.
+  Task<> start_pass(StorePosition log_position, uint64_t log_blocks, uint64_t index_page_count);
   bool is_pass_running() const { return is_pass_running_; }
   // Free space that the pass still needs.
   uint64_t get_remaining_blocks() const { return remaining_blocks_; }
+  // Whether the pass is far enough for a log with this many appended blocks to grow further.
+  bool admits_writes(uint64_t log_blocks, const CheckpointProgress& progress) const;
+  // How many blocks a checkpoint may move besides those of a pass.
+  uint64_t get_defragmentation_blocks() const;
 
-  // A checkpoint calls these in order, for ascending volumes and blocks.
+  // A checkpoint calls these in order, for ascending volumes and shards.
   void begin_slice();
-  // Whether the slice includes the subtree of `volume` that ends at end_block.
-  bool includes_subtree(VolumeId volume, uint64_t end_block) const;
-  void record_leaf(VolumeId volume, uint64_t end_block);
+  // If the slice includes the shard, returns an estimate of that work.
+  std::optional<double> add_to_slice(VolumeId volume, const Shard& shard, uint64_t end_block);
   void record_moved_blocks(uint64_t block_count);
   // Call it once the checkpoint has freed its segments.
   void end_slice();
@@ -34,7 +44,8 @@ class Cleaner {
   uint64_t get_moved_block_count() const { return moved_block_count_; }
 
  private:
-  uint64_t get_goal_blocks() const;
+  uint64_t get_unreserved_blocks() const;
+  uint64_t get_missing_blocks() const;
 
   Device& device_;
   const Geometry& geometry_;
@@ -43,8 +54,17 @@ class Cleaner {
   bool is_pass_running_ = false;
   // The pass has visited everything before this block of this volume.
   std::pair<VolumeId, uint64_t> cursor_;
-  int64_t slice_budget_blocks_ = 0;
   uint64_t remaining_blocks_ = 0;
+  // The log may grow by admitted_blocks_ from start_log_blocks_ on until the pass ends.
+  uint64_t start_log_blocks_ = 0;
+  uint64_t admitted_blocks_ = 0;
+  // The pass's work: per index page, in all, before the slice, and in the slice.
+  double page_work_ = 0;
+  double total_work_ = 1;
+  double finished_work_ = 0;
+  double slice_work_ = 0;
+  double max_slice_work_ = 0;
+  bool is_last_slice_ = false;
   uint64_t start_garbage_blocks_ = 0;
   StorePosition start_position_ = 0;
   bool was_pass_useful_ = true;

@@ -45,7 +45,9 @@ std::string_view get_text(const Operation& operation) {
 }  // namespace
 
 void Copy::update_stored_bytes() {
-  uint64_t block_count = frozen.is_reset() ? 0 : root.node.data_block_count;
+  const bool has_runs = !frozen.is_reset() && !active.is_reset();
+  state.snapshot_bytes = has_runs ? snapshot_block_count * kBlockBytes : 0;
+  uint64_t block_count = has_runs ? data_block_count : 0;
   block_count = active.is_reset() ? 0 : block_count + frozen.get_block_count();
   state.stored_bytes = (block_count + active.get_block_count()) * kBlockBytes;
 }
@@ -121,6 +123,14 @@ Copy* CopyTable::find_copy(VolumeId volume) {
 
 const Copy* CopyTable::find_copy(VolumeId volume) const {
   return const_cast<CopyTable*>(this)->find_copy(volume);
+}
+
+std::vector<VolumeId> CopyTable::list_volumes() const {
+  std::vector<VolumeId> volumes;
+  for (const auto& [volume, copy] : copies_) {
+    if (copy.state.exists) volumes.push_back(volume);
+  }
+  return volumes;
 }
 
 const CopyState* CopyTable::find_state(VolumeId volume) const {
@@ -221,6 +231,7 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return true;
     }
     case kClearSnapshots:
+      if (!state.snapshots.empty()) ++deleted_blocks_;
       state.snapshots.clear();
       return true;
     case kAddSnapshot:
@@ -288,13 +299,15 @@ void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
 }
 
 void CopyTable::put_block(Copy& copy, uint64_t block, BlockEntry entry) {
-  copy.active.put_block(block, entry);
+  copy.active.put_block(block, entry, copy.state.snapshots);
+  // Lets an idle store find the blocks that now belong to snapshots.
+  if (!copy.state.snapshots.empty()) deleted_blocks_ = std::max<uint64_t>(deleted_blocks_, 1);
   ++change_count_;
 }
 
 void CopyTable::put_zeros(Copy& copy, uint64_t first_block, uint64_t block_count,
                           Sequence version) {
-  copy.active.put_zeros(first_block, block_count, version);
+  copy.active.put_zeros(first_block, block_count, version, copy.state.snapshots);
   ++change_count_;
   deleted_blocks_ += std::min(block_count, copy.state.stored_bytes / kBlockBytes);
 }
@@ -314,6 +327,8 @@ void CopyTable::freeze_state(Manifest& manifest) {
   for (auto& [volume, copy] : copies_) {
     copy.frozen = std::exchange(copy.active, {});
     const CopyState& state = copy.state;
+    copy.has_removed_snapshot = !std::ranges::includes(state.snapshots, copy.frozen_snapshots);
+    copy.frozen_snapshots = state.snapshots;
     changes.push_back(make_change(state.exists ? kPromise : kRelease, volume,
                                   to_integer(state.promise), to_integer(state.proposed_epoch),
                                   to_integer(state.proposed_candidate)));
@@ -326,7 +341,47 @@ void CopyTable::freeze_state(Manifest& manifest) {
                                 copy.tail_blocks.end());
   }
   for (const Change& change : changes) manifest.operations.push_back(change.operation);
-  reset_counts();
+  change_count_ = deleted_blocks_ = 0;
+}
+
+void CopyTable::finish_restoring() {
+  for (auto& [volume, copy] : copies_) {
+    copy.active = {};
+    copy.frozen_snapshots = copy.state.snapshots;
+  }
+  change_count_ = deleted_blocks_ = 0;
+}
+
+void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
+  for (auto& [volume, shards] : indexes) {
+    Copy& copy = copies_[volume];
+    copy.data_block_count = copy.snapshot_block_count = 0;
+    for (const Shard& shard : shards) {
+      copy.data_block_count += sum_runs(shard.runs, &RunSummary::data_block_count);
+      copy.snapshot_block_count += sum_runs(shard.runs, &RunSummary::snapshot_block_count);
+    }
+    copy.shards = std::make_shared<const Shards>(std::move(shards));
+    copy.frozen = {};
+    copy.update_stored_bytes();
+  }
+}
+
+uint64_t CopyTable::count_index_pages() const {
+  uint64_t count = 0;
+  for (const auto& [volume, copy] : copies_) {
+    for (const Shard& shard : *copy.shards) count += sum_runs(shard.runs, &RunSummary::page_count);
+  }
+  return count;
+}
+
+uint64_t CopyTable::count_unmerged_blocks() const {
+  uint64_t count = 0;
+  for (const auto& [volume, copy] : copies_) {
+    for (const Shard& shard : *copy.shards) {
+      count += sum_runs(shard.get_upper_runs(), &RunSummary::data_block_count);
+    }
+  }
+  return count;
 }
 
 }  // namespace buddy::storage

@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "storage/delta.h"
+#include "storage/sorted_run.h"
 
 namespace buddy::storage {
 
@@ -12,11 +13,17 @@ struct Copy {
   CopyState state;
   // The locations of the tail's data blocks, in order.
   std::deque<BlockPointer> tail_blocks;
-  // The index has three layers, from the earliest: the tree on disk, the changes that the running
-  // checkpoint merges into it, and the changes since that checkpoint began.
-  Subtree root;
+  // The index has three layers, from the earliest: the runs on disk, the changes that the running
+  // checkpoint merges into them, and the changes since that checkpoint began.
+  std::shared_ptr<const Shards> shards = std::make_shared<const Shards>(1);
   Delta frozen;
   Delta active;
+  // The snapshots when the latest checkpoint began, and whether the one before it had others.
+  std::vector<Sequence> frozen_snapshots;
+  bool has_removed_snapshot = false;
+  // Sums over the runs.
+  uint64_t data_block_count = 0;
+  uint64_t snapshot_block_count = 0;
 
   void update_stored_bytes();
 };
@@ -57,10 +64,16 @@ class CopyTable {
   // Makes the active deltas the frozen ones, and describes all other state in `manifest`.
   void freeze_state(Manifest& manifest);
 
+  // Replaces the shards of the named copies, which now include the frozen deltas.
+  void install_indexes(std::map<VolumeId, Shards> indexes);
+  // Call it after the operations of a manifest, which are not changes to its index.
+  void finish_restoring();
   // Erases all but the latest released copies, and raises the release floor to their numbers. No
   // checkpoint may be visiting the copies.
   void erase_old_releases();
 
+  // The volumes whose copy exists, ascending.
+  std::vector<VolumeId> list_volumes() const;
   // See Store::find_copy.
   const CopyState* find_state(VolumeId volume) const;
   Copy* find_copy(VolumeId volume);
@@ -72,7 +85,9 @@ class CopyTable {
   // Since freeze_state: the index entries changed, and an upper bound of the data blocks deleted.
   uint64_t get_change_count() const { return change_count_; }
   uint64_t get_deleted_blocks() const { return deleted_blocks_; }
-  void reset_counts() { change_count_ = deleted_blocks_ = 0; }
+  uint64_t count_index_pages() const;
+  // An upper bound of the blocks that count as live although a later run has replaced them.
+  uint64_t count_unmerged_blocks() const;
 
  private:
   bool append_entry(Copy& copy, const Operation& operation, std::span<const BlockPointer> blocks,

@@ -1,42 +1,52 @@
 #include "storage/delta.h"
 
 namespace buddy::storage {
+namespace {
 
-Runs merge_runs(Runs earlier, Runs later) {
-  if (earlier.empty()) return later;
-  if (later.empty()) return earlier;
-  Runs merged;
-  merged.reserve(earlier.size() + later.size());
-  auto left = earlier.begin();
-  auto right = later.begin();
-  const auto advance_run = [](Runs::iterator& run, uint64_t block) {
-    run->first_block = std::max(run->first_block, block);
-    if (run->first_block == run->end_block) ++run;
-  };
-  while (left != earlier.end() && right != later.end()) {
-    Run next = left->first_block < right->first_block ? *left : *right;
-    if (left->first_block == right->first_block) {
-      next.end_block = std::min(left->end_block, right->end_block);
-      if (!right->entry.supersedes(left->entry)) next.entry = left->entry;
-    } else {
-      next.end_block = std::min(next.end_block, std::max(left->first_block, right->first_block));
+// Skipping a record is cheaper than returning it, but must be bounded too.
+constexpr size_t kVisitsPerRecord = 16;
+
+Records collect_records(Lookup& lookup, auto iterator, auto end, auto make_record) {
+  Records records;
+  for (size_t visit_count = 0; iterator != end; ++iterator, ++visit_count) {
+    const Record record = make_record(*iterator);
+    if (record.first_block >= lookup.end_block) break;
+    if (std::max(records.size(), visit_count / kVisitsPerRecord) >= lookup.max_records &&
+        record.first_block > lookup.first_block) {
+      lookup.end_block = record.first_block;
+      break;
     }
-    merged.push_back(next);
-    advance_run(left, next.end_block);
-    advance_run(right, next.end_block);
+    if (lookup.includes_version(record.entry.get_version())) records.push_back(record);
   }
-  merged.insert(merged.end(), left, earlier.end());
-  merged.insert(merged.end(), right, later.end());
-  return merged;
+  return records;
 }
 
-void Delta::put_block(uint64_t block, BlockEntry entry) {
-  const auto [stored, is_new] = blocks_.try_emplace(block, entry);
-  if (!is_new && entry.supersedes(stored->second)) stored->second = entry;
+}  // namespace
+
+void Delta::put_block(uint64_t block, BlockEntry entry, Snapshots snapshots) {
+  const Sequence version = entry.get_version();
+  const auto next = blocks_.lower_bound({block, entry});
+  if (next != blocks_.end() && next->block == block &&
+      are_in_same_interval(version, next->entry.get_version(), snapshots)) {
+    if (entry.supersedes(next->entry)) next->entry = entry;
+    return;
+  }
+  if (next != blocks_.begin()) {
+    const BlockVersion& previous = *std::prev(next);
+    if (previous.block == block &&
+        are_in_same_interval(previous.entry.get_version(), version, snapshots)) {
+      previous.entry = entry;
+      return;
+    }
+  }
+  blocks_.insert(next, {block, entry});
 }
 
-void Delta::put_zeros(uint64_t first_block, uint64_t block_count, Sequence version) {
-  zeros_.add({Interval(first_block, first_block + block_count), version});
+void Delta::put_zeros(uint64_t first_block, uint64_t block_count, Sequence version,
+                      Snapshots snapshots) {
+  const auto next = std::ranges::lower_bound(snapshots, version);
+  zeros_[next == snapshots.begin() ? 0 : *std::prev(next)].add(
+      {Interval(first_block, first_block + block_count), version});
 }
 
 void Delta::reset_copy() {
@@ -45,55 +55,39 @@ void Delta::reset_copy() {
   is_reset_ = true;
 }
 
-uint64_t Delta::get_end_block() const {
-  return std::max(blocks_.empty() ? 0 : blocks_.rbegin()->first + 1,
-                  zeros_.empty() ? 0 : zeros_.rbegin()->first.upper());
-}
-
-Runs Delta::find_runs(Lookup& lookup) const {
-  // Skipping an entry is cheaper than returning it, but must be bounded too.
-  constexpr size_t kVisitsPerEntry = 16;
-  const auto collect_runs = [&lookup](auto iterator, auto end, auto make_run) {
-    Runs runs;
-    for (size_t visit_count = 0; iterator != end; ++iterator, ++visit_count) {
-      const Run run = make_run(*iterator);
-      if (run.first_block >= lookup.end_block) break;
-      if (runs.size() == lookup.max_entries ||
-          visit_count == kVisitsPerEntry * lookup.max_entries) {
-        lookup.end_block = run.first_block;
-        break;
-      }
-      if (run.entry.get_version() >= lookup.min_version) runs.push_back(run);
+Delta::Size Delta::measure_range(uint64_t first_block, uint64_t end_block) const {
+  const uint64_t count =
+      std::distance(blocks_.lower_bound({first_block}), blocks_.lower_bound({end_block}));
+  Size size{count, count};
+  const Interval range(first_block, end_block);
+  for (const auto& [snapshot, tombstones] : zeros_) {
+    for (auto [next, end] = tombstones.equal_range(range); next != end; ++next) {
+      ++size.record_count;
+      size.block_count += boost::icl::length(next->first & range);
     }
-    return runs;
-  };
+  }
+  return size;
+}
+
+Records Delta::find_records(Lookup& lookup) const {
+  Records zeros;
   const Interval first(lookup.first_block, lookup.first_block + 1);
-  Runs zeros = collect_runs(zeros_.lower_bound(first), zeros_.end(), [&lookup](const auto& range) {
-    return Run{std::max(range.first.lower(), lookup.first_block),
-               std::min(range.first.upper(), lookup.end_block),
-               BlockEntry::make_zero(range.second)};
-  });
-  Runs blocks =
-      collect_runs(blocks_.lower_bound(lookup.first_block), blocks_.end(), [](const auto& block) {
-        return Run{block.first, block.first + 1, block.second};
-      });
-  return merge_runs(std::move(zeros), std::move(blocks));
-}
-
-uint64_t Delta::find_next_entry(uint64_t block) const {
-  const auto next = blocks_.lower_bound(block);
-  return next == blocks_.end() ? kNoBlock : next->first;
-}
-
-uint64_t Delta::find_next_change(uint64_t block) const {
-  const auto next = zeros_.lower_bound(Interval(block, block + 1));
-  return std::min(find_next_entry(block),
-                  next == zeros_.end() ? kNoBlock : std::max(block, next->first.lower()));
-}
-
-Sequence Delta::find_covering_zeros(uint64_t first_block, uint64_t end_block) const {
-  const auto range = zeros_.find(first_block);
-  return range != zeros_.end() && range->first.upper() >= end_block ? range->second : 0;
+  for (const auto& [snapshot, tombstones] : zeros_) {
+    Records found = collect_records(
+        lookup, tombstones.lower_bound(first), tombstones.end(), [&lookup](const auto& range) {
+          return Record{std::max(range.first.lower(), lookup.first_block), range.first.upper(),
+                        BlockEntry::make_zero(range.second)};
+        });
+    zeros = merge_records(std::move(zeros), std::move(found), lookup.snapshots);
+  }
+  Records blocks = collect_records(lookup, blocks_.lower_bound({lookup.first_block}), blocks_.end(),
+                                   [](const BlockVersion& version) {
+                                     return Record{version.block, version.block + 1, version.entry};
+                                   });
+  // The blocks are the earlier input, which is the faster one. A tombstone never wins a tie.
+  Records records = merge_records(std::move(blocks), std::move(zeros), lookup.snapshots);
+  truncate_records(records, lookup.end_block);
+  return records;
 }
 
 }  // namespace buddy::storage

@@ -7,7 +7,9 @@ namespace {
 
 constexpr size_t kMaxBackgroundReads = 32;
 constexpr int kUnreadableBlockByte = 0xdb;
-constexpr uint64_t kCallsPerYield = 64;
+constexpr uint64_t kRecordsPerYield = 2048;
+constexpr int kBlockReadAttempts = 3;
+constexpr int kReliabilityReads = 32;
 constexpr Duration kSpaceRetryInterval = 1s;
 
 bool is_aligned(const Buffer& buffer) {
@@ -52,6 +54,7 @@ File::Callback Device::track_operation(Completion& completion) {
 }
 
 void Device::start_read(Completion& completion, Buffer destination) {
+  ++counters_.read_count;
   counters_.read_bytes += destination.size();
   completion.may_fail = true;
   file_->read(completion.location * kBlockBytes, std::move(destination),
@@ -84,16 +87,18 @@ Task<Result<>> Device::try_read(Location location, Buffer destination) {
   co_return completion.result;
 }
 
-// A block counts as unreadable only if it fails before and after a successful read of a superblock,
-// so that a fault of the whole device is not recorded as lost data.
+// A block counts as unreadable only if it keeps failing while the device is otherwise reliable, so
+// that a fault of the whole device is not recorded as lost data.
 Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer destination) {
   std::vector<Location> unreadable;
   for (uint64_t index = 0; index < destination.size() / kBlockBytes; ++index) {
     const Buffer block = get_block(destination, index);
-    Result<> result = co_await try_read(location + index, block);
-    if (result) continue;
-    co_await check_superblocks_readable();
-    result = co_await try_read(location + index, block);
+    Result<> result;
+    for (int attempt = 1; attempt <= kBlockReadAttempts; ++attempt) {
+      if (attempt == kBlockReadAttempts) co_await check_device_reliable();
+      result = co_await try_read(location + index, block);
+      if (result) break;
+    }
     if (result) continue;
     log_event(LogLevel::kWarning, "store_block_unreadable", "offset_bytes={} error=\"{}\"",
               (location + index) * kBlockBytes, result.error().message);
@@ -104,14 +109,29 @@ Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer
   co_return unreadable;
 }
 
-Task<> Device::check_superblocks_readable() {
+Task<> Device::check_device_reliable() {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  Result<> result;
-  for (const Location location : kSuperblockLocations) {
+  Location location = kSuperblockLocations[0];
+  Result<> result = co_await try_read(location, block);
+  // The first superblock may lie in a bad sector itself.
+  if (!result) location = kSuperblockLocations[1];
+  for (int count = 0; count < kReliabilityReads; ++count) {
     result = co_await try_read(location, block);
-    if (result) co_return;
+    if (!result)
+      co_await fail(ErrorCode::kIoError, "the device is unreliable: " + result.error().message);
   }
-  co_await fail(ErrorCode::kIoError, "no superblock is readable: " + result.error().message);
+}
+
+Task<> Device::write_probe() {
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  std::memset(block.data(), 0, kBlockBytes);
+  counters_.written_bytes += kBlockBytes;
+  ++counters_.flush_count;
+  Completion completion{
+      .operation_name = "write", .location = kProbeLocation, .may_lack_space = true};
+  file_->write(kProbeLocation * kBlockBytes, {block}, /*is_durable=*/true,
+               track_operation(completion));
+  co_await completion;
 }
 
 Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_durable) {
@@ -158,8 +178,10 @@ Task<> Device::deallocate(Location location, uint64_t block_count) {
   co_await completion;
 }
 
-Task<> Device::yield_periodically() {
-  if (++yield_call_count_ % kCallsPerYield != 0) co_return;
+Task<> Device::yield_periodically(uint64_t record_count) {
+  unyielded_record_count_ += record_count;
+  if (unyielded_record_count_ < kRecordsPerYield) co_return;
+  unyielded_record_count_ = 0;
   // A zero delay would run again before the loop polls for events.
   if (!yield_timer_->is_started()) yield_timer_->start(1us);
   co_await yield_finished_.wait();

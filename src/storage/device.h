@@ -16,6 +16,7 @@ enum class IoPriority { kForeground, kBackground };
 class Device {
  public:
   struct Counters {
+    uint64_t read_count = 0;
     uint64_t read_bytes = 0;
     uint64_t written_bytes = 0;
     uint64_t flush_count = 0;
@@ -25,19 +26,21 @@ class Device {
   Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(Error)> on_failed);
 
   // Returns the locations that are unreadable. Their part of `destination` gets a non-zero pattern,
-  // so a caller that verifies checksums may ignore the result. If the superblocks are unreadable
+  // so a caller that verifies checksums may ignore the result. If reads of the superblock fail
   // too, the device fails instead. Only a few background reads run at a time.
   Task<std::vector<Location>> read(Location location, Buffer destination,
                                    IoPriority priority = IoPriority::kForeground);
   // Copies the buffers if any is unaligned.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
+  // A durable write to a block that holds nothing. It ignores a full file system.
+  Task<> write_probe();
   Task<> sync();
   // Returns false if the file system is full.
   Task<bool> allocate(Location location, uint64_t block_count);
   Task<> deallocate(Location location, uint64_t block_count);
 
-  // Lets the event loop run other work once every few calls.
-  Task<> yield_periodically();
+  // Lets the event loop run other work once the callers have processed a few thousand records.
+  Task<> yield_periodically(uint64_t record_count);
   // Returns when an operation that found the file system full should be repeated.
   Task<> wait_for_space();
   // Makes writes wait for space. Before this call, a full file system is a failure.
@@ -71,7 +74,7 @@ class Device {
   void start_read(Completion& completion, Buffer destination);
   Task<Result<>> try_read(Location location, Buffer destination);
   Task<std::vector<Location>> read_blocks_singly(Location location, Buffer destination);
-  Task<> check_superblocks_readable();
+  Task<> check_device_reliable();
 
   Runtime& runtime_;
   std::unique_ptr<File> file_;
@@ -83,7 +86,7 @@ class Device {
   Counters counters_;
   size_t background_read_count_ = 0;
   Condition background_read_finished_;
-  uint64_t yield_call_count_ = 0;
+  uint64_t unyielded_record_count_ = 0;
   Condition yield_finished_;
   std::unique_ptr<Timer> yield_timer_;
   Condition retry_due_;

@@ -10,9 +10,11 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       table(geometry),
       cache(device, geometry),
       log(runtime, device, geometry, pool, handlers.on_progress),
-      writer(device, geometry, pool, cache),
+      page_writer(device, geometry, pool, cache),
+      data_writer(device, geometry, pool, cache),
+      run_output{geometry, cache, table, page_writer, runtime.generate_random()},
       cleaner(device, geometry, table, pool),
-      index_writer(device, cache, table, writer, cleaner),
+      merger(device, run_output, data_writer, cleaner, progress),
       reader(device, cache, log) {}
 
 void Engine::commit_changes(Changes& changes, Commit commit) {
@@ -58,7 +60,7 @@ Task<> Engine::write_superblocks() {
   }
 }
 
-Task<> Engine::verify_superblock() {
+Task<> Engine::probe_device() {
   // The latest generation may not have been written yet.
   const uint64_t min_generation = superblock.generation - 1;
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
@@ -66,8 +68,10 @@ Task<> Engine::verify_superblock() {
     co_await device.read(location, block);
     const Result<Superblock> stored = decode_superblock(block.span());
     if (stored && stored->log_secret == superblock.log_secret &&
-        stored->generation >= min_generation)
+        stored->generation >= min_generation) {
+      co_await device.write_probe();
       co_return;
+    }
   }
   co_await device.fail(
       ErrorCode::kIoError,

@@ -3,7 +3,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "storage/block_reader.h"
-#include "storage/index_writer.h"
+#include "storage/index_merger.h"
 
 namespace buddy::storage {
 
@@ -26,8 +26,9 @@ struct Engine {
 
   // Increases the generation, and writes the copies one after the other.
   Task<> write_superblocks();
-  // Fails the device unless it has a current superblock, which a file that was overwritten lacks.
-  Task<> verify_superblock();
+  // See Store::probe_device. Fails the device unless it has a current superblock, which a file that
+  // was overwritten lacks.
+  Task<> probe_device();
   void update_pool_limits();
 
   Superblock superblock;
@@ -37,11 +38,17 @@ struct Engine {
   SegmentTable table;
   PageCache cache;
   LogWriter log;
-  SegmentWriter writer;
+  // Pages and moved data differ in lifetime, so they fill separate segments.
+  SegmentWriter page_writer;
+  SegmentWriter data_writer;
+  RunOutput run_output;
   Cleaner cleaner;
-  IndexWriter index_writer;
+  CheckpointProgress progress;
+  IndexMerger merger;
   BlockReader reader;
   CopyTable copies;
+  // Deleting a copy takes constant time: its runs come here, and later checkpoints reclaim them.
+  std::vector<std::shared_ptr<SortedRun>> dropped_runs;
   std::vector<BlockPointer> table_pages;
   boost::container::flat_set<VolumeId> unlogged_watermarks;
 

@@ -78,6 +78,13 @@ Result<ByteSpan> decode_envelope(ByteSpan bytes, Magic magic, uint64_t seed) {
   return payload.first(envelope.payload_bytes);
 }
 
+// `bytes` have passed decode_envelope.
+uint32_t get_envelope_version(ByteSpan bytes) {
+  Envelope envelope;
+  CHECK(consume_struct(bytes, envelope));
+  return envelope.version;
+}
+
 template <PackedStruct Element>
 bool consume_array(ByteSpan& bytes, std::vector<Element>& elements) {
   uint64_t count = 0;
@@ -94,7 +101,7 @@ Buffer allocate_zeroed_block() {
 }
 
 bool is_valid_subtree(const Subtree& subtree) {
-  return subtree.level <= kMaxLevel && subtree.node.page.location <= kMaxLocation;
+  return subtree.level <= kMaxTreeLevel && subtree.node.page.location <= kMaxLocation;
 }
 
 }  // namespace
@@ -172,13 +179,14 @@ std::optional<BatchHeader> decode_batch_header(ByteSpan block, uint64_t log_secr
 }
 
 std::vector<std::byte> encode_manifest(const Manifest& manifest) {
-  std::vector<std::byte> bytes(get_encoded_bytes(manifest.table_pages, manifest.roots,
-                                                 manifest.dropped_subtrees, manifest.operations,
-                                                 manifest.tail_blocks));
+  std::vector<std::byte> bytes(get_encoded_bytes(manifest.table_pages, manifest.runs,
+                                                 manifest.directory_pages, manifest.directory_words,
+                                                 manifest.operations, manifest.tail_blocks));
   Encoder encoder(bytes);
   encoder.append_array(manifest.table_pages);
-  encoder.append_array(manifest.roots);
-  encoder.append_array(manifest.dropped_subtrees);
+  encoder.append_array(manifest.runs);
+  encoder.append_array(manifest.directory_pages);
+  encoder.append_array(manifest.directory_words);
   encoder.append_array(manifest.operations);
   encoder.append_array(manifest.tail_blocks);
   encoder.write_envelope(Magic::kManifest, 0);
@@ -189,13 +197,17 @@ Result<Manifest> decode_manifest(ByteSpan bytes) {
   Result<ByteSpan> payload = decode_envelope(bytes, Magic::kManifest, 0);
   RETURN_IF_ERROR(payload);
   Manifest manifest;
-  if (!consume_array(*payload, manifest.table_pages) || !consume_array(*payload, manifest.roots) ||
-      !consume_array(*payload, manifest.dropped_subtrees) ||
-      !consume_array(*payload, manifest.operations) ||
-      !consume_array(*payload, manifest.tail_blocks)) {
+  const auto consume_arrays = [&payload](auto&... arrays) {
+    return (consume_array(*payload, arrays) && ...);
+  };
+  if (!consume_arrays(manifest.table_pages) ||
+      !(get_envelope_version(bytes) < 3
+            ? consume_arrays(manifest.tree_roots, manifest.dropped_subtrees)
+            : consume_arrays(manifest.runs, manifest.directory_pages, manifest.directory_words)) ||
+      !consume_arrays(manifest.operations, manifest.tail_blocks)) {
     return make_error(ErrorCode::kDamaged, "an array is truncated");
   }
-  if (!std::ranges::all_of(manifest.roots, is_valid_subtree, &CopyRoot::root) ||
+  if (!std::ranges::all_of(manifest.tree_roots, is_valid_subtree, &TreeRoot::root) ||
       !std::ranges::all_of(manifest.dropped_subtrees, is_valid_subtree) ||
       !std::ranges::all_of(manifest.operations, &Operation::is_valid)) {
     return make_error(ErrorCode::kDamaged, "a subtree or an operation is out of range");

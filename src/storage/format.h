@@ -12,11 +12,11 @@
 
 namespace buddy::storage {
 
-// Covers every structure in this file, including the index pages, which have no header.
+// Covers every structure in this file, and the pages of sorted runs.
 // A new operation code needs a new version too: a program that does not know the code takes it for
 // damage, whereas it refuses an unknown version in the superblock, which every opening rewrites.
 inline constexpr uint32_t kFormatVersion = 3;
-// Earlier versions lack some operations.
+// Earlier versions lack some operations, and their index is a radix tree per copy.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
 // A block's index in the file. Segment 0 holds only the superblocks.
@@ -24,11 +24,13 @@ using Location = uint64_t;
 using SegmentIndex = uint32_t;
 
 inline constexpr Location kMaxLocation = (Location{1} << 40) - 1;
+// Holds nothing, and is written to find a device on which only writes hang.
+inline constexpr Location kProbeLocation = 4;
 // In place of a data block's location: its content is lost.
 inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
 inline constexpr uint32_t kMinSegmentBlocks = 16;
-inline constexpr uint32_t kMaxSegmentBlocks = 256;
+inline constexpr uint32_t kMaxSegmentBlocks = 2048;
 // Batch headers and pages are stored this many times, in consecutive blocks.
 inline constexpr uint64_t kMetadataCopies = 2;
 
@@ -42,7 +44,7 @@ inline Buffer get_block(const Buffer& blocks, uint64_t index) {
 struct BlockPointer {
   Location location = 0;
   uint32_t checksum = 0;
-  uint32_t reserved = 0;  // For the generation that snapshots need.
+  uint32_t reserved = 0;
 
   bool is_null() const { return location == 0; }
 };
@@ -78,7 +80,23 @@ class BlockEntry {
   uint32_t checksum_ = 0;
 };
 
-// A subtree of a copy's index. Without a page, all of its blocks are zero at max_version.
+// What is known of a sorted run without reading it.
+struct RunSummary {
+  uint64_t checksum_seed = 0;  // Of its first page. Each further page adds 1.
+  uint64_t page_count = 0;
+  uint64_t directory_word_count = 0;
+  uint64_t record_count = 0;
+  uint64_t spanned_block_count = 0;  // Summed over the records.
+  uint64_t data_block_count = 0;
+  uint64_t snapshot_block_count = 0;  // The data blocks that have a higher version in the run.
+  uint64_t fragment_count = 0;        // See is_fragment_boundary.
+  Sequence max_version = 0;
+};
+
+inline constexpr size_t kDirectoryWordsPerPage = 3;
+
+// Versions 1 and 2: a subtree of a copy's index. Without a page, all of its blocks are zero at
+// max_version.
 struct NodePointer {
   BlockPointer page;
   Sequence max_version = 0;
@@ -91,16 +109,7 @@ struct Subtree {
   uint64_t level = 0;
 };
 
-inline constexpr uint64_t kLeafSlots = kBlockBytes / sizeof(BlockEntry);
-inline constexpr uint64_t kInteriorSlots = kBlockBytes / sizeof(NodePointer);
-inline constexpr uint64_t kMaxLevel = 4;
-
-// The number of volume blocks under a node of `level`.
-constexpr uint64_t get_span_blocks(uint64_t level) {
-  return kLeafSlots << (7 * level);
-}
-static_assert(get_span_blocks(1) == kLeafSlots * kInteriorSlots);
-static_assert(get_span_blocks(kMaxLevel) >= kMaxVolumeBlocks);
+inline constexpr uint64_t kMaxTreeLevel = 4;
 
 template <PackedStruct Slot>
 Slot get_slot(const Buffer& page, size_t index) {
@@ -212,21 +221,33 @@ struct BatchHeader {
 Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret);
 std::optional<BatchHeader> decode_batch_header(ByteSpan block, uint64_t log_secret);
 
-struct CopyRoot {
+struct TreeRoot {
   VolumeId volume{};
   Subtree root;
 };
 
-// Everything that a checkpoint holds besides the index pages.
+struct StoredRun {
+  VolumeId volume{};  // 0 if no copy has the run any more.
+  uint64_t shard_first_block = 0;
+  uint32_t has_removed_snapshot = 0;
+  uint32_t directory_page_count = 0;  // If 0, the directory is in Manifest::directory_words.
+  RunSummary summary;
+};
+
+// Everything that a checkpoint holds besides the sorted runs.
 struct Manifest {
   // Pages of 16-bit live block counts, one count per segment.
   std::vector<BlockPointer> table_pages;
-  std::vector<CopyRoot> roots;
-  // No copy refers to these any more, but their blocks still count as live.
-  std::vector<Subtree> dropped_subtrees;
+  // By volume, shard and age. The next two are the streams of their directories.
+  std::vector<StoredRun> runs;
+  std::vector<BlockPointer> directory_pages;
+  std::vector<uint32_t> directory_words;
   // Rebuild the owner record and every CopyState. tail_blocks is their data stream.
   std::vector<Operation> operations;
   std::vector<BlockPointer> tail_blocks;
+  // Only in versions 1 and 2, in place of the runs.
+  std::vector<TreeRoot> tree_roots;
+  std::vector<Subtree> dropped_subtrees;
 };
 
 std::vector<std::byte> encode_manifest(const Manifest& manifest);

@@ -3,6 +3,7 @@
 
 #include "common/checksum.h"
 #include "storage/copy_table.h"
+#include "storage/index_manifest.h"
 
 namespace buddy::storage {
 namespace {
@@ -26,8 +27,9 @@ void apply_operations(const std::vector<Operation>& operations) {
     if (!table.apply_operation(operation, blocks, {})) break;
   }
   for (const auto& [volume, copy] : table.get_copies()) {
-    Lookup lookup{0, kMaxVolumeBlocks, 1, 16};
-    copy.active.find_runs(lookup);
+    Lookup lookup{
+        .end_block = kMaxVolumeBlocks, .snapshots = copy.state.snapshots, .max_records = 16};
+    copy.active.find_records(lookup);
   }
   Manifest manifest;
   table.freeze_state(manifest);
@@ -42,6 +44,7 @@ void decode_input(ByteSpan input) {
   }
   if (const auto manifest = decode_manifest(wrap_payload("BDMF", input))) {
     apply_operations(manifest->operations);
+    (void)restore_index(*manifest);
   }
 }
 

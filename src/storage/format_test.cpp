@@ -5,6 +5,9 @@
 #include <gtest/gtest.h>
 
 #include "common/checksum.h"
+#include "storage/block_filter.h"
+#include "storage/index_page.h"
+#include "storage/sorted_run.h"
 
 namespace buddy::storage {
 namespace {
@@ -15,11 +18,10 @@ const Superblock kSuperblock{DiskId{0xd15c},  kLogSecret,     256, 5, 4, 30,
 const Operation kOperation{
     OperationCode::kAppendWrite, Commit::kMutation, 0, VolumeId{7}, {9, 0x100, 1}};
 const BatchHeader kBatchHeader{{4, 30, 29, 0x105}, {kOperation}, {0xc0ffee}};
-const Manifest kManifest{{{0x302, 1}},
-                         {{VolumeId{7}, {{{0x304, 2}, 8, 3}, 1}}},
-                         {{{{0x306, 3}, 6, 2}, 0}},
-                         {kOperation},
-                         {{0x104, 4}}};
+const Manifest kManifest{
+    {{0x302, 1}}, {{VolumeId{7}, 0x40, 1, 0, {0x5eed, 1, 3, 9, 10, 8, 2, 4, 0x77}}},
+    {{0x306, 3}}, {0x40, 0x304, 0x77},
+    {kOperation}, {{0x104, 4}}};
 
 // Formats the bytes in groups of 8, without the trailing zeros.
 std::string format_hex(ByteSpan bytes) {
@@ -52,12 +54,13 @@ TEST(FormatTest, BatchHeaderHasGoldenBytes) {
 TEST(FormatTest, ManifestHasGoldenBytes) {
   const std::vector<std::byte> bytes = encode_manifest(kManifest);
   EXPECT_EQ(format_hex(bytes),
-            "5d5b84dba7be82bf 42444d4603000000 c800000000000000 0100000000000000 0203000000000000 "
-            "0100000000000000 0100000000000000 0700000000000000 0403000000000000 0200000000000000 "
-            "0800000000000000 0300000000000000 0100000000000000 0100000000000000 0603000000000000 "
-            "0300000000000000 0600000000000000 0200000000000000 0000000000000000 0100000000000000 "
-            "0100020000000000 0700000000000000 0900000000000000 0001000000000000 0100000000000000 "
-            "0100000000000000 0401000000000000 04");
+            "ad149028db3290c8 42444d4603000000 f400000000000000 0100000000000000 0203000000000000 "
+            "0100000000000000 0100000000000000 0700000000000000 4000000000000000 0100000000000000 "
+            "ed5e000000000000 0100000000000000 0300000000000000 0900000000000000 0a00000000000000 "
+            "0800000000000000 0200000000000000 0400000000000000 7700000000000000 0100000000000000 "
+            "0603000000000000 0300000000000000 0300000000000000 4000000004030000 7700000001000000 "
+            "0000000001000200 0000000007000000 0000000009000000 0000000000010000 0000000001000000 "
+            "0000000001000000 0000000004010000 0000000004");
   EXPECT_EQ(encode_manifest(decode_manifest(bytes).value()), bytes);
 }
 
@@ -68,6 +71,41 @@ TEST(FormatTest, IndexSlotsHaveGoldenBytes) {
   EXPECT_EQ(format_hex(encode_struct(BlockEntry::make_damaged(2))), "0002000000000000 01");
   EXPECT_EQ(format_hex(encode_struct(NodePointer{{0x304, 2}, 8, 3})),
             "0403000000000000 0200000000000000 0800000000000000 03");
+}
+
+TEST(FormatTest, IndexPageHasGoldenBytes) {
+  const Records records = {{0x100, 0x101, {5, {0x300, 0xc0ffee}}},
+                           {0x100, 0x101, BlockEntry::make_damaged(7)},
+                           {0x102, kMaxVolumeBlocks, BlockEntry::make_zero(6)}};
+  IndexPageBuilder builder(records.size());
+  ASSERT_TRUE(builder.add_records(records));
+  const Buffer page = builder.take_page(0x5eed);
+  EXPECT_EQ(format_hex(page.span()),
+            "5964146203000000 020002000a002200 0001000000000000 0500000000000000 0000000000000000 "
+            "00b0fb3f30001800 000000000640bfff ffff");
+  EXPECT_TRUE(is_index_page_valid(page.span(), 0x5eed));
+  EXPECT_FALSE(is_index_page_valid(page.span(), 0x5eee));
+  Records decoded;
+  decode_index_page(page.span(), {0, kMaxVolumeBlocks}, decoded);
+  EXPECT_EQ(format_hex(std::as_bytes(std::span(decoded))),
+            format_hex(std::as_bytes(std::span(records))));
+}
+
+TEST(FormatTest, DirectoryHasGoldenBytes) {
+  BlockFilterBuilder filter;
+  filter.add_range(3, 5);
+  filter.add_range(0x1000, 0x1020);
+  const SortedRun::Page page{kMaxVolumeBlocks - 2, kMaxLocation - 4, 0x12345678};
+  const std::vector<uint32_t> words =
+      SortedRun::encode_directory({&page, 1}, page.max_version, filter.build_filter());
+  EXPECT_EQ(format_hex(std::as_bytes(std::span(words))),
+            "fefffffffbffffff ac68e4ff03000000 1b20860808054f40");
+  const SortedRun run({.page_count = 1, .max_version = page.max_version}, {}, words);
+  EXPECT_EQ(run.get_page(0).first_block, page.first_block);
+  EXPECT_EQ(run.get_page(0).location, page.location);
+  EXPECT_EQ(run.get_page(0).max_version, 0x1234567fU);
+  EXPECT_TRUE(run.may_contain(0x101f, 0x1020));
+  EXPECT_FALSE(run.may_contain(6, 7));
 }
 
 TEST(FormatTest, BlockChecksumHasGoldenValue) {

@@ -18,11 +18,15 @@ class Geometry {
       : segment_blocks_(segment_blocks),
         capacity_blocks_(std::min(options.capacity_bytes / kBlockBytes, kMaxLocation / 32) /
                          segment_blocks * segment_blocks),
-        cache_bytes_(options.cache_bytes) {}
+        cache_bytes_(options.cache_bytes),
+        max_page_records_(options.max_index_page_records) {}
 
+  // 1 MiB, unless that gives too few segments to clean, or a table too large to checkpoint.
   static uint64_t choose_segment_blocks(uint64_t capacity_bytes) {
-    return std::clamp<uint64_t>(std::bit_floor(capacity_bytes / kBlockBytes / 256),
-                                kMinSegmentBlocks, kMaxSegmentBlocks);
+    const uint64_t block_count = capacity_bytes / kBlockBytes;
+    return std::clamp(std::max(std::min(std::bit_floor(block_count / 256), kMiB / kBlockBytes),
+                               std::bit_ceil(block_count / kMaxSegmentCount)),
+                      uint64_t{kMinSegmentBlocks}, uint64_t{kMaxSegmentBlocks});
   }
 
   uint64_t get_segment_blocks() const { return segment_blocks_; }
@@ -41,11 +45,13 @@ class Geometry {
   // The store is full at this many live blocks, which include the index.
   uint64_t get_max_live_blocks() const { return get_usable_blocks() + get_overhead_blocks() / 8; }
   // Free space that only checkpoints and mutations without data may use.
-  uint64_t get_reserved_blocks() const { return get_overhead_blocks() / 4; }
+  uint64_t get_reserved_blocks() const {
+    return std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4);
+  }
   // The cleaner runs below this much free space, which must admit the largest mutation.
   uint64_t get_low_free_blocks() const {
     const uint64_t mutation_blocks = std::min(5 * kMiB / kBlockBytes, get_overhead_blocks() / 2);
-    return get_reserved_blocks() + std::max(get_reserved_blocks(), mutation_blocks);
+    return get_reserved_blocks() + std::max(get_pass_blocks(get_usable_blocks()), mutation_blocks);
   }
 
   // A quarter of cache_bytes holds the changes that await a checkpoint, and the rest pages.
@@ -53,36 +59,50 @@ class Geometry {
   // The longest log at which a checkpoint starts. Writes stop at twice this length, which bounds
   // the recovery time.
   uint64_t get_max_checkpoint_blocks() const {
-    const uint64_t blocks = std::min({cache_bytes_ / 512, capacity_blocks_ / 32, kMaxLogBlocks});
+    const uint64_t blocks = std::min({cache_bytes_ / 512, capacity_blocks_ / 128, kMaxLogBlocks});
     return std::max(blocks, get_floor_blocks());
   }
   uint64_t get_checkpoint_blocks(uint64_t live_blocks) const {
-    return std::clamp(live_blocks / 4, get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(live_blocks / 16, get_floor_blocks(), get_max_checkpoint_blocks());
   }
 
-  // Bounds the pages of dropped subtrees that one checkpoint reads.
+  // Bounds the pages of dropped runs that one checkpoint reads.
   uint64_t get_max_reclaimed_pages() const { return get_max_checkpoint_blocks() / 8; }
 
-  // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so stores that
-  // are not tiny get an extra allowance.
+  uint64_t get_max_page_records() const { return max_page_records_; }
+  // Smaller directories are stored in the manifest instead of a page of their own.
+  uint64_t get_max_inline_directory_bytes() const { return max_page_records_; }
+  // A shard is split at twice this size. Each checkpoint rewrites a page of every changed shard, so
+  // their number is bounded.
+  uint64_t get_shard_records(uint64_t live_blocks) const {
+    return std::max(max_page_records_ * max_page_records_, live_blocks / kMaxShardCount);
+  }
+
+  // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so a store may
+  // have more of it as it fills its capacity.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
-    const uint64_t extra_blocks = live_blocks - std::min(live_blocks, kSmallStoreBlocks);
-    return get_floor_blocks() + live_blocks / 3 + std::min(extra_blocks, kMaxExtraGarbageBlocks);
+    const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
+    return get_floor_blocks() + static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
+  }
+  // The size of a pass's victims. Each pass rewrites the index, but needs this much free space.
+  uint64_t get_pass_blocks(uint64_t live_blocks) const {
+    return std::max(live_blocks / 24, get_floor_blocks());
   }
   // Free space to keep allocated, so that a checkpoint can finish on a full file system.
   uint64_t get_pool_blocks(uint64_t live_blocks) const {
-    return std::clamp(live_blocks / 16, get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(live_blocks / 32, get_floor_blocks(), get_max_checkpoint_blocks());
   }
   // Above this size the file returns free segments to the file system.
   uint64_t get_footprint_limit_blocks(uint64_t live_blocks) const {
-    return live_blocks + get_garbage_limit_blocks(live_blocks) * 3 / 2 +
-           2 * get_checkpoint_blocks(live_blocks) + get_pool_blocks(live_blocks);
+    return live_blocks + get_garbage_limit_blocks(live_blocks) + get_pass_blocks(live_blocks) +
+           get_checkpoint_blocks(live_blocks) * 3 / 2 + get_pool_blocks(live_blocks);
   }
 
  private:
   static constexpr uint64_t kMaxLogBlocks = 512 * kMiB / kBlockBytes;
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
-  static constexpr uint64_t kMaxExtraGarbageBlocks = 2 * kGiB / kBlockBytes;
+  static constexpr uint64_t kMaxSegmentCount = 8 << 20;
+  static constexpr uint64_t kMaxShardCount = 4096;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
   uint64_t get_overhead_blocks() const {
@@ -92,6 +112,7 @@ class Geometry {
   uint64_t segment_blocks_ = kMinSegmentBlocks;
   uint64_t capacity_blocks_ = 0;
   uint64_t cache_bytes_ = 0;
+  uint64_t max_page_records_ = 0;
 };
 
 }  // namespace buddy::storage

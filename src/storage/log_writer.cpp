@@ -9,8 +9,8 @@ namespace {
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
 constexpr size_t kMaxWrites = 4;
-// A segment with this many batches shows that batches are small.
-constexpr uint64_t kSmallBatchesPerSegment = 16;
+// Batches are small if they have at most this many blocks on average.
+constexpr uint64_t kSmallBatchBlocks = 16;
 
 }  // namespace
 
@@ -49,6 +49,7 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_
     batch.header.fields = {.session = session_, .batch_number = cursor_.batch_number};
     batch.position = cursor_.position;
     has_open_batch_ = true;
+    appended_blocks_ += kMetadataCopies;
     if (!submit_timer_->is_started()) submit_timer_->start(0s);
   }
   return batches_.back();
@@ -75,6 +76,7 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
     }
   }
   pending_blocks_ += block_count;
+  appended_blocks_ += block_count;
   if (operation.commit == Commit::kMutation) batches_.back().position = ++cursor_.position;
   return pointers;
 }
@@ -83,14 +85,16 @@ LogCursor LogWriter::close_batch() {
   if (!std::exchange(has_open_batch_, false)) return cursor_;
   BatchHeader& header = batches_.back().header;
   const uint64_t block_count = kMetadataCopies + header.checksums.size();
-  if (++segment_batch_count_ == kSmallBatchesPerSegment) {
+  const uint64_t small_batch_count =
+      std::max(geometry_.get_segment_blocks() / kSmallBatchBlocks, kSmallBatchBlocks);
+  if (++segment_batch_count_ == small_batch_count) {
     pool_.set_zeroing_enabled(true);
     batches_.back().starts_maintenance = true;
   }
   if (geometry_.get_remaining_blocks(cursor_.location) - block_count > kMetadataCopies) {
     cursor_.location += block_count;
   } else {
-    pool_.set_zeroing_enabled(std::exchange(segment_batch_count_, 0) >= kSmallBatchesPerSegment);
+    pool_.set_zeroing_enabled(std::exchange(segment_batch_count_, 0) >= small_batch_count);
     segments_.push_back(pool_.take_log_segment());
     batches_.back().starts_maintenance = true;
     cursor_.location = geometry_.get_first_location(segments_.back());

@@ -39,6 +39,8 @@ class LogWriter {
   StorePosition get_confirmed_position() const { return confirmed_position_; }
   // Data blocks that are not yet durable.
   uint64_t get_pending_blocks() const { return pending_blocks_; }
+  // The blocks that batches have taken since the store was opened, with their headers.
+  uint64_t get_appended_blocks() const { return appended_blocks_; }
   // The size of what recovery would replay, rounded down to whole segments.
   uint64_t get_length_blocks() const {
     return (segments_.size() - 1) * geometry_.get_segment_blocks();
@@ -77,6 +79,7 @@ class LogWriter {
   StorePosition durable_position_ = 0;
   StorePosition confirmed_position_ = 0;
   uint64_t pending_blocks_ = 0;
+  uint64_t appended_blocks_ = 0;
   Condition batch_finished_;
   std::unique_ptr<Timer> submit_timer_;
   TaskScope tasks_;

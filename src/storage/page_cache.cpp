@@ -1,34 +1,88 @@
 #include "storage/page_cache.h"
 
 #include "common/log.h"
+#include "storage/index_page.h"
 
 namespace buddy::storage {
+namespace {
 
-Task<Buffer> PageCache::load_page(BlockPointer pointer, IoPriority priority) {
-  if (const auto found = pages_by_location_.find(pointer.location);
-      found != pages_by_location_.end()) {
-    pages_.splice(pages_.begin(), pages_, found->second);
-    co_return found->second->second;
-  }
-  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  co_await device_.read(pointer.location, block, priority);
-  if (compute_block_checksum(block.span()) != pointer.checksum) {
-    const uint64_t offset_bytes = pointer.location * kBlockBytes;
-    co_await device_.read(pointer.location + 1, block, priority);
-    if (compute_block_checksum(block.span()) != pointer.checksum) {
-      co_await device_.fail(
-          ErrorCode::kDamaged,
-          fmt::format("both copies of the page at offset_bytes={} are damaged", offset_bytes));
-    }
-    log_event(LogLevel::kWarning, "store_page_repaired", "offset_bytes={}", offset_bytes);
-    ++repair_count_;
-    std::vector<Buffer> buffers(1, block);
-    co_await device_.write(pointer.location, std::move(buffers), /*is_durable=*/true);
-  }
+constexpr size_t kMaxPagesPerRead = 32;
+
+}  // namespace
+
+bool PageReference::is_valid_page(ByteSpan page) const {
+  return seed ? is_index_page_valid(page, *seed) : compute_block_checksum(page) == checksum;
+}
+
+Buffer PageCache::find_page(Location location) {
+  const auto found = pages_by_location_.find(location);
+  if (found == pages_by_location_.end()) return {};
+  pages_.splice(pages_.begin(), pages_, found->second);
+  return found->second->second;
+}
+
+Task<Buffer> PageCache::load_page(PageReference reference) {
+  const Buffer block = co_await read_page(reference, IoPriority::kForeground);
   // An unaligned copy needs no padding.
   Buffer page = Buffer::copy_from(block.span());
-  insert_page(pointer.location, page);
+  insert_page(reference.location, page);
   co_return page;
+}
+
+Task<Buffer> PageCache::read_page(PageReference reference, IoPriority priority) {
+  Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  co_await device_.read(reference.location, block, priority);
+  if (!reference.is_valid_page(block.span())) co_await repair_page(reference, block, priority);
+  co_return block;
+}
+
+Task<std::vector<Buffer>> PageCache::read_pages(std::vector<PageReference> references,
+                                                IoPriority priority) {
+  std::vector<Buffer> pages(references.size());
+  for (size_t index = 0; index < references.size(); ++index) {
+    const auto found = pages_by_location_.find(references[index].location);
+    if (found != pages_by_location_.end()) pages[index] = found->second->second;
+  }
+  std::vector<size_t> read_indexes;
+  std::vector<Task<std::vector<Location>>> reads;
+  for (size_t first = 0, end = 1; first < references.size(); first = end++) {
+    if (!pages[first].empty()) continue;
+    while (end < references.size() && end - first < kMaxPagesPerRead && pages[end].empty() &&
+           references[end].location == references[end - 1].location + kMetadataCopies) {
+      ++end;
+    }
+    const Buffer blocks =
+        Buffer::allocate_aligned(((end - first - 1) * kMetadataCopies + 1) * kBlockBytes);
+    reads.push_back(device_.read(references[first].location, blocks, priority));
+    for (size_t index = first; index < end; ++index) {
+      pages[index] = get_block(blocks, (index - first) * kMetadataCopies);
+      read_indexes.push_back(index);
+    }
+  }
+  for (auto& read : reads) co_await read;
+  for (const size_t index : read_indexes) {
+    if (references[index].is_valid_page(pages[index].span())) continue;
+    co_await repair_page(references[index], pages[index], priority);
+  }
+  co_return pages;
+}
+
+Task<> PageCache::repair_page(PageReference reference, Buffer block, IoPriority priority) {
+  const uint64_t offset_bytes = reference.location * kBlockBytes;
+  co_await device_.read(reference.location + 1, block, priority);
+  if (!reference.is_valid_page(block.span())) {
+    co_await device_.fail(
+        ErrorCode::kDamaged,
+        fmt::format("both copies of the page at offset_bytes={} are damaged", offset_bytes));
+  }
+  log_event(LogLevel::kWarning, "store_page_repaired", "offset_bytes={}", offset_bytes);
+  ++repair_count_;
+  std::vector<Buffer> buffers(1, block);
+  co_await device_.write(reference.location, std::move(buffers), /*is_durable=*/true);
+}
+
+void PageCache::offer_page(Location location, Buffer page) {
+  if (pages_.size() < geometry_.get_cache_pages()) insert_page(location, std::move(page));
 }
 
 void PageCache::insert_page(Location location, Buffer page) {

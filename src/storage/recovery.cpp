@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "storage/checkpoint.h"
 #include "storage/log_replay.h"
+#include "storage/tree_migration.h"
 
 namespace buddy::storage {
 namespace {
@@ -98,8 +99,9 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.geometry = Geometry(options, superblock.segment_blocks);
 
   ReplayedLog log;
+  Manifest manifest;
   if (stored) {
-    co_await load_checkpoint(engine);
+    manifest = co_await load_checkpoint(engine);
     log = co_await replay_log(engine);
   } else {
     log.end = superblock.log_start;
@@ -128,6 +130,13 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
                                   engine.geometry.get_remaining_blocks(log.end.location));
   engine.update_pool_limits();
   co_await engine.pool.start();
+  if (!manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty()) {
+    log_event(LogLevel::kInfo, "store_migrating", "path=\"{}\" format_version={}", options.path,
+              kFormatVersion);
+    co_await migrate_trees(engine, manifest);
+    const MergePolicy policy;
+    co_await write_checkpoint(engine, policy);
+  }
   engine.device.enable_write_retries();
 }
 

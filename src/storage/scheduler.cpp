@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kTickInterval = 1s;
 constexpr int kTicksUntilIdle = 3;
+// With fewer reads per tick, an idle store defragments its copies.
+constexpr uint64_t kMaxIdleReads = 16;
 constexpr Duration kPacingInterval = 500us;
 // A writer that still waits asks more often than this.
 constexpr Duration kRefusalLifetime = 500ms;
@@ -25,9 +27,18 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
       on_progress_(std::move(on_progress)),
       tick_timer_(runtime.create_timer([this] { handle_tick(); })),
       pacing_timer_(runtime.create_timer(on_progress_)),
-      checkpoint_position_(engine.superblock.log_start.position),
-      live_blocks_(engine.table.get_live_blocks()) {
+      checkpoint_position_(engine.superblock.log_start.position) {
+  update_after_checkpoint();
+  // The previous process may have ended before it had merged what was due.
+  for (const auto& [volume, copy] : engine.copies.get_copies()) {
+    has_deferred_merges_ |= has_due_merges(*copy.shards);
+  }
   record_activity();
+}
+
+void Scheduler::record_read() {
+  ++read_count_;
+  if (!tick_timer_->is_started()) tick_timer_->start(kTickInterval);
 }
 
 void Scheduler::record_mutation() {
@@ -42,11 +53,13 @@ void Scheduler::record_activity() {
 
 void Scheduler::handle_tick() {
   if (engine_.device.has_failed()) return;
+  previous_read_count_ = std::exchange(read_count_, 0);
   const LogWriter& log = engine_.log;
   // While mutations continue, their batches confirm the log and carry the watermarks.
   const Duration remaining = confirmation_time_ - runtime_.get_time();
   if (remaining > 0s) {
     tick_timer_->start(remaining);
+    check_fragmentation();
     return start_checkpoint_if_needed();
   }
   if (!engine_.unlogged_watermarks.empty() ||
@@ -54,9 +67,10 @@ void Scheduler::handle_tick() {
     engine_.confirm_log();
   }
   if (log.get_durable_position() == log.get_position()) ++idle_tick_count_;
-  if (idle_tick_count_ < kTicksUntilIdle) {
+  check_fragmentation();
+  if (idle_tick_count_ < kTicksUntilIdle || previous_read_count_ > kMaxIdleReads)
     tick_timer_->start(kTickInterval);
-  } else {
+  if (idle_tick_count_ >= kTicksUntilIdle) {
     engine_.pool.clear_demand();
     // A writer that still waits asks again, and so renews the demand.
     if (std::exchange(refused_blocks_, 0) > 0) on_progress_();
@@ -64,21 +78,46 @@ void Scheduler::handle_tick() {
   start_checkpoint_if_needed();
 }
 
+MergePolicy Scheduler::get_merge_policy() const {
+  const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
+  return {.is_eager = is_idle || engine_.pool.is_file_system_full() ||
+                      live_blocks_ >= engine_.geometry.get_max_live_blocks(),
+          .defragments_all = is_idle && read_count_ + previous_read_count_ <= kMaxIdleReads};
+}
+
+void Scheduler::check_fragmentation() {
+  const MergePolicy policy = get_merge_policy();
+  needs_defragmentation_ =
+      engine_.cleaner.get_defragmentation_blocks() > 0 &&
+      std::ranges::any_of(engine_.copies.get_copies(), [&policy](const auto& entry) {
+        return entry.second.state.exists && needs_defragmentation(*entry.second.shards, policy);
+      });
+}
+
+void Scheduler::update_after_checkpoint() {
+  live_blocks_ = engine_.table.get_live_blocks();
+  unmerged_blocks_ = engine_.copies.count_unmerged_blocks();
+  check_fragmentation();
+}
+
+bool Scheduler::is_at_capacity() const {
+  return live_blocks_ >= engine_.geometry.get_max_live_blocks() + unmerged_blocks_;
+}
+
 bool Scheduler::needs_checkpoint() const {
   const Geometry& geometry = engine_.geometry;
   const uint64_t log_blocks = engine_.log.get_length_blocks();
   const uint64_t deleted_blocks = engine_.copies.get_deleted_blocks();
-  const bool is_short_of_space = engine_.pool.get_free_blocks() < geometry.get_low_free_blocks() ||
-                                 engine_.pool.is_file_system_full() ||
-                                 live_blocks_ >= geometry.get_max_live_blocks();
+  const bool is_short_of_space =
+      engine_.cleaner.is_short_of_space() || live_blocks_ >= geometry.get_max_live_blocks();
   const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
   // A checkpoint's own log writes must not cause the next one.
   const bool has_mutations = engine_.log.get_position() != checkpoint_position_;
   return std::max({log_blocks, deleted_blocks, engine_.copies.get_change_count()}) >=
              geometry.get_checkpoint_blocks(live_blocks_) ||
          (deleted_blocks > 0 && (is_idle || is_short_of_space)) ||
-         (log_blocks > 0 && has_mutations && is_short_of_space) ||
-         !engine_.index_writer.get_dropped_subtrees().empty() ||
+         (log_blocks > 0 && has_mutations && is_short_of_space) || has_deferred_merges_ ||
+         needs_defragmentation_ || !engine_.dropped_runs.empty() ||
          engine_.cleaner.is_pass_running() ||
          engine_.cleaner.needs_pass(engine_.log.get_position());
 }
@@ -87,26 +126,14 @@ void Scheduler::start_checkpoint_if_needed() {
   if (!is_checkpoint_running_ && needs_checkpoint()) tasks_.adopt(run_checkpoints());
 }
 
-// An upper bound, in the units of IndexWriter::get_work_count.
-uint64_t Scheduler::estimate_checkpoint_work() const {
-  const bool will_clean =
-      engine_.cleaner.is_pass_running() || engine_.cleaner.needs_pass(engine_.log.get_position());
-  const bool will_reclaim = engine_.copies.get_deleted_blocks() > 0 ||
-                            !engine_.index_writer.get_dropped_subtrees().empty();
-  return 1 + engine_.copies.get_change_count() +
-         (will_clean ? engine_.geometry.get_checkpoint_blocks(live_blocks_) : 0) +
-         (will_reclaim ? engine_.geometry.get_max_reclaimed_pages() : 0);
-}
-
 Task<> Scheduler::run_checkpoints() {
   is_checkpoint_running_ = true;
   do {
     checkpoint_position_ = engine_.log.get_position();
-    start_log_blocks_ = engine_.log.get_length_blocks();
-    start_work_count_ = engine_.index_writer.get_work_count();
-    estimated_work_count_ = estimate_checkpoint_work();
-    co_await write_checkpoint(engine_);
-    live_blocks_ = engine_.table.get_live_blocks();
+    start_log_blocks_ = engine_.log.get_appended_blocks();
+    const MergePolicy policy = get_merge_policy();
+    has_deferred_merges_ = co_await write_checkpoint(engine_, policy);
+    update_after_checkpoint();
     ++checkpoint_count_;
     on_progress_();
   } while (needs_checkpoint());
@@ -122,7 +149,7 @@ uint64_t Scheduler::get_needed_ready_blocks(uint64_t block_count) const {
 }
 
 bool Scheduler::has_free_blocks(uint64_t block_count) const {
-  return live_blocks_ < engine_.geometry.get_max_live_blocks() &&
+  return !is_at_capacity() &&
          engine_.pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
                                                engine_.cleaner.get_remaining_blocks();
 }
@@ -131,26 +158,35 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
   return engine_.pool.get_ready_blocks() >= get_needed_ready_blocks(block_count);
 }
 
-// During a checkpoint the log may grow only in step with its progress, so that a slow checkpoint
-// causes many short delays instead of one stall at the log's limit.
-bool Scheduler::has_log_space() {
-  const uint64_t max_blocks = engine_.geometry.get_max_checkpoint_blocks();
-  const uint64_t log_blocks = engine_.log.get_length_blocks();
-  if (log_blocks >= 2 * max_blocks) return false;
-  if (!is_checkpoint_running_) return true;
-  const uint64_t work_count =
-      std::min(engine_.index_writer.get_work_count() - start_work_count_, estimated_work_count_);
-  const uint64_t growth_blocks =
-      max_blocks / 4 + max_blocks * 5 / 8 * work_count / estimated_work_count_;
-  if (log_blocks <= start_log_blocks_ + growth_blocks) return true;
-  if (!pacing_timer_->is_started())
+// During a checkpoint the log and the deltas may grow only in step with its progress, so that a
+// slow checkpoint causes many short delays instead of one stall at their limit.
+bool Scheduler::is_checkpoint_on_schedule() const {
+  const uint64_t growth = std::max(engine_.log.get_appended_blocks() - start_log_blocks_,
+                                   engine_.copies.get_change_count());
+  return !is_checkpoint_running_ || growth <= engine_.geometry.get_max_checkpoint_blocks() *
+                                                  (0.25 + 0.625 * engine_.progress.get_fraction());
+}
+
+bool Scheduler::has_log_space(uint64_t block_count) {
+  if (std::max(engine_.log.get_length_blocks(), engine_.copies.get_change_count()) >=
+      2 * engine_.geometry.get_max_checkpoint_blocks()) {
+    return false;
+  }
+  if (is_checkpoint_on_schedule() &&
+      (block_count == 0 ||
+       engine_.cleaner.admits_writes(engine_.log.get_appended_blocks(), engine_.progress))) {
+    return true;
+  }
+  if (!pacing_timer_->is_started()) {
     pacing_timer_->start(std::max(kPacingInterval, engine_.device.get_oldest_io_age()));
+  }
   return false;
 }
 
 bool Scheduler::admit_write(uint64_t data_bytes) {
   const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
-  if (block_count == 0) return true;
+  // A zeroing needs no space, and must get through when the store is full.
+  if (block_count == 0) return has_log_space(0);
   if (try_admit_blocks(block_count)) {
     last_refusal_time_ = MonotonicTime::min();
     return true;
@@ -170,7 +206,7 @@ bool Scheduler::try_admit_blocks(uint64_t block_count) {
   const uint64_t max_pending_blocks =
       block_count > kMaxSmallWriteBlocks ? kMaxPendingBlocksForBulkWrite : kMaxPendingBlocks;
   if (engine_.log.get_pending_blocks() >= max_pending_blocks ||
-      engine_.device.is_write_waiting_for_space() || !has_log_space()) {
+      engine_.device.is_write_waiting_for_space() || !has_log_space(block_count)) {
     return false;
   }
   if (has_free_blocks(block_count) && has_ready_blocks(block_count)) {
@@ -192,8 +228,8 @@ SpaceUsage Scheduler::get_space_usage() const {
   const bool lacks_file_space =
       engine_.device.is_write_waiting_for_space() ||
       (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count));
-  const bool lacks_store_space = live_blocks_ >= engine_.geometry.get_max_live_blocks() ||
-                                 (!is_checkpoint_running_ && !has_free_blocks(block_count));
+  const bool lacks_store_space =
+      is_at_capacity() || (!is_checkpoint_running_ && !has_free_blocks(block_count));
   return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,
           lacks_file_space || lacks_store_space};
 }

@@ -14,6 +14,7 @@ class Scheduler {
   void record_mutation();
   // Call it after a watermark change.
   void record_activity();
+  void record_read();
   void start_checkpoint_if_needed();
 
   // A refusal may start provisioning.
@@ -31,8 +32,12 @@ class Scheduler {
   bool has_free_blocks(uint64_t block_count) const;
   bool has_ready_blocks(uint64_t block_count) const;
 
-  uint64_t estimate_checkpoint_work() const;
-  bool has_log_space();
+  MergePolicy get_merge_policy() const;
+  void update_after_checkpoint();
+  void check_fragmentation();
+  bool is_at_capacity() const;
+  bool is_checkpoint_on_schedule() const;
+  bool has_log_space(uint64_t block_count);
   bool try_admit_blocks(uint64_t block_count);
 
   Runtime& runtime_;
@@ -41,6 +46,9 @@ class Scheduler {
   // Runs once a second while the store is active, and a few times afterwards.
   std::unique_ptr<Timer> tick_timer_;
   int idle_tick_count_ = 0;
+  // Since the latest tick, and in the interval before it.
+  uint64_t read_count_ = 0;
+  uint64_t previous_read_count_ = 0;
   // One tick interval after the latest mutation.
   MonotonicTime confirmation_time_;
 
@@ -48,11 +56,12 @@ class Scheduler {
   bool is_checkpoint_running_ = false;
   // As of the start of the running checkpoint.
   uint64_t start_log_blocks_ = 0;
-  uint64_t start_work_count_ = 0;
-  uint64_t estimated_work_count_ = 0;
   StorePosition checkpoint_position_ = 0;
   // As of the latest checkpoint, because the table's count is in flux during one.
   uint64_t live_blocks_ = 0;
+  uint64_t unmerged_blocks_ = 0;
+  bool has_deferred_merges_ = false;
+  bool needs_defragmentation_ = false;
   // The largest write that was refused for lack of space and has not been admitted since.
   uint64_t refused_blocks_ = 0;
   // The first and the latest refusal since a write was admitted.

@@ -5,8 +5,10 @@ namespace {
 
 // Allocation and deallocation lock the file, so their size bounds the delay of log writes.
 constexpr uint64_t kMaxRunSegments = 64;
-// Deallocation is slower; see journal/planned-handover.md.
+// Deallocation is slower.
 constexpr uint64_t kMaxDeallocatedSegments = 8;
+constexpr uint64_t kMaxDeallocatedBlocks = 8 * kMiB / kBlockBytes;
+constexpr uint64_t kMaxZeroedBlocks = kMiB / kBlockBytes;
 constexpr uint64_t kMaxDemandSegments = 64;
 constexpr uint64_t kZeroedSegmentCount = 2;
 
@@ -202,15 +204,20 @@ Task<> SegmentPool::zero_segment() {
   const Run run = allocated_.take_lowest(1);
   const Buffer zeros = Buffer::allocate_aligned(kMinSegmentBlocks * kBlockBytes);
   std::memset(zeros.data(), 0, zeros.size());
-  std::vector<Buffer> buffers(geometry_.get_segment_blocks() / kMinSegmentBlocks, zeros);
-  co_await device_.write(geometry_.get_first_location(run.first), std::move(buffers),
-                         /*is_durable=*/true);
+  const uint64_t block_count = std::min(geometry_.get_segment_blocks(), kMaxZeroedBlocks);
+  const std::vector<Buffer> buffers(block_count / kMinSegmentBlocks, zeros);
+  for (uint64_t offset = 0; offset < geometry_.get_segment_blocks(); offset += block_count) {
+    co_await device_.write(geometry_.get_first_location(run.first) + offset, buffers,
+                           /*is_durable=*/true);
+  }
   written_.add_run(run);
 }
 
 Task<> SegmentPool::deallocate_run() {
   SegmentSet& source = !unknown_.empty() ? unknown_ : !allocated_.empty() ? allocated_ : written_;
-  const Run run = source.take_highest(std::min(get_excess_count(), kMaxDeallocatedSegments));
+  const Run run =
+      source.take_highest(std::min({get_excess_count(), kMaxDeallocatedSegments,
+                                    kMaxDeallocatedBlocks / geometry_.get_segment_blocks()}));
   co_await device_.deallocate(geometry_.get_first_location(run.first),
                               run.count * geometry_.get_segment_blocks());
   // A crash must not reorder the deallocation after a later write to these segments.

@@ -23,7 +23,7 @@ BlockPointer SegmentWriter::append_page(const Buffer& page) {
   const BlockPointer pointer{next_location_, compute_block_checksum(page.span())};
   blocks_.insert(blocks_.end(), kMetadataCopies, page);
   next_location_ += kMetadataCopies;
-  cache_.insert_page(pointer.location, page);
+  cache_.erase_page(pointer.location);
   return pointer;
 }
 

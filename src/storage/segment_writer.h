@@ -5,8 +5,8 @@
 
 namespace buddy::storage {
 
-// Writes a checkpoint's pages and relocated data blocks to segments of their own, in writes that
-// are small and few enough not to delay the log. The writes are not durable until a sync.
+// Writes a checkpoint's pages, or its relocated data blocks, to segments of their own, in writes
+// that are small and few enough not to delay the log. The writes are not durable until a sync.
 class SegmentWriter {
  public:
   SegmentWriter(Device& device, const Geometry& geometry, SegmentPool& pool, PageCache& cache)

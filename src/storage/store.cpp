@@ -48,7 +48,7 @@ class LogStructuredStore final : public Store {
   Duration get_oldest_io_age() const override { return engine_->device.get_oldest_io_age(); }
   Duration get_write_refusal_age() const override { return scheduler_->get_write_refusal_age(); }
   void probe_device() override {
-    if (engine_->device.is_idle()) tasks_.adopt(engine_->verify_superblock());
+    if (engine_->device.is_idle()) tasks_.adopt(engine_->probe_device());
   }
   void collect_metrics(MetricList& metrics) const override;
 
@@ -56,13 +56,7 @@ class LogStructuredStore final : public Store {
     return engine_->copies.find_state(volume);
   }
 
-  std::vector<VolumeId> list_copies() const override {
-    std::vector<VolumeId> volumes;
-    for (const auto& [volume, copy] : engine_->copies.get_copies()) {
-      if (copy.state.exists) volumes.push_back(volume);
-    }
-    return volumes;
-  }
+  std::vector<VolumeId> list_copies() const override { return engine_->copies.list_volumes(); }
 
   bool can_write(uint64_t data_bytes) const override {
     return !failure_ && scheduler_->admit_write(data_bytes);
@@ -138,16 +132,15 @@ class LogStructuredStore final : public Store {
 
   void read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
                    std::function<void(ReadResult)> callback, Sequence as_of) override {
-    CHECK_EQ(as_of, kMaxSequence);
     CHECK_LE(block_count, kMaxEntryBlocks);
+    scheduler_->record_read();
     tasks_.adopt(deliver_result(
-        engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count),
+        engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count, as_of),
         std::move(callback)));
   }
 
   void scan_blocks(VolumeId volume, ScanRequest request,
                    std::function<void(ScanResult)> callback) override {
-    CHECK(request.as_of.value_or(kMaxSequence) == kMaxSequence && !request.is_metadata_only);
     tasks_.adopt(
         deliver_result(engine_->reader.scan_blocks(get_existing_copy(volume), std::move(request)),
                        std::move(callback)));
@@ -156,9 +149,8 @@ class LogStructuredStore final : public Store {
   void get_allocation(VolumeId volume, uint64_t first_block, uint64_t block_count,
                       std::function<void(std::vector<AllocationRun>)> callback,
                       Sequence as_of) override {
-    CHECK_EQ(as_of, kMaxSequence);
     tasks_.adopt(deliver_result(
-        engine_->reader.get_allocation(get_existing_copy(volume), first_block, block_count),
+        engine_->reader.get_allocation(get_existing_copy(volume), first_block, block_count, as_of),
         std::move(callback)));
   }
 
@@ -168,6 +160,7 @@ class LogStructuredStore final : public Store {
     scheduler_ = std::make_unique<Scheduler>(runtime_, *engine_, [this] { record_progress(); });
     queue_callback([this] { std::exchange(on_opened_, nullptr)({}); });
     record_progress();
+    co_await engine_->reader.load_directories(engine_->copies);
   }
 
   const Copy& get_existing_copy(VolumeId volume) const {
@@ -251,6 +244,8 @@ void LogStructuredStore::collect_metrics(MetricList& metrics) const {
   const Device::Counters& device = engine_->device.get_counters();
   add_metric(metrics, "buddy_store_read_bytes_total", "Bytes read from the device.",
              device.read_bytes);
+  add_metric(metrics, "buddy_store_reads_total", "Read operations on the device.",
+             device.read_count);
   add_metric(metrics, "buddy_store_written_bytes_total", "Bytes written to the device.",
              device.written_bytes);
   add_metric(metrics, "buddy_store_flushes_total", "Durable writes and syncs.", device.flush_count);
@@ -259,6 +254,9 @@ void LogStructuredStore::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_store_cleaner_moved_bytes_total",
              "Data bytes that the cleaner has moved.",
              engine_->cleaner.get_moved_block_count() * kBlockBytes);
+  add_metric(metrics, "buddy_store_defragmented_bytes_total",
+             "Data bytes moved to make sequential reads faster.",
+             engine_->merger.get_defragmented_block_count() * kBlockBytes);
   add_metric(metrics, "buddy_store_checksum_failures_total",
              "Data block reads that failed their checksum.",
              engine_->reader.get_damaged_block_count());

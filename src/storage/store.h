@@ -199,8 +199,8 @@ class Store {
   virtual Duration get_oldest_io_age() const = 0;
   // For how long can_write() has been asked repeatedly and has refused every time.
   virtual Duration get_write_refusal_age() const = 0;
-  // Reads one block unless an operation is running, so that get_oldest_io_age() also reveals an
-  // idle device that is slow or hung.
+  // Reads and writes one block unless an operation is running, so that get_oldest_io_age() also
+  // reveals an idle device that is slow or hung.
   virtual void probe_device() = 0;
   virtual void collect_metrics(MetricList& metrics) const = 0;
 
@@ -261,7 +261,8 @@ class Store {
   virtual void set_owner_record(std::string record) = 0;
 
   // The queries see each block as of the call or later, and never the tail. The copy exists.
-  // `as_of` is one of its snapshots, or kMaxSequence for the latest versions.
+  // `as_of` is one of its snapshots, or kMaxSequence for the latest versions. Any other value
+  // gives some version up to it.
 
   // A block that is unreadable or fails its checksum is reported as damaged. block_count is at most
   // kMaxEntryBlocks.
@@ -285,6 +286,8 @@ struct StoreOptions {
   uint64_t capacity_bytes = 0;
   // Bounds the index cache and the changes that await a checkpoint.
   uint64_t cache_bytes = 64 * kMiB;
+  // Tests lower this, so that little data gives an index of many pages, runs and shards.
+  uint64_t max_index_page_records = 512;
   // Whether the owner handles LogEntry::damaged_blocks. If not, a damaged tail fails the opening.
   bool accepts_damaged_tails = false;
 };

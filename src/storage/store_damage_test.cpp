@@ -1,5 +1,6 @@
 // One test per kind of corruption.
 
+#include "storage/index_manifest.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy::storage {
@@ -27,6 +28,10 @@ class StoreDamageTest : public StoreTestBase {
   Manifest read_manifest() {
     const Buffer page = read_location(read_superblock().manifest.location);
     return decode_manifest(page.span().subspan(sizeof(BlockPointer))).value();
+  }
+
+  Location find_index_page() {
+    return restore_index(read_manifest())->copies.at(kVolume)[0].runs.at(0)->get_page(0).location;
   }
 
   Location find_data(uint64_t block, Sequence version) {
@@ -235,13 +240,13 @@ TEST_F(StoreDamageTest, DamagedSegmentTableIsRestored) {
 
 TEST_F(StoreDamageTest, DamagedIndexPageIsRestored) {
   run_checkpoint();
-  const Location location = read_manifest().roots.at(0).root.node.page.location;
+  const Location location = find_index_page();
   expect_recovery_from_either_copy(location, location + 1);
 }
 
 TEST_F(StoreDamageTest, LostIndexPageFailsStore) {
   run_checkpoint();
-  corrupt_both_copies(read_manifest().roots.at(0).root.node.page.location);
+  corrupt_both_copies(find_index_page());
   restart_after_power_loss();
   store->read_blocks(kVolume, 0, 1, [](const ReadResult&) { FAIL(); });
   wait_until([this] { return failure.has_value(); });

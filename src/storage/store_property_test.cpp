@@ -44,7 +44,7 @@ void expect_read_result(const ReadResult& result, uint64_t first_block,
 
 void expect_equal_states(const CopyState& actual, const CopyState& expected) {
   const auto get_fields = [](const CopyState& state) {
-    return std::tie(state.exists, state.promise, state.fill_fence, state.watermark,
+    return std::tie(state.exists, state.promise, state.fill_fence, state.watermark, state.snapshots,
                     state.attachment, state.fill_progress.ranges, state.fill_progress.next_block);
   };
   EXPECT_EQ(get_fields(actual), get_fields(expected));
@@ -73,6 +73,8 @@ class Schedule : public StoreFixture {
   Schedule(uint64_t seed, Coverage& coverage) : StoreFixture(seed), coverage_(coverage) {
     options.capacity_bytes = (16 * kMiB) << random_.generate_below(4);
     options.cache_bytes = (16 * kKiB) << random_.generate_below(12);
+    options.max_index_page_records = 2 << random_.generate_below(9);
+    max_snapshot_count_ = random_.generate_below(4) * 3;
     region_blocks_ = 80 << random_.generate_below(3);
     conditions_.maximum_latency = 300us * (1 + 30 * random_.generate_below(2));
     get_disk().set_conditions(conditions_);
@@ -98,10 +100,11 @@ class Schedule : public StoreFixture {
     // The first volume keeps its tail for long, so that checkpoints and the cleaner meet it.
     if (choice < 650 && (volume != VolumeId{1} || choice < 455)) return advance_watermark(volume);
     if (choice < 700) return start_read(volume);
+    if (choice < 715) return set_snapshots(volume);
     if (choice < 780) return write_extents(volume);
     if (choice < 795) return accept_prepare(volume);
     if (choice < 798) return release_copy(volume);
-    if (choice < 805) return check_scan(volume, generate_ranges());
+    if (choice < 805) return check_scan(volume, generate_scan(volume));
     if (choice < 812) return check_allocation(volume);
     if (choice < 820) return damage_and_repair_block(volume);
     if (choice < 835) return restart_store();
@@ -109,11 +112,11 @@ class Schedule : public StoreFixture {
     world.run_for(random_.generate_between(0s, choice < 845 ? Duration(4s) : Duration(2ms)));
   }
 
-  // Most blocks lie near 0, the rest around the boundaries of index nodes.
+  // Most blocks lie near 0, the rest around high powers of two.
   uint64_t generate_block() {
     const uint64_t offset = random_.generate_below(region_blocks_);
     if (random_.generate_bool(0.9)) return offset;
-    return get_span_blocks(random_.generate_below(kMaxLevel)) - 40 + offset % 80;
+    return (uint64_t{256} << 8 * random_.generate_below(4)) - 40 + offset % 80;
   }
 
   uint64_t generate_block_count(bool is_zero) {
@@ -130,8 +133,26 @@ class Schedule : public StoreFixture {
     return ranges;
   }
 
-  LogEntry generate_entry(Sequence sequence) {
+  Sequence generate_as_of(VolumeId volume) {
+    const std::vector<Sequence>& snapshots = model_[volume].state.snapshots;
+    return snapshots.empty() || random_.generate_bool(0.4) ? kMaxSequence
+                                                           : random_.select_element(snapshots);
+  }
+
+  ScanRequest generate_scan(VolumeId volume) {
+    ScanRequest request{random_.generate_bool(0.3) ? SequenceRanges::make_complete()
+                                                   : generate_ranges()};
+    if (random_.generate_bool(0.5)) request.as_of = generate_as_of(volume);
+    request.is_metadata_only = random_.generate_bool(0.3);
+    return request;
+  }
+
+  LogEntry generate_entry(const ReferenceCopy& copy, Sequence sequence) {
     const uint64_t choice = random_.generate_below(30);
+    if (choice == 3 && copy.state.snapshots.size() < max_snapshot_count_ &&
+        sequence > std::max(copy.max_version, copy.state.get_last_sequence())) {
+      return {sequence, EntryKind::kSnapshot};
+    }
     if (choice == 0) {
       return {.sequence = sequence,
               .kind = EntryKind::kAttach,
@@ -160,7 +181,8 @@ class Schedule : public StoreFixture {
 
   void append_entry(VolumeId volume) {
     if (model_[volume].state.tail.size() > 40) return;
-    const LogEntry entry = generate_entry(model_[volume].state.get_last_sequence() + 1);
+    const LogEntry entry =
+        generate_entry(model_[volume], model_[volume].state.get_last_sequence() + 1);
     if (!wait_until_writable(entry.data.size())) return;
     store->append_entry(volume, entry);
     record_mutation(volume, [entry](ReferenceCopy& copy) { copy.state.tail.push_back(entry); });
@@ -174,7 +196,23 @@ class Schedule : public StoreFixture {
     steps_.push_back({volume, nullptr, watermark});
   }
 
+  void set_snapshots(VolumeId volume) {
+    std::vector<Sequence> snapshots = model_[volume].state.snapshots;
+    std::erase_if(snapshots, [this](Sequence) { return random_.generate_bool(0.15); });
+    const Sequence lowest =
+        std::max(model_[volume].max_version, snapshots.empty() ? 1 : snapshots.back() + 1);
+    if (snapshots.size() < max_snapshot_count_)
+      snapshots.push_back(lowest + random_.generate_below(3));
+    store->set_snapshots(volume, snapshots);
+    record_mutation(volume, [snapshots](ReferenceCopy& copy) { copy.state.snapshots = snapshots; });
+  }
+
   void write_extents(VolumeId volume) {
+    // No version above a snapshot is stored before that snapshot is listed.
+    const CopyState& state = model_[volume].state;
+    const auto snapshot = std::ranges::find(state.tail, EntryKind::kSnapshot, &LogEntry::kind);
+    const Sequence max_version = std::min(
+        state.watermark + 5, snapshot == state.tail.end() ? kMaxSequence : snapshot->sequence);
     std::vector<Extent> extents(random_.generate_below(6));
     uint64_t data_bytes = 0;
     for (Extent& extent : extents) {
@@ -184,7 +222,7 @@ class Schedule : public StoreFixture {
                                   : ExtentKind::kData;
       extent.first_block = generate_block();
       extent.block_count = generate_block_count(extent.kind == ExtentKind::kZero);
-      extent.version = 1 + random_.generate_below(model_[volume].state.watermark + 5);
+      extent.version = 1 + random_.generate_below(max_version);
       if (extent.kind != ExtentKind::kData) continue;
       extent.data = make_data(extent.first_block, extent.block_count, extent.version);
       data_bytes += extent.data.size();
@@ -208,7 +246,7 @@ class Schedule : public StoreFixture {
                     {last_epoch_, ClientId{7}, 8, 9, last_epoch_}};
     uint64_t data_bytes = 0;
     for (uint64_t count = random_.generate_below(120); count > 0 && data_bytes < kMiB; --count) {
-      log.tail.push_back(generate_entry(log.start_sequence + log.tail.size() + 1));
+      log.tail.push_back(generate_entry(model_[volume], log.start_sequence + log.tail.size() + 1));
       data_bytes += log.tail.back().data.size();
     }
     if (!wait_until_writable(data_bytes)) return;
@@ -231,13 +269,15 @@ class Schedule : public StoreFixture {
   // The read overlaps later steps, including the checkpoints that free what it reads.
   void start_read(VolumeId volume) {
     const uint64_t first_block = generate_block();
+    const Sequence as_of = generate_as_of(volume);
     std::vector<ReferenceCopy::Block> expected(generate_block_count(false));
     for (size_t index = 0; index < expected.size(); ++index) {
-      expected[index] = model_[volume].get_block(first_block + index);
+      expected[index] = model_[volume].get_block(first_block + index, as_of);
     }
-    store->read_blocks(volume, first_block, expected.size(), [=](const ReadResult& result) {
-      expect_read_result(result, first_block, expected);
-    });
+    store->read_blocks(
+        volume, first_block, expected.size(),
+        [=](const ReadResult& result) { expect_read_result(result, first_block, expected); },
+        as_of);
   }
 
   // The blocks at which the model's content may change.
@@ -250,37 +290,49 @@ class Schedule : public StoreFixture {
     return blocks;
   }
 
-  void check_scan(VolumeId volume, const SequenceRanges& versions) {
-    const std::vector<Extent> extents = scan_blocks(
-        volume, {.versions = versions, .max_data_bytes = kBlockBytes << random_.generate_below(9)});
+  void check_scan(VolumeId volume, ScanRequest request) {
+    request.max_data_bytes = kBlockBytes << random_.generate_below(9);
+    const std::vector<Extent> extents = scan_blocks(volume, request);
+    ASSERT_TRUE(std::ranges::is_sorted(extents, {}, [](const Extent& extent) {
+      return std::pair(extent.first_block, extent.version);
+    }));
     std::set<uint64_t> blocks = get_boundaries(volume);
     for (const Extent& extent : extents) {
       blocks.insert({extent.first_block, extent.first_block + extent.block_count});
     }
-    auto extent = extents.begin();
+    std::map<uint64_t, std::vector<ReferenceCopy::Block>> found;
+    for (const Extent& extent : extents) {
+      for (auto block = blocks.find(extent.first_block);
+           *block < extent.first_block + extent.block_count; ++block) {
+        const ReferenceCopy::Block content =
+            found[*block].emplace_back(ReferenceCopy::Block{extent.version, extent.kind});
+        if (extent.kind != ExtentKind::kData || request.is_metadata_only) continue;
+        expect_block_data(get_block(extent.data, *block - extent.first_block).span(), *block,
+                          content);
+      }
+    }
     for (const uint64_t block : blocks) {
-      while (extent != extents.end() && extent->first_block + extent->block_count <= block)
-        ++extent;
-      const bool is_found = extent != extents.end() && extent->first_block <= block;
-      const ReferenceCopy::Block expected = model_[volume].get_block(block);
-      ASSERT_EQ(is_found, versions.contains(expected.version)) << "block " << block;
-      if (!is_found) continue;
-      ASSERT_EQ(std::tie(extent->version, extent->kind), std::tie(expected.version, expected.kind))
-          << "block " << block;
-      if (extent->kind != ExtentKind::kData) continue;
-      expect_block_data(get_block(extent->data, block - extent->first_block).span(), block,
-                        expected);
+      std::vector<ReferenceCopy::Block> expected =
+          request.as_of ? std::vector{model_[volume].get_block(block, *request.as_of)}
+                        : model_[volume].list_kept_versions(block);
+      std::erase_if(expected, [&](const auto& content) {
+        return !request.versions.contains(content.version);
+      });
+      std::ranges::sort(found[block], {}, &ReferenceCopy::Block::version);
+      ASSERT_EQ(found[block], expected) << "block " << block;
     }
   }
 
   void check_allocation(VolumeId volume) {
     const std::set<uint64_t> boundaries = get_boundaries(volume);
+    const Sequence as_of = generate_as_of(volume);
     for (uint64_t block = generate_block(); block < kMaxVolumeBlocks;) {
-      for (const AllocationRun& run : get_allocation(volume, block, kMaxVolumeBlocks - block)) {
+      for (const AllocationRun& run :
+           get_allocation(volume, block, kMaxVolumeBlocks - block, as_of)) {
         ASSERT_GT(run.block_count, 0U);
         const uint64_t end_block = block + run.block_count;
         while (block < end_block) {
-          ASSERT_EQ(run.is_zero, model_[volume].get_block(block).kind == ExtentKind::kZero)
+          ASSERT_EQ(run.is_zero, model_[volume].get_block(block, as_of).kind == ExtentKind::kZero)
               << block;
           const auto next = boundaries.upper_bound(block);
           block = next == boundaries.end() ? end_block : std::min(*next, end_block);
@@ -291,13 +343,16 @@ class Schedule : public StoreFixture {
 
   void damage_and_repair_block(VolumeId volume) {
     const uint64_t block = generate_block();
-    const ReferenceCopy::Block content = model_[volume].get_block(block);
+    const Sequence as_of = generate_as_of(volume);
+    const ReferenceCopy::Block content = model_[volume].get_block(block, as_of);
     if (content.kind != ExtentKind::kData || conditions_.is_full) return;
     // The damage must hit only this committed block, after the log has confirmed it.
     for (const auto& [other_volume, copy] : model_) {
       const bool may_share_data = copy.state.get_last_sequence() >= content.version &&
                                   copy.state.watermark < content.version;
-      if (may_share_data || (other_volume != volume && copy.get_block(block) == content)) return;
+      if (may_share_data || (other_volume != volume &&
+                             std::ranges::count(copy.list_kept_versions(block), content) > 0))
+        return;
     }
     world.run_for(5s);
     ASSERT_GT(corrupt_data_block(block, content.version), 0U);
@@ -305,7 +360,7 @@ class Schedule : public StoreFixture {
       lose_power();
       ASSERT_TRUE(open_store());
     }
-    expect_read_result(read_blocks(volume, block, 1), block,
+    expect_read_result(read_blocks(volume, block, 1, as_of), block,
                        {{content.version, ExtentKind::kDamaged}});
     store->repair_block(volume, {block, content.version}, make_data(block, 1, content.version));
     record_mutation(volume, [](ReferenceCopy&) {});
@@ -349,7 +404,7 @@ class Schedule : public StoreFixture {
       if (store->find_copy(volume) != nullptr) {
         expect_equal_states(*store->find_copy(volume), copy.state);
       }
-      if (copy.state.exists) check_scan(volume, SequenceRanges::make_complete());
+      if (copy.state.exists) check_scan(volume, {SequenceRanges::make_complete()});
     }
   }
 
@@ -391,6 +446,7 @@ class Schedule : public StoreFixture {
   Random& random_ = world.get_random();
   DiskConditions conditions_;
   uint64_t region_blocks_ = 0;
+  size_t max_snapshot_count_ = 0;
   uint64_t last_epoch_ = 0;
   Model model_;
   // The model as of the latest recovery, and the steps since then.

@@ -242,16 +242,18 @@ TEST_F(StoreTest, ScanCountsTombstonesAgainstItsByteLimit) {
   EXPECT_EQ(result->next_block, 128U);
 }
 
-TEST_F(StoreTest, ScanReadsOnlyChangedLeaves) {
+TEST_F(StoreTest, ScanReadsOnlyChangedPages) {
+  options.max_index_page_records = 16;
+  format_store(options.capacity_bytes);
   Sequence sequence = 0;
-  for (uint64_t leaf = 0; leaf < 600; ++leaf)
-    sequence = write_blocks(kVolume, leaf * kLeafSlots, 1);
+  for (uint64_t index = 0; index < 600; ++index) sequence = write_blocks(kVolume, index * 256, 1);
   write_blocks(kVolume, 77'777, 1);
   run_checkpoint();
   restart_after_power_loss();
+  world.run_for(1s);
   const uint64_t operation_count = get_operation_count();
   EXPECT_EQ(scan_blocks(kVolume, {{{sequence, kMaxSequence}}}).size(), 1U);
-  EXPECT_LE(get_operation_count(), operation_count + 4);
+  EXPECT_LE(get_operation_count(), operation_count + 2);
   EXPECT_EQ(scan_blocks(kVolume, {{{0, sequence}}}).size(), 600U);
 }
 

@@ -95,9 +95,21 @@ class StoreFixture {
     return sequence;
   }
 
-  ReadResult read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count) {
-    return wait_for_result<ReadResult>(
-        [&](auto callback) { store->read_blocks(volume, first_block, block_count, callback); });
+  // Appends and commits an entry without data. Returns its sequence.
+  Sequence commit_entry(VolumeId volume, EntryKind kind, uint64_t first_block = 0,
+                        uint64_t block_count = 0) {
+    CHECK(wait_until_writable(0));
+    const Sequence sequence = store->find_copy(volume)->get_last_sequence() + 1;
+    store->append_entry(volume, {sequence, kind, first_block, block_count});
+    store->advance_watermark(volume, sequence);
+    return sequence;
+  }
+
+  ReadResult read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
+                         Sequence as_of = kMaxSequence) {
+    return wait_for_result<ReadResult>([&](auto callback) {
+      store->read_blocks(volume, first_block, block_count, callback, as_of);
+    });
   }
 
   // Scans until request.end_block.
@@ -108,6 +120,10 @@ class StoreFixture {
           [&](auto callback) { store->scan_blocks(volume, request, callback); });
       CHECK_LT(request.first_block, result.next_block);
       CHECK_LE(result.next_block, request.end_block);
+      for (const Extent& extent : result.extents) {
+        CHECK_LE(request.first_block, extent.first_block);
+        CHECK_LE(extent.first_block + extent.block_count, result.next_block);
+      }
       extents.insert(extents.end(), result.extents.begin(), result.extents.end());
       request.first_block = result.next_block;
     }
@@ -115,9 +131,10 @@ class StoreFixture {
   }
 
   std::vector<AllocationRun> get_allocation(VolumeId volume, uint64_t first_block,
-                                            uint64_t block_count) {
-    return wait_for_result<std::vector<AllocationRun>>(
-        [&](auto callback) { store->get_allocation(volume, first_block, block_count, callback); });
+                                            uint64_t block_count, Sequence as_of) {
+    return wait_for_result<std::vector<AllocationRun>>([&](auto callback) {
+      store->get_allocation(volume, first_block, block_count, callback, as_of);
+    });
   }
 
   uint64_t get_metric(const std::string& name) const {
@@ -194,9 +211,9 @@ class StoreTestBase : public testing::Test, public StoreFixture {
     ASSERT_TRUE(opened) << opened.error().message;
   }
 
-  void expect_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
-                     Sequence version) {
-    const ReadResult result = read_blocks(volume, first_block, block_count);
+  void expect_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count, Sequence version,
+                     Sequence as_of = kMaxSequence) {
+    const ReadResult result = read_blocks(volume, first_block, block_count, as_of);
     EXPECT_TRUE(result.damaged_blocks.empty());
     EXPECT_TRUE(are_equal(result.data.span(), make_data(first_block, block_count, version).span()));
   }
