@@ -102,7 +102,7 @@ void free_segments(Engine& engine, const LogCursor& log_start) {
   for (const SegmentIndex segment : engine.table.take_unreferenced_segments()) {
     engine.pool.release_segment(segment);
   }
-  engine.update_pool_limits();
+  engine.update_space_limits();
 }
 
 Result<> apply_manifest(Engine& engine, const Manifest& manifest) {

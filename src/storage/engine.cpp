@@ -79,7 +79,8 @@ Task<> Engine::probe_device() {
                   superblock.generation));
 }
 
-void Engine::update_pool_limits() {
+void Engine::update_space_limits() {
+  geometry.set_index_blocks(copies.count_index_pages() * kMetadataCopies);
   const uint64_t live_blocks = table.get_live_blocks();
   pool.set_limits(geometry.get_pool_blocks(live_blocks),
                   geometry.get_footprint_limit_blocks(live_blocks));

@@ -29,7 +29,7 @@ struct Engine {
   // See Store::probe_device. Fails the device unless it has a current superblock, which a file that
   // was overwritten lacks.
   Task<> probe_device();
-  void update_pool_limits();
+  void update_space_limits();
 
   Superblock superblock;
   Geometry geometry;

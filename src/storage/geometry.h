@@ -44,10 +44,14 @@ class Geometry {
   uint64_t get_usable_blocks() const { return capacity_blocks_ - get_overhead_blocks(); }
   // The store is full at this many live blocks, which include the index.
   uint64_t get_max_live_blocks() const { return get_usable_blocks() + get_overhead_blocks() / 8; }
-  // Free space that only checkpoints and mutations without data may use.
+  // Free space that only checkpoints and mutations without data may use. A checkpoint may rewrite
+  // the whole index, which many tombstones can make larger than the usual share.
   uint64_t get_reserved_blocks() const {
-    return std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4);
+    return std::max(
+        std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4),
+        index_blocks_ * 5 / 4);
   }
+  void set_index_blocks(uint64_t block_count) { index_blocks_ = block_count; }
   // The cleaner runs below this much free space, which must admit the largest mutation.
   uint64_t get_low_free_blocks() const {
     const uint64_t mutation_blocks = std::min(5 * kMiB / kBlockBytes, get_overhead_blocks() / 2);
@@ -113,6 +117,7 @@ class Geometry {
   uint64_t capacity_blocks_ = 0;
   uint64_t cache_bytes_ = 0;
   uint64_t max_page_records_ = 0;
+  uint64_t index_blocks_ = 0;
 };
 
 }  // namespace buddy::storage

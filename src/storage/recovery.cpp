@@ -128,7 +128,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   // If this finds no space, then so does the pool, which reports it.
   co_await engine.device.allocate(log.end.location,
                                   engine.geometry.get_remaining_blocks(log.end.location));
-  engine.update_pool_limits();
+  engine.update_space_limits();
   co_await engine.pool.start();
   if (!manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty()) {
     log_event(LogLevel::kInfo, "store_migrating", "path=\"{}\" format_version={}", options.path,

@@ -8,7 +8,8 @@ constexpr uint64_t kMaxRunSegments = 64;
 // Deallocation is slower.
 constexpr uint64_t kMaxDeallocatedSegments = 8;
 constexpr uint64_t kMaxDeallocatedBlocks = 8 * kMiB / kBlockBytes;
-constexpr uint64_t kMaxZeroedBlocks = kMiB / kBlockBytes;
+// A log write may have to wait for one write of zeros.
+constexpr uint64_t kMaxZeroedBlocks = 128 * kKiB / kBlockBytes;
 constexpr uint64_t kMaxDemandSegments = 64;
 constexpr uint64_t kZeroedSegmentCount = 2;
 

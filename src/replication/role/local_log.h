@@ -30,7 +30,7 @@ class LocalLog {
   bool check_writable(EntryKind kind, uint64_t block_count) {
     if (kind != EntryKind::kWrite && kind != EntryKind::kZero) return true;
     if (!flow_.check_turn(get_scheduled_bytes(kind, block_count))) return false;
-    if (kind == EntryKind::kZero || store_.can_write(block_count * kBlockBytes)) return true;
+    if (store_.can_write(kind == EntryKind::kWrite ? block_count * kBlockBytes : 0)) return true;
     flow_.wait_for_store();
     return false;
   }
