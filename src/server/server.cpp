@@ -64,8 +64,7 @@ class StorageServer final : public Server {
     store_ = open_store(runtime_,
                         {.path = options_.store_path,
                          .capacity_bytes = options_.capacity_bytes,
-                         .cache_bytes = options_.cache_bytes,
-                         .accepts_damaged_tails = true},
+                         .cache_bytes = options_.cache_bytes},
                         [this](const Result<>& result) { handle_opened(result); });
   }
 

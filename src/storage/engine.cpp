@@ -12,7 +12,7 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       log(runtime, device, geometry, pool, handlers.on_progress),
       page_writer(device, geometry, pool, cache),
       data_writer(device, geometry, pool, cache),
-      run_output{geometry, cache, table, page_writer, runtime.generate_random()},
+      run_output{geometry, cache, table, page_writer},
       cleaner(device, geometry, table, pool),
       merger(device, run_output, data_writer, cleaner, progress),
       reader(device, cache, log) {}
@@ -64,14 +64,18 @@ Task<> Engine::probe_device() {
   // The latest generation may not have been written yet.
   const uint64_t min_generation = superblock.generation - 1;
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  Result<Superblock> stored;
   for (const Location location : kSuperblockLocations) {
     co_await device.read(location, block);
-    const Result<Superblock> stored = decode_superblock(block.span());
+    stored = decode_superblock(block.span());
     if (stored && stored->log_secret == superblock.log_secret &&
         stored->generation >= min_generation) {
       co_await device.write_probe();
       co_return;
     }
+  }
+  if (!stored && stored.error().code == ErrorCode::kDamaged) {
+    co_await device.fail(ErrorCode::kDamaged, "no valid superblock: " + stored.error().message);
   }
   co_await device.fail(
       ErrorCode::kIoError,

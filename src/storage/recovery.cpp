@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "storage/checkpoint.h"
 #include "storage/log_replay.h"
@@ -112,14 +113,11 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
     loads.push_back(load_tail_data(engine.device, volume, copy));
   }
   for (Task<>& load : loads) co_await load;
-  for (const auto& [volume, copy] : engine.copies.get_copies()) {
-    if (options.accepts_damaged_tails || !copy.state.has_damaged_tail()) continue;
-    co_await engine.device.fail(ErrorCode::kDamaged,
-                                fmt::format("the tail of volume {} is damaged", volume));
-  }
 
   // A new session invalidates whatever lies beyond the log's end, and confirms all before it.
   superblock.session = superblock.generation + 1;
+  engine.run_output.next_checksum_seed =
+      compute_checksum(encode_struct(superblock.session), superblock.log_secret);
   superblock.session_first_batch = log.end.batch_number;
   co_await engine.write_superblocks();
 

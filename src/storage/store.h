@@ -12,7 +12,6 @@
 // No callback runs inside the call that registered it, or after the store has failed or been
 // destroyed. Mutations of a failed store never become durable.
 
-#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -102,10 +101,6 @@ struct CopyState {
   std::string record;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
-  bool has_damaged_tail() const {
-    return std::ranges::any_of(tail,
-                               [](const auto& entry) { return !entry.damaged_blocks.empty(); });
-  }
 };
 
 struct PreparedLog {
@@ -288,8 +283,6 @@ struct StoreOptions {
   uint64_t cache_bytes = 64 * kMiB;
   // Tests lower this, so that little data gives an index of many pages, runs and shards.
   uint64_t max_index_page_records = 512;
-  // Whether the owner handles LogEntry::damaged_blocks. If not, a damaged tail fails the opening.
-  bool accepts_damaged_tails = false;
 };
 
 // Recovers the store, or formats it with a new DiskId if the file is empty. Returns at once; the

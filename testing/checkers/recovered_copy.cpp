@@ -93,8 +93,7 @@ Result<std::optional<RecoveredCopy>> recover_copy(SimulatedServer& server, uint3
   const auto store = open_store(host,
                                 {.path = options.store_path,
                                  .capacity_bytes = options.capacity_bytes,
-                                 .cache_bytes = options.cache_bytes,
-                                 .accepts_damaged_tails = true},
+                                 .cache_bytes = options.cache_bytes},
                                 [&](Result<> result) { opened = std::move(result); });
   if (!world.run_until([&] { return opened.has_value(); }, kStoreTimeout) || !*opened) {
     return make_violation("durability: the store cannot be recovered: {}",

@@ -170,7 +170,7 @@ class StoreFixture {
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("server");
-  StoreOptions options{.path = "store", .capacity_bytes = 32 * kMiB, .accepts_damaged_tails = true};
+  StoreOptions options{.path = "store", .capacity_bytes = 32 * kMiB};
   std::optional<Error> failure;
   std::unique_ptr<Store> store;
 
