@@ -41,6 +41,14 @@ TEST_F(DiskMonitorTest, ReportsAVerySlowDiskSooner) {
   EXPECT_EQ(observe_for(2s, 900ms), proto::CONDITION_SLOW_DISK);
 }
 
+TEST_F(DiskMonitorTest, ReportsAStoreThatAdmitsNoWritesAsSlow) {
+  proto::ServerCondition condition{};
+  for (Duration age = 0s; age < 3s; age += kHeartbeatInterval) {
+    condition = monitor_.observe({.write_refusal_age = age}, now_ + age);
+  }
+  EXPECT_EQ(condition, proto::CONDITION_SLOW_DISK);
+}
+
 TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
   EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_HUNG_DISK);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 0s), proto::CONDITION_SLOW_DISK);

@@ -36,21 +36,26 @@ TEST_F(PartialServiceTest, SlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
   EXPECT_FALSE(is_member(*old_buddy));
 }
 
-// Seed 104168428. No operation is slow enough to count, but checkpoints block the writes.
-TEST_F(PartialServiceTest, PrimaryWhoseStoreAdmitsNoWritesIsReplaced) {
+// Seed 104168428. No operation is slow enough to count, and checkpoints once blocked the writes.
+TEST_F(PartialServiceTest, CheckpointsOnSlowDiskDoNotBlockWrites) {
   ClusterOptions options = make_options();
   options.cache_bytes = 256 * kKiB;
   start_cluster(options, /*size_bytes=*/64 * kGiB);
   set_disk_conditions(*old_primary, {.minimum_latency = 95ms, .maximum_latency = 95ms});
-  for (uint64_t round = 0; round < 100 && is_member(*old_primary); ++round) {
+  size_t finished_count = 0;
+  for (uint64_t round = 0; round < 100; ++round) {
     // Scattered writes make a checkpoint long, and large ones fill the log meanwhile.
     for (uint64_t index = 0; index < 16; ++index)
       submit_write((index + round % 16 * 16 + 1) * 60'000);
     get_client().submit_request(volume, VolumeHistory::Kind::kWrite,
-                                round % 4 * 64 * kSectorsPerBlock, 64 * kSectorsPerBlock);
+                                round % 4 * 64 * kSectorsPerBlock, 64 * kSectorsPerBlock,
+                                [&](const Result<>&) { ++finished_count; });
     cluster->run_for(100ms);
+    // At most one second of them is outstanding.
+    ASSERT_GE(finished_count + 10, round);
   }
-  EXPECT_FALSE(is_member(*old_primary));
+  cluster->run_for(1s);
+  EXPECT_EQ(finished_count, 100U);
 }
 
 // Seed 120472079. The fault is not the primary's, although all its links are congested.
