@@ -53,7 +53,8 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   const uint64_t space_blocks =
       pool_.is_file_system_full() ? pool_.get_ready_blocks() : pool_.get_free_blocks();
   const uint64_t max_moved_blocks =
-      std::max(std::min(space_blocks * 2 / 3, pass_blocks), segment_blocks);
+      std::max(std::min(space_blocks * 2 / 3, is_short_of_space() ? space_blocks : pass_blocks),
+               segment_blocks);
   uint64_t moved_blocks = 0;
   uint64_t gain_blocks = 0;
   counts[segment_blocks] = 0;
@@ -92,12 +93,12 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   finished_work_ = slice_work_ = 0;
 }
 
-bool Cleaner::admits_writes(uint64_t log_blocks, const CheckpointProgress& progress) const {
-  if (!is_pass_running_) return true;
+double Cleaner::get_write_pressure(uint64_t log_blocks, const CheckpointProgress& progress) const {
+  if (!is_pass_running_) return 0;
   const double fraction =
       std::min((finished_work_ + slice_work_ * progress.get_fraction()) / total_work_, 1.0);
-  return log_blocks - start_log_blocks_ <=
-         admitted_blocks_ * (kInitialWriteShare + (1 - kInitialWriteShare) * fraction);
+  return (log_blocks - start_log_blocks_) /
+         (1 + admitted_blocks_ * (kInitialWriteShare + (1 - kInitialWriteShare) * fraction));
 }
 
 uint64_t Cleaner::get_defragmentation_blocks() const {

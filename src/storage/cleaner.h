@@ -28,8 +28,8 @@ class Cleaner {
   bool is_pass_running() const { return is_pass_running_; }
   // Free space that the pass still needs.
   uint64_t get_remaining_blocks() const { return remaining_blocks_; }
-  // Whether the pass is far enough for a log with this many appended blocks to grow further.
-  bool admits_writes(uint64_t log_blocks, const CheckpointProgress& progress) const;
+  // The share of the writes that the pass admits so far that a log of log_blocks has used.
+  double get_write_pressure(uint64_t log_blocks, const CheckpointProgress& progress) const;
   // How many blocks a checkpoint may move besides those of a pass.
   uint64_t get_defragmentation_blocks() const;
 

@@ -5,7 +5,7 @@
 namespace buddy::storage {
 namespace {
 
-constexpr size_t kMaxBackgroundReads = 32;
+constexpr uint64_t kBytesPerDepth = 64 * kKiB;
 constexpr int kUnreadableBlockByte = 0xdb;
 constexpr uint64_t kRecordsPerYield = 2048;
 constexpr int kBlockReadAttempts = 3;
@@ -53,6 +53,18 @@ File::Callback Device::track_operation(Completion& completion) {
   };
 }
 
+Task<> Device::begin_background_operation(uint64_t size_bytes) {
+  if (background_depth_ >= max_background_depth_ || background_finished_.has_waiters())
+    co_await background_finished_.wait();
+  background_depth_ += divide_rounding_up(size_bytes, kBytesPerDepth);
+}
+
+void Device::end_background_operation(uint64_t size_bytes) {
+  background_depth_ -= divide_rounding_up(size_bytes, kBytesPerDepth);
+  while (background_depth_ < max_background_depth_ && background_finished_.has_waiters())
+    background_finished_.notify_one();
+}
+
 void Device::start_read(Completion& completion, Buffer destination) {
   ++counters_.read_count;
   counters_.read_bytes += destination.size();
@@ -64,19 +76,13 @@ void Device::start_read(Completion& completion, Buffer destination) {
 Task<std::vector<Location>> Device::read(Location location, Buffer destination,
                                          IoPriority priority) {
   const bool is_background = priority == IoPriority::kBackground;
-  if (is_background) {
-    while (background_read_count_ >= kMaxBackgroundReads) co_await background_read_finished_.wait();
-    ++background_read_count_;
-  }
+  if (is_background) co_await begin_background_operation(destination.size());
   Completion completion{.location = location};
   start_read(completion, destination);
   co_await completion;
   std::vector<Location> unreadable;
   if (!completion.result) unreadable = co_await read_blocks_singly(location, destination);
-  if (is_background) {
-    --background_read_count_;
-    background_read_finished_.notify_one();
-  }
+  if (is_background) end_background_operation(destination.size());
   co_return unreadable;
 }
 
@@ -141,6 +147,7 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
   if (!std::ranges::all_of(buffers, is_aligned)) {
     buffers.assign(1, concatenate_aligned(buffers, size_bytes));
   }
+  if (!is_durable) co_await begin_background_operation(size_bytes);
   counters_.written_bytes += size_bytes;
   counters_.flush_count += is_durable ? 1 : 0;
   for (bool is_retry = false;; is_retry = true) {
@@ -154,6 +161,7 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
     ++waiting_write_count_;
     co_await wait_for_space();
   }
+  if (!is_durable) end_background_operation(size_bytes);
 }
 
 Task<> Device::sync() {

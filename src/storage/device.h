@@ -10,6 +10,8 @@ namespace buddy::storage {
 
 enum class IoPriority { kForeground, kBackground };
 
+inline constexpr uint64_t kMaxBackgroundDepth = 48;
+
 // The store's file, in blocks and with awaitable operations. Any error fails the device, except a
 // full file system and unreadable blocks. After a failure no operation finishes any more, so tasks
 // need no error paths: they stay suspended until they are destroyed.
@@ -27,10 +29,10 @@ class Device {
 
   // Returns the locations that are unreadable. Their part of `destination` gets a non-zero pattern,
   // so a caller that verifies checksums may ignore the result. If reads of the superblock fail
-  // too, the device fails instead. Only a few background reads run at a time.
+  // too, the device fails instead.
   Task<std::vector<Location>> read(Location location, Buffer destination,
                                    IoPriority priority = IoPriority::kForeground);
-  // Copies the buffers if any is unaligned.
+  // Copies the buffers if any is unaligned. A write that is not durable is a background operation.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
   // A durable write to a block that holds nothing. It ignores a full file system.
   Task<> write_probe();
@@ -39,6 +41,8 @@ class Device {
   Task<bool> allocate(Location location, uint64_t block_count);
   Task<> deallocate(Location location, uint64_t block_count);
 
+  // Bounds the background operations in flight. A long one counts as several.
+  void set_background_depth(uint64_t depth) { max_background_depth_ = depth; }
   // Lets the event loop run other work once the callers have processed a few thousand records.
   Task<> yield_periodically(uint64_t record_count);
   // Returns when an operation that found the file system full should be repeated.
@@ -71,6 +75,8 @@ class Device {
   };
 
   File::Callback track_operation(Completion& completion);
+  Task<> begin_background_operation(uint64_t size_bytes);
+  void end_background_operation(uint64_t size_bytes);
   void start_read(Completion& completion, Buffer destination);
   Task<Result<>> try_read(Location location, Buffer destination);
   Task<std::vector<Location>> read_blocks_singly(Location location, Buffer destination);
@@ -84,8 +90,9 @@ class Device {
   size_t waiting_write_count_ = 0;
   std::list<MonotonicTime> start_times_;
   Counters counters_;
-  size_t background_read_count_ = 0;
-  Condition background_read_finished_;
+  uint64_t max_background_depth_ = kMaxBackgroundDepth;
+  uint64_t background_depth_ = 0;
+  Condition background_finished_;
   uint64_t unyielded_record_count_ = 0;
   Condition yield_finished_;
   std::unique_ptr<Timer> yield_timer_;

@@ -79,7 +79,9 @@ class Geometry {
   // A shard is split at twice this size. Each checkpoint rewrites a page of every changed shard, so
   // their number is bounded.
   uint64_t get_shard_records(uint64_t live_blocks) const {
-    return std::max(max_page_records_ * max_page_records_, live_blocks / kMaxShardCount);
+    const uint64_t record_count =
+        std::max(live_blocks, index_blocks_ / kMetadataCopies * max_page_records_ / 2);
+    return std::max(max_page_records_ * max_page_records_, record_count / kMaxShardCount);
   }
 
   // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so a store may

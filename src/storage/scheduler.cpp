@@ -9,6 +9,7 @@ constexpr Duration kTickInterval = 1s;
 constexpr int kTicksUntilIdle = 3;
 // With fewer reads per tick, an idle store defragments its copies.
 constexpr uint64_t kMaxIdleReads = 16;
+constexpr uint64_t kMinBackgroundDepth = 2;
 constexpr Duration kPacingInterval = 500us;
 // A writer that still waits asks more often than this.
 constexpr Duration kRefusalLifetime = 500ms;
@@ -71,6 +72,8 @@ void Scheduler::handle_tick() {
   if (idle_tick_count_ < kTicksUntilIdle || previous_read_count_ > kMaxIdleReads)
     tick_timer_->start(kTickInterval);
   if (idle_tick_count_ >= kTicksUntilIdle) {
+    engine_.device.set_background_depth(
+        previous_read_count_ > kMaxIdleReads ? kMaxBackgroundDepth / 4 : kMaxBackgroundDepth);
     engine_.pool.clear_demand();
     // A writer that still waits asks again, and so renews the demand.
     if (std::exchange(refused_blocks_, 0) > 0) on_progress_();
@@ -160,23 +163,34 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
 
 // During a checkpoint the log and the deltas may grow only in step with its progress, so that a
 // slow checkpoint causes many short delays instead of one stall at their limit.
-bool Scheduler::is_checkpoint_on_schedule() const {
+// Returns the share of that allowance which is used, if the checkpoint may end with length_blocks.
+double Scheduler::get_checkpoint_pressure(uint64_t length_blocks) const {
+  if (!is_checkpoint_running_) return 0;
   const uint64_t growth = std::max(engine_.log.get_appended_blocks() - start_log_blocks_,
                                    engine_.copies.get_change_count());
-  return !is_checkpoint_running_ || growth <= engine_.geometry.get_max_checkpoint_blocks() *
-                                                  (0.25 + 0.625 * engine_.progress.get_fraction());
+  return growth / (length_blocks * (0.25 + 0.625 * engine_.progress.get_fraction()));
 }
 
 bool Scheduler::has_log_space(uint64_t block_count) {
+  const Geometry& geometry = engine_.geometry;
+  const double pass_pressure =
+      engine_.cleaner.get_write_pressure(engine_.log.get_appended_blocks(), engine_.progress);
+  // Background work competes with requests only as much as it must in order to keep up.
+  const double urgency =
+      std::min(std::max(pass_pressure,
+                        get_checkpoint_pressure(geometry.get_checkpoint_blocks(live_blocks_))),
+               1.0);
+  engine_.device.set_background_depth(
+      std::max<uint64_t>(kMaxBackgroundDepth * urgency * urgency, kMinBackgroundDepth));
+
+  const uint64_t max_blocks = geometry.get_max_checkpoint_blocks();
   if (std::max(engine_.log.get_length_blocks(), engine_.copies.get_change_count()) >=
-      2 * engine_.geometry.get_max_checkpoint_blocks()) {
+      2 * max_blocks) {
+    engine_.device.set_background_depth(kMaxBackgroundDepth);
     return false;
   }
-  if (is_checkpoint_on_schedule() &&
-      (block_count == 0 ||
-       engine_.cleaner.admits_writes(engine_.log.get_appended_blocks(), engine_.progress))) {
+  if (get_checkpoint_pressure(max_blocks) <= 1 && (block_count == 0 || pass_pressure <= 1))
     return true;
-  }
   if (!pacing_timer_->is_started()) {
     pacing_timer_->start(std::max(kPacingInterval, engine_.device.get_oldest_io_age()));
   }
@@ -213,6 +227,7 @@ bool Scheduler::try_admit_blocks(uint64_t block_count) {
     if (block_count >= refused_blocks_) refused_blocks_ = 0;
     return true;
   }
+  engine_.device.set_background_depth(kMaxBackgroundDepth);
   refused_blocks_ = std::max(refused_blocks_, block_count);
   if (has_free_blocks(block_count)) engine_.pool.raise_demand(get_needed_ready_blocks(block_count));
   record_activity();

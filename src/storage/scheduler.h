@@ -36,7 +36,7 @@ class Scheduler {
   void update_after_checkpoint();
   void check_fragmentation();
   bool is_at_capacity() const;
-  bool is_checkpoint_on_schedule() const;
+  double get_checkpoint_pressure(uint64_t length_blocks) const;
   bool has_log_space(uint64_t block_count);
   bool try_admit_blocks(uint64_t block_count);
 

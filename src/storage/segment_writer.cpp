@@ -3,8 +3,8 @@
 namespace buddy::storage {
 namespace {
 
-constexpr size_t kWriteBlocks = 64;
-constexpr size_t kMaxWrites = 2;
+constexpr size_t kWriteBlocks = 32;
+constexpr size_t kMaxWrites = 4;
 
 }  // namespace
 

@@ -102,6 +102,8 @@ class Condition {
 
   Awaiter wait() { return Awaiter(*this); }
 
+  bool has_waiters() const { return !waiters_.empty(); }
+
   void notify_one() {
     if (waiters_.empty()) return;
     const std::coroutine_handle<> task = waiters_.front();
