@@ -152,7 +152,7 @@ Task<MergePlan> plan_merges(Device& device, const Geometry& geometry, const Segm
   });
   for (MergeJob& job : plan.jobs) {
     const size_t run_count = job.is_cleaning ? 0 : job.run_count;
-    job.work += (1 + count_pages(job.shard, run_count) + job.change_count / 256) * kWorkPerPage;
+    job.work += (1 + count_pages(job.shard, run_count) + job.change_count / 256.0) * kWorkPerPage;
   }
   co_return plan;
 }

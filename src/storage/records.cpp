@@ -106,8 +106,9 @@ Records merge_records(Records earlier, Records later, Snapshots snapshots,
 
 void truncate_records(Records& records, uint64_t end_block) {
   while (!records.empty() && records.back().first_block >= end_block) records.pop_back();
-  for (size_t index = records.size(); index-- > 0 && records[index].end_block > end_block;) {
-    records[index].end_block = end_block;
+  for (auto last = records.rbegin(); last != records.rend() && last->end_block > end_block;
+       ++last) {
+    last->end_block = end_block;
   }
 }
 
