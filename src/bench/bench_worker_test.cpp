@@ -73,6 +73,9 @@ class FakeVolume : public AttachedVolume {
 
   void write_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
   void get_block_status(uint64_t, uint64_t, Callback<std::vector<BlockStatus>>) override { FAIL(); }
+  void provision_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
+  void claim_handover(Callback<void>) override { FAIL(); }
+  void set_reconnect_handler(std::function<void()>) override { FAIL(); }
   void detach(Callback<void> callback) override {
     schedule_completion(0, kVolumeBytes, [callback] { callback({}); });
   }
@@ -118,6 +121,10 @@ class FakeClient : public Client {
         [this, id, callback] { callback(std::make_shared<FakeVolume>(runtime_, faults_, id)); }));
     timers_.back()->start(1ms);
   }
+  void resume_volume(const std::string&, const ResumeToken&,
+                     Callback<std::shared_ptr<AttachedVolume>>) override { FAIL(); }
+  void control_attachment(const std::string&, const AttachmentCommand&,
+                          Callback<AttachmentStatus>) override { FAIL(); }
   void look_up_volume(const std::string&, Callback<VolumeInfo>) override { FAIL(); }
   void list_volumes(Callback<std::vector<std::string>>) override { FAIL(); }
   void collect_metrics(MetricList&) const override {}

@@ -8,6 +8,7 @@
 #include "client/client_context.h"
 #include "client/client_timing.h"
 #include "client/volume_session.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -19,9 +20,8 @@ class VolumeHandle final : public AttachedVolume {
       : completions_(runtime, run_callback), session_(std::move(session)) {}
   ~VolumeHandle() override { session_->release(); }
 
-  void attach(bool is_forced, std::optional<uint64_t> previous_generation,
-              Callback<void> callback) {
-    session_->attach(completions_, is_forced, previous_generation, std::move(callback));
+  void start(const AttachOptions& options, VolumeRequest request) {
+    session_->start(completions_, options, std::move(request));
   }
 
   VolumeInfo get_info() const override { return session_->get_info(); }
@@ -46,10 +46,23 @@ class VolumeHandle final : public AttachedVolume {
     session_->submit({Operation::kZero, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
+  void provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
+                        Callback<void> callback) override {
+    session_->submit({Operation::kWrite, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
   void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<std::vector<BlockStatus>> callback) override {
     session_->submit(
         {Operation::kBlockStatus, offset_bytes, length_bytes, {}, std::move(callback)});
+  }
+
+  void claim_handover(Callback<void> callback) override {
+    session_->submit({.operation = Operation::kClaimHandover, .callback = std::move(callback)});
+  }
+
+  void set_reconnect_handler(std::function<void()> handler) override {
+    session_->set_reconnect_handler(std::move(handler));
   }
 
   void detach(Callback<void> callback) override {
@@ -60,6 +73,18 @@ class VolumeHandle final : public AttachedVolume {
   CompletionQueue<VolumeRequest> completions_;
   std::shared_ptr<VolumeSession> session_;
 };
+
+VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t size_bytes) {
+  switch (command.kind) {
+    case AttachmentCommand::Kind::kAllowHandover:
+      return {.operation = Operation::kAllowHandover,
+              .argument = static_cast<uint64_t>(command.timeout.count())};
+    case AttachmentCommand::Kind::kRequestReconnect:
+      return {.operation = Operation::kRequestReconnect, .argument = size_bytes};
+    default:
+      return {.operation = Operation::kInspect};
+  }
+}
 
 class NativeClient final : public Client {
  public:
@@ -76,7 +101,36 @@ class NativeClient final : public Client {
     context_.directory.look_up(
         name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
-          start_attach(*route, is_forced, callback);
+          start_attach(*route, {.is_forced = is_forced}, callback);
+        });
+  }
+
+  void resume_volume(const std::string& name, const ResumeToken& token,
+                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
+    context_.directory.look_up(
+        name, [this, token, callback = std::move(callback)](Result<proto::Route> route) {
+          if (!route) return callback(tl::unexpected(std::move(route.error())));
+          if (VolumeId{route->volume()} != token.volume &&
+              !is_bug_seeded("resume_ignores_volume_identifier")) {
+            return callback(make_error(ErrorCode::kFenced,
+                                       "volume '{}' has been deleted, and its name used again",
+                                       route->name()));
+          }
+          start_attach(*route, {.resumed_owner = token.owner}, callback);
+        });
+  }
+
+  void control_attachment(const std::string& name, const AttachmentCommand& command,
+                          Callback<AttachmentStatus> callback) override {
+    context_.directory.look_up(
+        name, [this, command, callback = std::move(callback)](Result<proto::Route> route) {
+          if (!route) return callback(tl::unexpected(std::move(route.error())));
+          start_session<AttachmentStatus>(
+              *route, {}, make_control_request(command, route->size_bytes()),
+              [callback](Result<AttachmentStatus> status, std::shared_ptr<AttachedVolume> volume) {
+                volume.reset();
+                callback(std::move(status));
+              });
         });
   }
 
@@ -114,17 +168,29 @@ class NativeClient final : public Client {
   }
 
  private:
-  void start_attach(const proto::Route& route, bool is_forced,
+  void start_attach(const proto::Route& route, const AttachOptions& options,
                     const Callback<std::shared_ptr<AttachedVolume>>& callback) {
+    start_session<void>(route, options, {.operation = Operation::kAttach},
+                        [callback](Result<> result, std::shared_ptr<AttachedVolume> volume) {
+                          if (result) return callback(std::move(volume));
+                          volume.reset();
+                          callback(tl::unexpected(std::move(result.error())));
+                        });
+  }
+
+  // Calls `callback` with the result of the session's first request, and the session's handle.
+  template <typename Value, typename Handler>
+  void start_session(const proto::Route& route, AttachOptions options, VolumeRequest request,
+                     Handler callback) {
     std::shared_ptr<VolumeSession>& session = sessions_[VolumeId{route.volume()}];
-    std::optional<uint64_t> previous_generation;
     if (session != nullptr && !session->is_closed()) {
       if (!session->is_detaching()) {
         return callback(make_error(ErrorCode::kAttachedElsewhere,
-                                   "volume '{}' is already attached to this client", route.name()));
+                                   "volume '{}' is already attached to this client", route.name()),
+                        nullptr);
       }
       // The new generation fences the unfinished detach, so there is no need to wait for it.
-      previous_generation = session->get_generation();
+      options.previous_generation = session->get_generation();
       session->close(
           {ErrorCode::kFenced, fmt::format("volume '{}' has been attached again", route.name())});
     }
@@ -133,13 +199,12 @@ class NativeClient final : public Client {
 
     const auto entry = attaching_volumes_.insert(
         attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, session));
-    (*entry)->attach(is_forced, previous_generation, [this, entry, callback](Result<> result) {
+    request.callback = Callback<Value>([this, entry, callback](Result<Value> result) {
       std::shared_ptr<AttachedVolume> volume = std::move(*entry);
       attaching_volumes_.erase(entry);
-      if (result) return callback(std::move(volume));
-      volume.reset();
-      callback(tl::unexpected(std::move(result.error())));
+      callback(std::move(result), std::move(volume));
     });
+    (*entry)->start(options, std::move(request));
   }
 
   void handle_route(const proto::Route& route) {

@@ -28,7 +28,7 @@ struct ClientContext {
   // Creates the link if there is none.
   ServerLink& get_link(DiskId disk) {
     const ClientHello hello{.client = id, .server = disk};
-    return links.try_emplace(disk, runtime, directory, options.credential, hello).first->second;
+    return links.try_emplace(disk, runtime, directory, options, hello).first->second;
   }
 
   // Request identifiers and connection numbers. One counter serves all attachments, so a new

@@ -18,6 +18,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
+    {ReplyStatus::kHandoverOffered, ErrorCode::kUnavailable, "open for a handover"},
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},
     {ReplyStatus::kFenced, ErrorCode::kFenced, "fenced: another client has attached it"},
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},

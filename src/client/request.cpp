@@ -1,6 +1,7 @@
 #include "client/request.h"
 
 #include <algorithm>
+#include <sstream>
 
 namespace buddy {
 namespace {
@@ -52,6 +53,21 @@ void pass_result(VolumeRequest& request,
   callback(decode_block_status(request));
 }
 
+void pass_result(VolumeRequest& request,
+                 const AttachedVolume::Callback<AttachmentStatus>& callback) {
+  ByteSpan payload = request.data.span();
+  AttachmentReport report;
+  if (!consume_struct(payload, report)) {
+    return callback(make_error(ErrorCode::kProtocolViolation, "malformed attachment report"));
+  }
+  AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
+                          .handover_timeout = std::chrono::seconds(report.handover_seconds)};
+  std::istringstream lines({reinterpret_cast<const char*>(payload.data()), payload.size()});
+  if (report.has_holder != 0) std::getline(lines, status.holder.emplace());
+  for (std::string line; std::getline(lines, line);) status.standbys.push_back(line);
+  callback(std::move(status));
+}
+
 }  // namespace
 
 uint64_t RequestPart::get_transfer_bytes() const {
@@ -60,16 +76,16 @@ uint64_t RequestPart::get_transfer_bytes() const {
 
 Buffer RequestPart::get_payload() const {
   if (operation != Operation::kWrite) return {};
-  if (request->operation == Operation::kZero) return Buffer::allocate_zeroed(length_bytes);
+  if (request->data.empty()) return Buffer::allocate_zeroed(length_bytes);
   return request->data.slice(offset_bytes - request->offset_bytes, length_bytes);
 }
 
 bool RequestPart::store_reply_payload(Buffer payload) const {
-  if (operation == Operation::kBlockStatus) {
+  if (request->is_modification()) return true;
+  if (operation != Operation::kRead) {
     request->data = std::move(payload);
-    return is_valid_status_payload(request->data.span());
+    return operation != Operation::kBlockStatus || is_valid_status_payload(request->data.span());
   }
-  if (operation != Operation::kRead) return true;
   if (payload.size() != length_bytes) return false;
   request->pieces[piece_index] = std::move(payload);
   return true;

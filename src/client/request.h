@@ -15,12 +15,16 @@ struct VolumeRequest {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
-  // The data of a write, or the StatusRun array of a block status request.
+  // The data of a write, which writes zeros if this is empty. For other requests than reads, the
+  // payload of the reply.
   Buffer data;
   std::variant<AttachedVolume::Callback<void>, AttachedVolume::Callback<Buffer>,
                AttachedVolume::Callback<BufferList>,
-               AttachedVolume::Callback<std::vector<BlockStatus>>>
+               AttachedVolume::Callback<std::vector<BlockStatus>>,
+               AttachedVolume::Callback<AttachmentStatus>>
       callback;
+  // For a control operation, which has no range: ClientRequest::length_bytes.
+  uint64_t argument = 0;
   MonotonicTime deadline{};
   std::optional<Error> error;
   // The result of a read: one piece per part, in order.
@@ -32,6 +36,9 @@ struct VolumeRequest {
   // The length of the prefix that has been turned into parts.
   uint64_t split_bytes = 0;
 
+  bool is_modification() const {
+    return operation == Operation::kWrite || operation == Operation::kZero;
+  }
   uint64_t get_end_bytes() const { return offset_bytes + length_bytes; }
   bool is_finished() const { return unfinished_part_count == 0 && split_bytes == length_bytes; }
 };

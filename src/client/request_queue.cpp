@@ -9,14 +9,10 @@ bool is_barrier(const VolumeRequest& request) {
   return request.operation == Operation::kAttach || request.operation == Operation::kDetach;
 }
 
-bool is_modification(const VolumeRequest& request) {
-  return request.operation == Operation::kWrite || request.operation == Operation::kZero;
-}
-
 bool are_conflicting(const VolumeRequest& left, const VolumeRequest& right) {
   if (is_barrier(left) || is_barrier(right)) return true;
   return left.offset_bytes < right.get_end_bytes() && right.offset_bytes < left.get_end_bytes() &&
-         (is_modification(left) || is_modification(right));
+         (left.is_modification() || right.is_modification());
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ constexpr uint32_t kObsoleteTicks = to_tick_count(5s);
 }  // namespace
 
 ServerLink::ServerLink(Runtime& runtime, const RouteDirectory& directory,
-                       const Credential& credential, const ClientHello& hello)
-    : runtime_(runtime), directory_(directory), credential_(credential), hello_(hello) {
+                       const ClientOptions& options, const ClientHello& hello)
+    : runtime_(runtime), directory_(directory), options_(options), hello_(hello) {
   open_channel();
 }
 
@@ -70,7 +70,7 @@ std::string ServerLink::describe() const {
 }
 
 void ServerLink::open_channel() {
-  channel_ = connect_channel(runtime_, directory_.get_address(get_disk()), credential_,
+  channel_ = connect_channel(runtime_, directory_.get_address(get_disk()), options_.credential,
                              {.on_ready = [this] { handle_ready(); },
                               .on_frame = [this](Frame& frame) { handle_frame(frame); },
                               .on_closed = [this](const Error& error) { close_channel(error); }});
@@ -92,7 +92,7 @@ void ServerLink::close_channel(const Error& error) {
 }
 
 void ServerLink::handle_ready() {
-  channel_->send(hello_);
+  channel_->send(hello_, Buffer::copy_from(std::as_bytes(std::span(options_.description))));
   // Not urgent, because it must not overtake the hello. Its echo proves that the disk is right.
   channel_->send(ClientPing{});
   is_ping_unanswered_ = true;
@@ -105,6 +105,11 @@ void ServerLink::handle_frame(Frame& frame) {
   last_error_.clear();
   if (frame.type == FrameType::kClientPing) {
     is_ping_unanswered_ = false;
+    return;
+  }
+  if (ReconnectNotice notice; frame.type == notice.kType && frame.decode_header(notice)) {
+    const auto user = users_.find(notice.volume);
+    if (user != users_.end()) user->second->handle_notice(notice);
     return;
   }
   ClientReply reply;

@@ -20,12 +20,13 @@ class ServerLink {
     virtual void handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) = 0;
     // is_ready() has changed. If it is false, the unanswered requests are never answered.
     virtual void handle_link_change(ServerLink& link) = 0;
+    virtual void handle_notice(const ReconnectNotice& notice) = 0;
 
    protected:
     ~User() = default;
   };
 
-  ServerLink(Runtime& runtime, const RouteDirectory& directory, const Credential& credential,
+  ServerLink(Runtime& runtime, const RouteDirectory& directory, const ClientOptions& options,
              const ClientHello& hello);
 
   void add_user(VolumeId volume, User& user) { users_[volume] = &user; }
@@ -62,7 +63,7 @@ class ServerLink {
 
   Runtime& runtime_;
   const RouteDirectory& directory_;
-  const Credential& credential_;
+  const ClientOptions& options_;
   const ClientHello hello_;
 
   absl::btree_map<VolumeId, User*> users_;

@@ -36,35 +36,36 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
   apply_route(route);
 }
 
-void VolumeSession::attach(CompletionQueue<VolumeRequest>& completions, bool is_forced,
-                           std::optional<uint64_t> previous_generation,
-                           AttachedVolume::Callback<void> callback) {
+void VolumeSession::start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
+                          VolumeRequest request) {
   completions_ = &completions;
-  is_forced_ = is_forced;
-  is_possibly_attached_ = previous_generation.has_value();
-  generation_ = previous_generation.value_or(0);
-  enqueue({.operation = Operation::kAttach, .callback = std::move(callback)},
-          std::min(context_.options.io_timeout, kMaxSetupTimeout));
+  attach_ = AttachState(options);
+  enqueue(std::move(request), std::min(context_.options.io_timeout, kMaxSetupTimeout));
 }
 
 void VolumeSession::submit(VolumeRequest request) {
   const bool is_detach = request.operation == Operation::kDetach;
+  const bool has_range = !is_detach && request.operation != Operation::kClaimHandover;
   Result<> validity = validate_request(request);
   // A closed attachment holds nothing, so its detach succeeds.
   if (!validity && !(is_detach && is_closed())) request.error = std::move(validity.error());
-  if (!validity || (request.length_bytes == 0 && !is_detach)) {
+  if (!validity || (request.length_bytes == 0 && has_range)) {
     return completions_->push(std::move(request));
   }
   is_detaching_ = is_detach;
+  if (attach_.is_standby() && request.is_modification() && !std::exchange(is_taking_over_, true)) {
+    enqueue({.operation = Operation::kAttach}, context_.options.io_timeout);
+  }
   enqueue(std::move(request), context_.options.io_timeout);
 }
 
 void VolumeSession::release() {
   completions_ = nullptr;
+  on_reconnect_ = nullptr;
   if (is_closed()) return;
   const Error error{ErrorCode::kCancelled, "the volume has been released"};
   fail_all_requests(error);
-  if (!is_attached_ && !is_possibly_attached_) return close(error);
+  if (!attach_.needs_detach()) return close(error);
   is_detaching_ = true;
   enqueue({.operation = Operation::kDetach}, kUnlimitedTimeout);
 }
@@ -92,7 +93,13 @@ void VolumeSession::apply_route(const proto::Route& route) {
 bool VolumeSession::handle_tick(MonotonicTime now) {
   while (!queue_.is_empty() && queue_.get_oldest()->deadline <= now) {
     ++context_.counters.timeout_count;
-    fail_request(queue_.get_oldest(), make_timeout_error());
+    // The writes that follow a standby's attach must not be sent without it.
+    if (queue_.get_oldest()->operation == Operation::kAttach) {
+      is_taking_over_ = false;
+      fail_all_requests(make_timeout_error());
+    } else {
+      fail_request(queue_.get_oldest(), make_timeout_error());
+    }
   }
   if (!route_ || queue_.is_empty()) return false;
   start_ready_parts();
@@ -100,11 +107,11 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   // A primary that is cut off from the controllers may not know that it is deposed, that its
   // configuration is committed, or that the volume has grown. The buddy can then take over.
   const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
-                          (last_refusal_ == ReplyStatus::kUnavailable && is_attached_);
+                          (last_refusal_ == ReplyStatus::kUnavailable && attach_.is_attached());
   const bool is_route_lost = is_refused && retry_delay_ == kMaxRetryDelay;
   const ServerLink* primary = route_->get_primary();
   if (primary != nullptr && (primary->is_unreachable() || is_route_lost)) {
-    route_->request_handover(now, generation_, connection_number_);
+    route_->request_handover(now, attach_.get_generation(), connection_number_);
   }
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
@@ -145,6 +152,11 @@ void VolumeSession::handle_link_change(ServerLink& link) {
   if (link.is_ready()) return send_unsent_parts();
   write_window_.handle_channel_loss();
   abandon_all_attempts();
+}
+
+void VolumeSession::handle_notice(const ReconnectNotice& notice) {
+  size_bytes_ = std::max(size_bytes_, notice.size_bytes);
+  if (on_reconnect_) on_reconnect_();
 }
 
 Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
@@ -213,16 +225,14 @@ void VolumeSession::send_part(RequestPart& part) {
   }
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
-  const bool is_forced = part.operation == Operation::kAttach && is_forced_;
   ClientRequest header{.request_id = part.request_id,
                        .volume = volume_,
                        .epoch = route_->get_epoch(),
-                       .attach_generation = generation_,
                        .connection_number = connection_number_,
                        .offset_bytes = part.offset_bytes,
-                       .length_bytes = part.length_bytes,
-                       .operation = part.operation,
-                       .flags = is_forced ? kForceFlag : 0};
+                       .length_bytes = part.length_bytes + part.request->argument,
+                       .operation = part.operation};
+  attach_.authorize_request(header);
   if (part.is_probe) {
     header.operation = Operation::kBlockStatus;
     header.offset_bytes -= header.offset_bytes % kBlockBytes;
@@ -244,6 +254,10 @@ void VolumeSession::resend_in_new_epoch() {
     part.refusal_count = 0;
   }
   send_unsent_parts();
+  // The log does not record which client a standby is.
+  if (attach_.is_standby() && queue_.is_empty()) {
+    enqueue({.operation = Operation::kInspect}, context_.options.io_timeout);
+  }
 }
 
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
@@ -255,11 +269,7 @@ void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, 
     retry_delay_ = {};
     last_refusal_ = ReplyStatus::kOk;
   }
-  if (part->operation == Operation::kDetach && !is_attached_ &&
-      std::exchange(is_possibly_attached_, false)) {
-    // An unanswered attach may have advanced the generation. The server ignores a detach by a
-    // client that is not the holder.
-    generation_ = reply.attach_generation;
+  if (part->operation == Operation::kDetach && attach_.handle_detach_success(reply)) {
     return send_part(*part);
   }
   const auto request = part->request;
@@ -275,8 +285,7 @@ void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, 
   const Operation operation = request->operation;
   finish_request(request);
   if (operation == Operation::kAttach) {
-    generation_ = reply.attach_generation;
-    is_attached_ = true;
+    attach_.handle_attach_success(reply);
   } else if (operation == Operation::kDetach) {
     close({ErrorCode::kFailedPrecondition, fmt::format("volume '{}' is detached", name_)});
   }
@@ -286,14 +295,8 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   ++context_.counters.refusal_count;
   ++part.refusal_count;
   last_refusal_ = reply.status;
-  if (part.operation == Operation::kAttach) {
-    if (reply.status == ReplyStatus::kGenerationMismatch &&
-        reply.attach_generation != generation_) {
-      generation_ = reply.attach_generation;
-      return send_part(part);
-    }
-    // The entry of a refused attach may be in the log.
-    is_possibly_attached_ = true;
+  if (part.operation == Operation::kAttach && attach_.handle_attach_refusal(reply)) {
+    return send_part(part);
   }
   if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
     return send_part(part);
@@ -304,8 +307,8 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
 
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
   Error error = make_reply_error(name_, part, status);
-  const bool is_never_attached = status == ReplyStatus::kAttachedElsewhere;
-  if (is_never_attached || status == ReplyStatus::kFenced || part.operation == Operation::kDetach) {
+  if (status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||
+      part.operation == Operation::kDetach) {
     return close(std::move(error));
   }
   fail_request(part.request, std::move(error));
@@ -328,7 +331,7 @@ void VolumeSession::abandon_attempt(RequestPart& part) {
   route_->get_primary()->cancel_request(part.request_id);
   finish_attempt(part);
   connection_number_ = context_.allocate_number();
-  if (part.operation == Operation::kAttach) is_possibly_attached_ = true;
+  if (part.operation == Operation::kAttach) attach_.record_unknown_outcome();
 }
 
 void VolumeSession::abandon_all_attempts() {

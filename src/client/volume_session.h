@@ -11,6 +11,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "client/attach_state.h"
 #include "client/client_context.h"
 #include "client/completion_queue.h"
 #include "client/rate_limiter.h"
@@ -30,10 +31,11 @@ class VolumeSession final : public ServerLink::User,
 
   VolumeSession(ClientContext& context, ActiveList& active_list, const proto::Route& route);
 
-  // Submits the attach, which must be the first request. Finished requests go to `completions`
-  // until release(). `previous_generation` is set if this client may still hold the volume.
-  void attach(CompletionQueue<VolumeRequest>& completions, bool is_forced,
-              std::optional<uint64_t> previous_generation, AttachedVolume::Callback<void> callback);
+  // Submits the first request: an attach, or a control operation that needs none. Finished requests
+  // go to `completions` until release().
+  void start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
+             VolumeRequest request);
+  void set_reconnect_handler(std::function<void()> handler) { on_reconnect_ = std::move(handler); }
   void submit(VolumeRequest request);
   // Drops the requests without their callbacks, and detaches in the background.
   void release();
@@ -44,9 +46,9 @@ class VolumeSession final : public ServerLink::User,
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 
-  VolumeInfo get_info() const { return {volume_, size_bytes_, is_closed()}; }
+  VolumeInfo get_info() const { return {volume_, size_bytes_, is_closed(), attach_.get_owner()}; }
   const std::string& get_name() const { return name_; }
-  uint64_t get_generation() const { return generation_; }
+  uint64_t get_generation() const { return attach_.get_generation(); }
   bool is_closed() const { return close_reason_.has_value(); }
   bool is_detaching() const { return is_detaching_; }
 
@@ -55,6 +57,7 @@ class VolumeSession final : public ServerLink::User,
 
   void handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) override;
   void handle_link_change(ServerLink& link) override;
+  void handle_notice(const ReconnectNotice& notice) override;
 
   Result<> validate_request(const VolumeRequest& request) const;
   void enqueue(VolumeRequest request, Duration timeout);
@@ -87,13 +90,12 @@ class VolumeSession final : public ServerLink::User,
   std::optional<Error> close_reason_;
   CompletionQueue<VolumeRequest>* completions_ = nullptr;
 
-  // Until the attach succeeds, the generation that it expects.
-  uint64_t generation_ = 0;
+  std::function<void()> on_reconnect_;
+
+  AttachState attach_;
   uint64_t connection_number_;
-  bool is_forced_ = false;
-  bool is_attached_ = false;
-  // Before is_attached_: an unanswered attach or an earlier attachment may hold the volume.
-  bool is_possibly_attached_ = false;
+  // A standby has queued the attach that precedes its first write.
+  bool is_taking_over_ = false;
   bool is_detaching_ = false;
 
   RequestQueue queue_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "replication/client_directory.h"
 #include "replication/peer_link.h"
 #include "rpc/client_messages.h"
 #include "rpc/control.pb.h"
@@ -21,12 +22,6 @@ struct PendingRequest {
   ClientId client{};
   uint64_t session = 0;
   MonotonicTime arrival_time{};
-};
-
-enum class ClientPresence {
-  kConnected,
-  kRecentlyConnected,  // It may be reconnecting.
-  kAbsent,
 };
 
 // What the replication code needs from the server that runs it. No call re-enters a replica.
@@ -63,7 +58,7 @@ class ReplicaHost {
 
   // Fills in reply.request_id.
   virtual void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) = 0;
-  virtual ClientPresence get_client_presence(ClientId client) const = 0;
+  virtual ClientDirectory& get_clients() = 0;
 };
 
 }  // namespace buddy

@@ -22,6 +22,11 @@ inline constexpr Duration kServerHoldTimeout = 3s;
 // A client sends a frame at least this often to the primary of each attached volume.
 inline constexpr Duration kClientKeepaliveInterval = 1s;
 
+// The longest permit of kAllowHandover.
+inline constexpr Duration kMaxHandoverTimeout = 24h;
+inline constexpr size_t kMaxClientDescriptionBytes = 256;
+
+// The payload describes the client's process and host, for operators.
 struct ClientHello {
   static constexpr FrameType kType = FrameType::kClientHello;
   ClientId client{};
@@ -50,10 +55,27 @@ enum class Operation : uint32_t {
   // Sent to the buddy when the primary is unreachable. The buddy asks to become the primary, and
   // replies kOk with its epoch if it already is.
   kHandover,
+
+  // The next three need no attachment. The reply's payload is an AttachmentReport.
+  kInspect,
+  // Lets one more client attach, as a standby, within length_bytes seconds.
+  kAllowHandover,
+  // Sends the attached clients a ReconnectNotice with length_bytes as the size.
+  kRequestReconnect,
+  // An attached client uses the permit of kAllowHandover for another user of its own attachment.
+  // Fails with kAttachedElsewhere if there is none.
+  kClaimHandover,
 };
 
 // kAttach: take the volume from a live client.
 inline constexpr uint32_t kForceFlag = 1;
+// kAttach: continue as `owner`, unless a later owner has replaced it.
+inline constexpr uint32_t kResumeFlag = 2;
+// kAttach with kResumeFlag: if `owner` is a standby, it replaces the holder.
+inline constexpr uint32_t kTakeOverFlag = 4;
+// kAttach: accept the kHandoverOffered that carried `owner`. Other operations: `owner`, and not
+// attach_generation, authorizes the request, which must not modify data.
+inline constexpr uint32_t kStandbyFlag = 8;
 
 struct ClientRequest {
   static constexpr FrameType kType = FrameType::kClientRequest;
@@ -61,6 +83,7 @@ struct ClientRequest {
   VolumeId volume{};
   Epoch epoch{};
   uint64_t attach_generation = 0;
+  uint64_t owner = 0;  // See AttachFence.
   // Per attachment. The client raises it whenever it abandons an unanswered attempt. The primary
   // then refuses every lower-numbered request that is not yet in its log.
   uint64_t connection_number = 0;
@@ -83,6 +106,8 @@ enum class ReplyStatus : uint64_t {
   kSuperseded = 4,
   // kAttach: retry with the reply's attach_generation.
   kGenerationMismatch = 5,
+  // kAttach: retry with kStandbyFlag and the reply's owner.
+  kHandoverOffered = 6,
 
   // Final.
 
@@ -101,10 +126,26 @@ struct ClientReply {
   ReplyStatus status{};
   Epoch epoch{};
   uint64_t attach_generation = 0;
+  // The holder's number. For kHandoverOffered and its acceptance, the highest issued number.
+  uint64_t owner = 0;
   // 1 if another volume is active on the server's disk. It affects only the client's flow control.
   uint32_t is_contended = 0;
   // 1 if the network delays the server's heartbeats to the volume's other member. See WriteWindow.
   uint32_t is_congested = 0;
+};
+
+// Followed by the descriptions of the holder and the standbys, one per line.
+struct AttachmentReport {
+  uint32_t has_holder = 0;
+  uint32_t is_holder_connected = 0;
+  uint64_t handover_seconds = 0;  // What remains of the permit.
+};
+
+// Asks a client to close the volume's NBD connections, so that their users learn the size.
+struct ReconnectNotice {
+  static constexpr FrameType kType = FrameType::kReconnectNotice;
+  VolumeId volume{};
+  uint64_t size_bytes = 0;
 };
 
 struct StatusRun {

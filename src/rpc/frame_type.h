@@ -13,6 +13,7 @@ enum class FrameType : uint16_t {
   kClientPing = 17,
   kClientRequest = 18,
   kClientReply = 19,
+  kReconnectNotice = 20,
 
   // Server and server: peer_messages.h.
   kPeerHello = 32,

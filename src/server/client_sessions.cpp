@@ -12,17 +12,28 @@ constexpr Duration kSilentSessionTimeout = 2min;
 constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 5ms;
 
+// The text reaches operators' terminals, so it keeps only printable ASCII characters.
+std::string decode_description(ByteSpan payload) {
+  std::string text;
+  for (const std::byte byte : payload.first(std::min(payload.size(), kMaxClientDescriptionBytes))) {
+    const auto letter = static_cast<char>(byte);
+    text += letter >= ' ' && letter <= '~' ? letter : '?';
+  }
+  return text;
+}
+
 }  // namespace
 
 class ClientSessions::Session final : public Connection::Handler {
  public:
-  Session(ClientSessions& owner, uint64_t number, ClientId client,
+  Session(ClientSessions& owner, uint64_t number, ClientId client, std::string description,
           std::unique_ptr<Connection> connection)
-      : owner_(owner), number_(number), client_(client), connection_(std::move(connection)) {
+      : owner_(owner), number_(number), client_(client), description_(std::move(description)), connection_(std::move(connection)) {
     connection_->set_handler(*this);
   }
 
   ClientId get_client() const { return client_; }
+  const std::string& get_description() const { return description_; }
   Channel& get_channel() const { return connection_->get_channel(); }
 
   // Returns whether receiving is paused.
@@ -57,6 +68,7 @@ class ClientSessions::Session final : public Connection::Handler {
   ClientSessions& owner_;
   const uint64_t number_;
   const ClientId client_;
+  const std::string description_;
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
 };
@@ -77,7 +89,7 @@ void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
     return;
   }
   const uint64_t number = ++session_count_;
-  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, std::move(connection));
+  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, decode_description(first_frame.payload.span()), std::move(connection));
 }
 
 void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {
@@ -96,6 +108,21 @@ ClientPresence ClientSessions::get_presence(ClientId client) const {
   }
   return close_times_.contains(client) ? ClientPresence::kRecentlyConnected
                                        : ClientPresence::kAbsent;
+}
+
+std::string ClientSessions::describe_client(ClientId client) const {
+  for (const auto& [number, session] : sessions_) {
+    if (session->get_client() == client && !session->get_description().empty()) {
+      return session->get_description();
+    }
+  }
+  return fmt::format("client {:016x}", client);
+}
+
+void ClientSessions::send_notice(ClientId client, const ReconnectNotice& notice) {
+  for (const auto& [number, session] : sessions_) {
+    if (session->get_client() == client) session->get_channel().send(notice);
+  }
 }
 
 void ClientSessions::maintain() {

@@ -10,7 +10,7 @@
 namespace buddy {
 
 // The channels from clients. A client that does not read its replies is not read from either.
-class ClientSessions {
+class ClientSessions final : public ClientDirectory {
  public:
   ClientSessions(Runtime& runtime, DiskId disk, std::function<void(PendingRequest)> on_request);
   ~ClientSessions();
@@ -18,7 +18,9 @@ class ClientSessions {
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Discards the reply if the session has ended.
   void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
-  ClientPresence get_presence(ClientId client) const;
+  ClientPresence get_presence(ClientId client) const override;
+  std::string describe_client(ClientId client) const override;
+  void send_notice(ClientId client, const ReconnectNotice& notice) override;
   size_t get_session_count() const { return sessions_.size(); }
 
   // Call every kHeartbeatInterval.

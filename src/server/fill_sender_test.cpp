@@ -23,7 +23,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(void, notify_when_writable, (VolumeId), (override));
   MOCK_METHOD(void, retire_disk, (const std::string&), (override));
   MOCK_METHOD(void, send_reply, (const PendingRequest&, ClientReply, Buffer), (override));
-  MOCK_METHOD(ClientPresence, get_client_presence, (ClientId), (const, override));
+  MOCK_METHOD(ClientDirectory&, get_clients, (), (override));
 };
 
 // The sender has orders 5 and 6 for one volume, to different targets.
