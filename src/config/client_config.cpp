@@ -1,5 +1,7 @@
 #include "config/client_config.h"
 
+#include "runtime/process_identity.h"
+
 namespace buddy {
 namespace {
 
@@ -46,7 +48,7 @@ Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
 
 Result<ClientOptions> load_client_options(const std::filesystem::path& path) {
   return load_client_config(path).map([](const ClientConfig& config) {
-    return ClientOptions{config.controller_addresses, config.credential, config.zone};
+    return ClientOptions{.controller_addresses = config.controller_addresses, .credential = config.credential, .zone = config.zone, .description = describe_own_process()};
   });
 }
 

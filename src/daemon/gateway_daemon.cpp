@@ -2,10 +2,13 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
+
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
+#include "runtime/process_identity.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -32,6 +35,13 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
 
 Result<> run_gateway(const GatewayConfig& config) {
   GatewayOptions options = config.options;
+  options.is_process_running = is_process_running;
+  options.client.description = "gateway " + describe_own_process();
+  if (!std::ranges::all_of(options.listen_addresses, [](const std::string& address) {
+        return get_unix_path(address).has_value();
+      })) {
+    RETURN_IF_ERROR(create_private_directory(options.state_directory));
+  }
   auto socket_directories = prepare_socket_paths(options.listen_addresses);
   RETURN_IF_ERROR(socket_directories);
   auto loop = create_daemon_loop(config);

@@ -30,6 +30,9 @@ class NbdGateway final : public Gateway {
         context_{runtime,
                  options,
                  ExportTable(*client_, options.is_attach_forced, [this] { stop_if_drained(); }),
+                 SessionTable(runtime, context_.options,
+                              [this] { context_.opener.retry_requests(); }),
+                 ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
                  MemoryBudget(runtime, options.max_total_buffer_bytes,
                               options.max_connection_buffer_bytes),
                  {}},
@@ -38,9 +41,14 @@ class NbdGateway final : public Gateway {
   Result<> listen() {
     for (const std::string& address : context_.options.listen_addresses) {
       auto listener = context_.runtime.listen(
-          address, [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); });
+          address, [this, index = listeners_.size()](std::unique_ptr<Stream> stream) {
+            accept(std::move(stream), *session_files_[index]);
+          });
       RETURN_IF_ERROR(listener);
       listeners_.push_back(std::move(*listener));
+      const auto session_file = context_.sessions.open_file(address);
+      RETURN_IF_ERROR(session_file);
+      session_files_.push_back(*session_file);
     }
     return {};
   }
@@ -50,6 +58,7 @@ class NbdGateway final : public Gateway {
     listeners_.clear();
     on_stopped_ = std::move(on_stopped);
     stop_timer_->start(context_.options.shutdown_timeout);
+    context_.sessions.verify_files();
     for (auto& [number, connection] : connections_) connection.shut_down();
     stop_if_drained();
   }
@@ -74,14 +83,14 @@ class NbdGateway final : public Gateway {
   }
 
  private:
-  void accept(std::unique_ptr<Stream> stream) {
+  void accept(std::unique_ptr<Stream> stream, SessionFile& session_file) {
     if (connections_.size() >= context_.options.max_connection_count) {
       ++context_.counters.refused_connection_count;
       return log_event(LogLevel::kWarning, "nbd_connection_refused", "max_connection_count={}",
                        context_.options.max_connection_count);
     }
     const uint64_t number = ++last_connection_number_;
-    connections_.try_emplace(number, context_, std::move(stream),
+    connections_.try_emplace(number, context_, std::move(stream), session_file,
                              [this, number] { remove_connection(number); });
   }
 
@@ -92,7 +101,9 @@ class NbdGateway final : public Gateway {
 
   void stop_if_drained() {
     if (on_stopped_ && connections_.empty() && !context_.exports.has_unfinished_detach()) {
-      stop_timer_->start(Duration::zero());
+      context_.sessions.call_when_durable([this](const Result<>&) {
+        if (on_stopped_) stop_timer_->start(Duration::zero());
+      });
     }
   }
 
@@ -102,6 +113,7 @@ class NbdGateway final : public Gateway {
   uint64_t last_connection_number_ = 0;
   // Empty after shut_down().
   std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<SessionFile*> session_files_;  // By listen address.
   std::function<void()> on_stopped_;
   std::unique_ptr<Timer> stop_timer_;
 };

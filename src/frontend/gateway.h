@@ -18,12 +18,13 @@ namespace buddy {
 inline constexpr uint64_t kMaxNbdPayloadBytes = 32 * kMiB;
 inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
 
-// Which connections may share an export with newer ones. The others are closed when a new
-// connection opens the export: NBD cannot tell a reconnect from an additional connection, and a
-// connection whose close was lost in the network can still deliver an outdated write.
+// Which clients may have several connections to an export. NBD cannot tell a reconnect from an
+// additional connection, and one whose close was lost can still deliver an outdated write.
 enum class MultiConnectionPolicy {
-  kLocal,  // Unix-socket and loopback connections.
+  kLocal,  // Known processes. Any other client is refused while its older connection is alive.
   kAlways,
+  // For clients behind a proxy, whose closes prove nothing. A new connection closes the older one,
+  // and only a disconnect command ends a session.
   kNever,
 };
 
@@ -31,9 +32,15 @@ struct GatewayOptions {
   // NBD has no retryable error, so a request that exceeds io_timeout closes its connection.
   ClientOptions client{.io_timeout = 30min};
   // "unix:/path" or "host:port". NBD has no authentication, so prefer Unix sockets and loopback.
-  std::vector<std::string> listen_addresses = {"127.0.0.1:10809"};
-  // Take a volume from another live client, which is then fenced, instead of refusing the export. A
-  // volume from which this gateway has been fenced is not forced back.
+  std::vector<std::string> listen_addresses = {"unix:/run/buddy/nbd.sock"};
+  // Holds the sessions of the TCP addresses.
+  std::string state_directory;
+  // Wildcard patterns of the volumes that several clients of this gateway may write at once.
+  std::vector<std::string> shared_exports;
+  // For a PeerIdentity::id with is_process.
+  std::function<bool(const std::string&)> is_process_running = [](const auto&) { return true; };
+  // Take a volume from another live gateway, which is then fenced, instead of refusing the export.
+  // A reconnect never forces.
   bool is_attach_forced = false;
   MultiConnectionPolicy multi_connection_policy = MultiConnectionPolicy::kLocal;
 

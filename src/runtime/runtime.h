@@ -30,6 +30,14 @@ class Timer {
   virtual bool is_started() const = 0;
 };
 
+struct PeerIdentity {
+  // Never reused for another process. Without is_process, several processes may share it.
+  std::string id;
+  std::string description;
+  // The peer is a known process on this host, so its close cannot be lost.
+  bool is_process = false;
+};
+
 // An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
 class Stream {
  public:
@@ -62,8 +70,13 @@ class Stream {
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.
   virtual bool has_peer_closed() const { return false; }
-  // Whether this is a Unix socket or a loopback connection, on which a close cannot be lost.
-  virtual bool is_peer_local() const { return false; }
+  // Inside on_closed: whether the peer closed in an orderly way, after all of its bytes.
+  virtual bool has_peer_shut_down() const { return false; }
+  // May block for some milliseconds.
+  virtual PeerIdentity identify_peer() const { return {}; }
+  // Makes an idle peer's host answer every second from now on, and returns for how long nothing has
+  // arrived from it. A host that no longer knows the connection resets it.
+  virtual Duration probe_peer() { return {}; }
 };
 
 class Listener {

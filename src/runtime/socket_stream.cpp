@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "runtime/process_identity.h"
 #include "runtime/send_queue.h"
 
 namespace buddy {
@@ -99,7 +100,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return poll(&entry, 1, 0) > 0;
   }
 
-  bool is_peer_local() const { return is_local_address(get_peer_address(socket_.get())); }
+  bool has_peer_shut_down() const { return has_peer_shut_down_; }
+  int get_socket() const { return socket_.get(); }
 
   // No handler runs afterwards.
   void close() {
@@ -228,6 +230,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // An `error_number` of 0 is the end of the stream.
   void fail_transfer(int error_number) {
+    has_peer_shut_down_ = error_number == 0;
     fail({ErrorCode::kConnectionClosed, error_number == 0
                                             ? fmt::format("{} closed the connection", peer_name_)
                                             : fmt::format("connection to {} failed: {}", peer_name_,
@@ -255,6 +258,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t address_index_ = 0;
   RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
 
+  bool has_peer_shut_down_ = false;
   bool is_receive_paused_ = false;
   // The remaining receives before the multishot receive resumes.
   int single_receive_count_ = 0;
@@ -287,7 +291,19 @@ class SocketStream final : public Stream {
   }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
-  bool is_peer_local() const override { return connection_->is_peer_local(); }
+  bool has_peer_shut_down() const override { return connection_->has_peer_shut_down(); }
+  PeerIdentity identify_peer() const override {
+    return identify_socket_peer(connection_->get_socket());
+  }
+  Duration probe_peer() override {
+    const int socket = connection_->get_socket();
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+  }
 
  private:
   std::shared_ptr<Connection> connection_;

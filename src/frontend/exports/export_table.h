@@ -3,32 +3,29 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "client/client.h"
-#include "frontend/nbd/nbd_socket.h"
 
 namespace buddy {
 
-// An attached volume. All of its connections submit to this one AttachedVolume, which orders their
-// overlapping requests.
-struct Export {
-  std::shared_ptr<AttachedVolume> volume;
-  std::vector<NbdSocket*> sockets;
-};
-
-// Attaches a volume for its first connection, and detaches it after its last.
+// Attaches a volume for its first connection, and detaches it after its last. All of its
+// connections submit to one AttachedVolume, which orders their overlapping requests.
 class ExportTable {
  public:
-  using OpenCallback = std::function<void(Result<std::shared_ptr<Export>>)>;
+  using VolumeCallback = Client::Callback<std::shared_ptr<AttachedVolume>>;
 
   // `on_detached` runs after each detach, and must not destroy the table.
   ExportTable(Client& client, bool is_attach_forced, std::function<void()> on_detached);
 
-  // The callback may run inside this call. The table must outlive the Export.
-  void open_export(const std::string& name, OpenCallback callback);
+  // Null unless the volume is attached, and not known to be fenced or deleted.
+  std::shared_ptr<AttachedVolume> find_volume(const std::string& name) const;
+  // Resumes `token` if there is one. Requires that find_volume(name) is null, and that no other
+  // attach of the name is in progress. The table must outlive the volume.
+  void attach_volume(const std::string& name, const std::optional<ResumeToken>& token,
+                     VolumeCallback callback);
   // Does not attach. An open export is answered inside this call, without the control plane.
   void look_up_export(const std::string& name, Client::Callback<VolumeInfo> callback);
   void list_exports(Client::Callback<std::vector<std::string>> callback);
@@ -36,19 +33,15 @@ class ExportTable {
   bool has_unfinished_detach() const { return !detaching_volumes_.empty(); }
 
  private:
-  std::shared_ptr<Export> find_usable_export(const std::string& name);
-  void handle_attach_result(const std::string& name,
-                            Result<std::shared_ptr<AttachedVolume>> volume);
-  void close_export(const std::string& name, std::shared_ptr<AttachedVolume> volume);
+  std::shared_ptr<AttachedVolume> add_volume(const std::string& name,
+                                             std::shared_ptr<AttachedVolume> volume);
+  void detach_volume(const std::string& name, std::shared_ptr<AttachedVolume> volume);
 
   Client& client_;
   const bool is_attach_forced_;
   const std::function<void()> on_detached_;
-  std::map<std::string, std::weak_ptr<Export>> exports_;
-  std::map<std::string, std::vector<OpenCallback>> pending_opens_;
+  std::map<std::string, std::weak_ptr<AttachedVolume>> volumes_;
   std::list<std::shared_ptr<AttachedVolume>> detaching_volumes_;
-  // Two gateways that both force would otherwise fence each other at every reconnect.
-  std::set<std::string> fenced_names_;
 };
 
 }  // namespace buddy

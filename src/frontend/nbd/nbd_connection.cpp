@@ -1,27 +1,18 @@
 #include "frontend/nbd/nbd_connection.h"
 
 namespace buddy {
-namespace {
 
-bool is_multi_connection_enabled(const GatewayOptions& options, const NbdSocket& socket) {
-  return options.multi_connection_policy == MultiConnectionPolicy::kAlways ||
-         (options.multi_connection_policy == MultiConnectionPolicy::kLocal &&
-          socket.is_peer_local());
-}
-
-}  // namespace
-
-NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
-                             std::function<void()> on_finished)
+NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream, SessionFile& session_file,
+ std::function<void()> on_finished)
     : context_(context),
       socket_(
           std::move(stream),
           {.consume_input = [this](ByteSpan& input) { consume_input(input); },
            .on_drained = [this] { handle_drained(); },
-           .on_closed = [this] { finish_if_idle(); },
+           .on_closed = [this] { handle_close(); },
            .get_destination =
                [this] { return transmission_ ? transmission_->get_missing_payload() : Buffer(); }}),
-      handshake_(socket_, context.exports, is_multi_connection_enabled(context.options, socket_)),
+      handshake_(socket_, context, session_file),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),
       finish_timer_(context.runtime.create_timer(std::move(on_finished))) {
@@ -44,17 +35,6 @@ void NbdConnection::consume_input(ByteSpan& input) {
 
 void NbdConnection::start_transmission(NegotiatedExport negotiated) {
   handshake_timer_->stop();
-  // This may be a reconnect. An unread write of the abandoned connection must not execute after
-  // the client has resent it here and then written newer data.
-  for (NbdSocket* older_socket : negotiated.shared_export->sockets) {
-    // After a disconnect command it only sends replies.
-    if (!older_socket->is_accepting_input()) continue;
-    if (older_socket->has_peer_closed()) {
-      older_socket->close();
-    } else if (!is_multi_connection_enabled(context_.options, *older_socket)) {
-      older_socket->close_with_error("a newer connection opened the export; see multi_connection");
-    }
-  }
   transmission_.emplace(socket_, std::move(negotiated), context_.memory, context_.counters,
                         [this] { finish_if_idle(); });
 }
@@ -62,6 +42,12 @@ void NbdConnection::start_transmission(NegotiatedExport negotiated) {
 void NbdConnection::handle_drained() {
   if (transmission_) return transmission_->release_sent_replies();
   socket_.resume_input();
+}
+
+void NbdConnection::handle_close() {
+  const bool is_proxied = context_.options.multi_connection_policy == MultiConnectionPolicy::kNever;
+  if (transmission_) transmission_->handle_close(socket_.has_peer_shut_down() && !is_proxied);
+  finish_if_idle();
 }
 
 void NbdConnection::finish_if_idle() {

@@ -2,26 +2,16 @@
 
 #include <optional>
 
-#include "frontend/gateway.h"
 #include "frontend/nbd/nbd_handshake.h"
 #include "frontend/nbd/nbd_transmission.h"
 
 namespace buddy {
 
-// What the connections of one gateway share.
-struct GatewayContext {
-  Runtime& runtime;
-  const GatewayOptions options;
-  ExportTable exports;
-  MemoryBudget memory;
-  GatewayCounters counters;
-};
-
 // One NBD connection, from the greeting until it is closed and its last command has finished.
 class NbdConnection {
  public:
   // `on_finished` runs from a timer, and may destroy the connection.
-  NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
+  NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream, SessionFile& session_file,
                 std::function<void()> on_finished);
 
   // Accepts no further command, and closes after the replies to the outstanding ones.
@@ -31,6 +21,7 @@ class NbdConnection {
   void consume_input(ByteSpan& input);
   void start_transmission(NegotiatedExport negotiated);
   void handle_drained();
+  void handle_close();
   void finish_if_idle();
 
   GatewayContext& context_;

@@ -29,11 +29,8 @@ std::string to_string(ByteSpan bytes) {
 
 }  // namespace
 
-NbdHandshake::NbdHandshake(NbdSocket& socket, ExportTable& exports,
-                           bool is_multi_connection_enabled)
-    : socket_(socket),
-      exports_(exports),
-      is_multi_connection_enabled_(is_multi_connection_enabled) {
+NbdHandshake::NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file)
+    : socket_(socket), context_(context), session_file_(session_file) {
   socket_.send_struct(nbd::Greeting{});
 }
 
@@ -118,7 +115,7 @@ Client::Callback<Value> NbdHandshake::wait_for_cluster(Handler handler) {
 
 void NbdHandshake::handle_list() {
   if (!option_data_.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
-  exports_.list_exports(
+  context_.exports.list_exports(
       wait_for_cluster<std::vector<std::string>>([this](const std::vector<std::string>& names) {
         for (const std::string& name : names) {
           send_reply(nbd::kReplyServer, encode_struct(nbd::Big32(name.size())), name);
@@ -136,8 +133,8 @@ void NbdHandshake::handle_info_or_go() {
     return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
   }
   if (option_.option == nbd::kOptionGo) return open_export(name);
-  exports_.look_up_export(name, wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
-                            send_export_info(info.size_bytes);
+  context_.exports.look_up_export(get_volume_name(name), wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
+                            send_export_info(describe_export(info.size_bytes, /*is_read_only=*/false));
                           }));
 }
 
@@ -174,36 +171,46 @@ void NbdHandshake::handle_meta_context() {
 }
 
 void NbdHandshake::open_export(const std::string& name) {
-  const auto finish_handshake = [this, name](std::shared_ptr<Export> shared_export) {
-    const uint64_t size_bytes = shared_export->volume->get_info().size_bytes;
+  const auto finish_handshake = [this, name](std::shared_ptr<ExportHandle> handle) {
+    const uint64_t size_bytes = handle->get_volume().get_info().size_bytes;
+    const nbd::ExportDescription description = describe_export(size_bytes, handle->is_read_only());
     if (option_.option == nbd::kOptionGo) {
-      send_export_info(size_bytes);
+      send_export_info(description);
     } else {
-      socket_.send_struct(describe_export(size_bytes));
+      socket_.send_struct(description);
       if ((client_flags_ & nbd::kNoZeroesFlag) == 0) {
         socket_.send_copy(std::array<std::byte, nbd::kExportNamePaddingBytes>{});
       }
     }
     state_ = State::kFinished;
-    result_ = {.shared_export = std::move(shared_export),
+    result_ = {.handle = std::move(handle),
                .size_bytes = size_bytes,
                .has_structured_replies = has_structured_replies_,
                .has_allocation_context = allocation_context_name_ == name};
   };
-  exports_.open_export(name, wait_for_cluster<std::shared_ptr<Export>>(finish_handshake));
+  const auto is_waiting = [this, lifetime = std::weak_ptr(lifetime_)] {
+    return !lifetime.expired() && socket_.is_accepting_input();
+  };
+  context_.opener.open_export(
+      {.export_name = name,
+       .socket = &socket_,
+       .is_waiting = is_waiting,
+       .file = &session_file_,
+       .callback = wait_for_cluster<std::shared_ptr<ExportHandle>>(finish_handshake)});
 }
 
-nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes) const {
+nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes, bool is_read_only) const {
   uint16_t flags = nbd::kHasFlags | nbd::kSendFlush | nbd::kSendFua | nbd::kSendTrim |
                    nbd::kSendWriteZeroes | nbd::kSendFastZero;
   if (has_structured_replies_) flags |= nbd::kSendDontFragment;
-  if (is_multi_connection_enabled_) flags |= nbd::kCanMultiConn;
+  if (is_read_only) flags |= nbd::kReadOnly;
+  if (is_multi_connection_enabled(context_.options, socket_.get_peer())) flags |= nbd::kCanMultiConn;
   return {.size_bytes = size_bytes, .flags = flags};
 }
 
-void NbdHandshake::send_export_info(uint64_t size_bytes) {
+void NbdHandshake::send_export_info(const nbd::ExportDescription& description) {
   send_reply(nbd::kReplyInfo,
-             encode_struct(nbd::ExportInfo{.description = describe_export(size_bytes)}));
+             encode_struct(nbd::ExportInfo{.description = description}));
   send_reply(nbd::kReplyInfo, encode_struct(nbd::BlockSizeInfo{
                                   .minimum_bytes = kMinimumBlockBytes,
                                   .preferred_bytes = kBlockBytes,
@@ -215,7 +222,9 @@ void NbdHandshake::send_export_info(uint64_t size_bytes) {
 void NbdHandshake::send_cluster_error(const Error& error) {
   // This option has no error reply.
   if (option_.option == nbd::kOptionExportName) return socket_.close();
-  send_reply(error.code == ErrorCode::kAttachedElsewhere ? nbd::kReplyPolicy : nbd::kReplyUnknown,
+  const bool is_denied =
+ error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced;
+  send_reply(is_denied ? nbd::kReplyPolicy : nbd::kReplyUnknown,
              {}, std::string_view(error.message).substr(0, nbd::kMaxStringBytes));
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "frontend/exports/export_table.h"
+#include "frontend/gateway_context.h"
 #include "frontend/nbd/nbd_protocol.h"
 #include "frontend/nbd/nbd_socket.h"
 
@@ -12,7 +12,7 @@ namespace buddy {
 
 // The outcome of a handshake.
 struct NegotiatedExport {
-  std::shared_ptr<Export> shared_export;
+  std::shared_ptr<ExportHandle> handle;
   // As advertised. It stays fixed when the volume grows.
   uint64_t size_bytes = 0;
   bool has_structured_replies = false;
@@ -23,7 +23,7 @@ struct NegotiatedExport {
 class NbdHandshake {
  public:
   // Sends the greeting.
-  NbdHandshake(NbdSocket& socket, ExportTable& exports, bool is_multi_connection_enabled);
+  NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file);
 
   // Stops at the end of the handshake, and while an option waits for the cluster or for the client
   // to read its replies. Resumes the socket's input when the cluster has answered.
@@ -48,14 +48,14 @@ class NbdHandshake {
   template <typename Value, typename Handler>
   Client::Callback<Value> wait_for_cluster(Handler handler);
 
-  nbd::ExportDescription describe_export(uint64_t size_bytes) const;
-  void send_export_info(uint64_t size_bytes);
+  nbd::ExportDescription describe_export(uint64_t size_bytes, bool is_read_only) const;
+  void send_export_info(const nbd::ExportDescription& description);
   void send_cluster_error(const Error& error);
   void send_reply(nbd::OptionReplyType type, ByteSpan fields = {}, std::string_view text = {});
 
   NbdSocket& socket_;
-  ExportTable& exports_;
-  const bool is_multi_connection_enabled_;
+  GatewayContext& context_;
+  SessionFile& session_file_;
 
   State state_ = State::kClientFlags;
   bool is_consuming_ = false;

@@ -49,6 +49,7 @@ enum InfoType : uint16_t { kInfoExport = 0, kInfoBlockSize = 3 };
 
 enum TransmissionFlag : uint16_t {
   kHasFlags = 1 << 0,
+  kReadOnly = 1 << 1,
   kSendFlush = 1 << 2,
   kSendFua = 1 << 3,
   kSendTrim = 1 << 5,
@@ -124,10 +125,12 @@ enum CommandFlag : uint16_t {
 
 enum ErrorNumber : uint32_t {
   kSuccess = 0,
+  kNotPermitted = 1,
   kIoError = 5,
   kInvalidArgument = 22,
   kNoSpace = 28,
   kOverflow = 75,
+  kNotSupported = 95,
 };
 
 inline constexpr uint16_t kDoneFlag = 1;

@@ -7,10 +7,10 @@
 namespace buddy {
 
 NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
-    : stream_(std::move(stream)), handlers_(std::move(handlers)) {
+    : stream_(std::move(stream)), handlers_(std::move(handlers)), peer_(stream_->identify_peer()) {
   stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
                          .on_drained = [this] { handle_drained(); },
-                         .on_closed = [this](const Error&) { close(); },
+                         .on_closed = [this](const Error&) { handle_close(); },
                          .get_destination = [this] { return get_destination(); }});
 }
 
@@ -67,6 +67,12 @@ void NbdSocket::handle_data(ByteSpan bytes) {
 void NbdSocket::handle_drained() {
   if (is_closing_) return close();
   handlers_.on_drained();
+}
+
+void NbdSocket::handle_close() {
+  has_peer_shut_down_ = stream_->has_peer_shut_down() && !is_input_stopped_ && backlog_.empty() &&
+                        get_unsent_bytes() == 0;
+  close();
 }
 
 Buffer NbdSocket::get_destination() const {

@@ -48,21 +48,28 @@ class NbdSocket {
 
   bool is_open() const { return stream_ != nullptr; }
   bool is_accepting_input() const { return !is_input_stopped_; }
-  bool is_peer_local() const { return is_open() && stream_->is_peer_local(); }
+  const PeerIdentity& get_peer() const { return peer_; }
+  // Whether the socket has closed because the peer shut down, with nothing unread or unsent.
+  bool has_peer_shut_down() const { return has_peer_shut_down_; }
+  // As in Stream. The socket is open.
+  Duration probe_peer() { return stream_->probe_peer(); }
   bool has_peer_closed() const { return is_open() && stream_->has_peer_closed(); }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
 
  private:
   void handle_data(ByteSpan bytes);
   void handle_drained();
+  void handle_close();
   Buffer get_destination() const;
 
   std::unique_ptr<Stream> stream_;
   const Handlers handlers_;
+  const PeerIdentity peer_;
   std::vector<std::byte> backlog_;
   size_t consumed_backlog_bytes_ = 0;
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
+  bool has_peer_shut_down_ = false;
 };
 
 // Fills a fixed-size destination from input that arrives in pieces.

@@ -19,6 +19,10 @@ uint64_t get_memory_bytes(const nbd::RequestHeader& command) {
   return kCommandOverheadBytes + (has_data ? command.length_bytes.value() : 0);
 }
 
+bool is_modification(uint16_t command) {
+  return command == nbd::kWrite || command == nbd::kTrim || command == nbd::kWriteZeroes;
+}
+
 // Empty for a command that is not supported.
 std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExport& negotiated) {
   switch (command) {
@@ -29,7 +33,6 @@ std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExpo
     case nbd::kTrim:
       return nbd::kFua;
     case nbd::kWriteZeroes:
-      // A volume's whole size is reserved at creation, and zeroing is always fast.
       return nbd::kFua | nbd::kNoHole | nbd::kFastZero;
     case nbd::kBlockStatus:
       if (!negotiated.has_allocation_context) return std::nullopt;
@@ -48,13 +51,7 @@ NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
       negotiated_(std::move(negotiated)),
       counters_(counters),
       on_idle_(std::move(on_idle)),
-      memory_(budget, [this] { socket_.resume_input(); }) {
-  negotiated_.shared_export->sockets.push_back(&socket_);
-}
-
-NbdTransmission::~NbdTransmission() {
-  std::erase(negotiated_.shared_export->sockets, &socket_);
-}
+      memory_(budget, [this] { socket_.resume_input(); }) {}
 
 void NbdTransmission::consume_input(ByteSpan& input) {
   while (socket_.is_accepting_input() && consume_message(input)) {
@@ -73,9 +70,18 @@ void NbdTransmission::release_sent_replies() {
   reply_bytes_ = retained_bytes;
 }
 
+void NbdTransmission::handle_close(bool is_orderly) {
+  // A client that abandons a request may resend it on a new connection.
+  const bool has_request =
+      !is_idle() || state_ != State::kHeader || partial_read_.get_filled_bytes() > 0;
+  negotiated_.handle->leave_session(/*is_voluntary=*/is_orderly && !has_request);
+}
+
 bool NbdTransmission::consume_message(ByteSpan& input) {
   if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
     handle_header();
+  } else if (state_ == State::kWaitingForWriteAccess && negotiated_.handle->try_become_writer()) {
+    state_ = State::kWaitingForMemory;
   } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
@@ -90,13 +96,16 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
 }
 
 void NbdTransmission::handle_header() {
-  state_ = State::kWaitingForMemory;
+  state_ = is_modification(header_.command) ? State::kWaitingForWriteAccess
+                                            : State::kWaitingForMemory;
+  negotiated_.handle->confirm_connection();
   if (header_.magic != nbd::kRequestMagic) {
     socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
   } else if (header_.command == nbd::kWrite && header_.length_bytes > kMaxNbdPayloadBytes) {
     socket_.close_with_error(fmt::format("write length_bytes={} exceeds {}",
                                          header_.length_bytes.value(), kMaxNbdPayloadBytes));
   } else if (header_.command == nbd::kDisconnect) {
+    negotiated_.handle->leave_session(/*is_voluntary=*/true);
     socket_.stop_input();
     if (is_idle()) on_idle_();
   }
@@ -111,8 +120,9 @@ void NbdTransmission::execute_command() {
   } else {
     send_error(
         header_, error,
-        fmt::format("invalid request: command={} flags={:#x} offset_bytes={} "
+        fmt::format("{}: command={} flags={:#x} offset_bytes={} "
                     "length_bytes={} size_bytes={}",
+                    error == nbd::kNotPermitted ? "another client had the export open" : "invalid request",
                     header_.command.value(), header_.flags.value(), header_.offset_bytes.value(),
                     header_.length_bytes.value(), negotiated_.size_bytes));
   }
@@ -124,6 +134,7 @@ nbd::ErrorNumber NbdTransmission::validate_command() const {
   const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, negotiated_);
   if (!allowed_flags || (header_.flags & ~*allowed_flags) != 0) return nbd::kInvalidArgument;
   if (command == nbd::kFlush) return nbd::kSuccess;
+  if (is_modification(command) && negotiated_.handle->is_read_only()) return nbd::kNotPermitted;
   if (header_.offset_bytes > negotiated_.size_bytes ||
       header_.length_bytes > negotiated_.size_bytes - header_.offset_bytes) {
     const bool is_write = command == nbd::kWrite || command == nbd::kWriteZeroes;
@@ -131,6 +142,10 @@ nbd::ErrorNumber NbdTransmission::validate_command() const {
   }
   if (command == nbd::kRead && header_.length_bytes > kMaxNbdPayloadBytes) {
     return negotiated_.has_structured_replies ? nbd::kOverflow : nbd::kInvalidArgument;
+  }
+  // Provisioning takes as long as writing.
+  if ((header_.flags & nbd::kNoHole) != 0 && (header_.flags & nbd::kFastZero) != 0) {
+    return nbd::kNotSupported;
   }
   const bool is_empty_status = command == nbd::kBlockStatus && header_.length_bytes == 0;
   return is_empty_status ? nbd::kInvalidArgument : nbd::kSuccess;
@@ -153,7 +168,7 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
 }
 
 void NbdTransmission::submit_command() {
-  AttachedVolume& volume = *negotiated_.shared_export->volume;
+  AttachedVolume& volume = negotiated_.handle->get_volume();
   const uint64_t offset_bytes = header_.offset_bytes;
   const uint64_t length_bytes = header_.length_bytes;
   switch (header_.command) {
@@ -165,13 +180,16 @@ void NbdTransmission::submit_command() {
       return volume.get_block_status(offset_bytes, length_bytes,
                                      make_callback<std::vector<BlockStatus>>());
     default:
+      if ((header_.flags & nbd::kNoHole) != 0) {
+        return volume.provision_zeroes(offset_bytes, length_bytes, make_callback<void>());
+      }
       // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
       return volume.write_zeroes(offset_bytes, length_bytes, make_callback<void>());
   }
 }
 
 void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Error& error) {
-  if (is_retryable(error.code) || negotiated_.shared_export->volume->get_info().is_closed) {
+  if (is_retryable(error.code) || negotiated_.handle->get_volume().get_info().is_closed) {
     // An error reply would reach the guest, whereas a client may reconnect after a close.
     if (socket_.is_open()) ++counters_.aborted_connection_count;
     return socket_.close_with_error(error.message);

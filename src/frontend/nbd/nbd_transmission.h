@@ -22,7 +22,6 @@ class NbdTransmission {
                   GatewayCounters& counters, std::function<void()> on_idle);
   NbdTransmission(const NbdTransmission&) = delete;
   NbdTransmission& operator=(const NbdTransmission&) = delete;
-  ~NbdTransmission();
 
   // Stops while the memory budget refuses a command, and resumes the socket's input afterwards.
   void consume_input(ByteSpan& input);
@@ -30,10 +29,12 @@ class NbdTransmission {
   Buffer get_missing_payload() const;
   // Releases the memory of replies that have left the socket's queue.
   void release_sent_replies();
+  // `is_orderly`: the client has closed the socket itself.
+  void handle_close(bool is_orderly);
   bool is_idle() const { return commands_.empty(); }
 
  private:
-  enum class State { kHeader, kWaitingForMemory, kPayload };
+  enum class State { kHeader, kWaitingForWriteAccess, kWaitingForMemory, kPayload };
 
   bool consume_message(ByteSpan& input);
   void handle_header();

@@ -20,6 +20,14 @@ bool is_modification(Operation operation) {
          !AttachFence::is_control_operation(operation);
 }
 
+Attachment find_newest_attachment(const CopyState& copy) {
+  Attachment newest = copy.attachment;
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kAttach) newest = entry.attachment;
+  }
+  return newest;
+}
+
 Attachment remove_permit(Attachment attachment) {
   attachment.handover_seconds = 0;
   return attachment;
@@ -37,7 +45,7 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
       copy_(copy),
       clients_(clients),
       start_time_(runtime.get_time()),
-      newest_(copy.attachment),
+      newest_(find_newest_attachment(copy)),
       permit_deadline_(start_time_ + std::chrono::seconds(newest_.handover_seconds)) {}
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {

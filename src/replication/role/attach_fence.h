@@ -26,7 +26,6 @@ class AttachFence {
   // Whether `operation` is for decide_change.
   static bool is_control_operation(Operation operation);
 
-  // The tail of `copy` is empty.
   AttachFence(Runtime& runtime, const CopyState& copy, ClientDirectory& clients);
 
   // Records the request's connection number, and returns kOk if the request may take effect now.

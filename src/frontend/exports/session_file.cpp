@@ -1,0 +1,180 @@
+#include "frontend/exports/session_file.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/check.h"
+#include "common/checksum.h"
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kSlotBytes = 512;
+constexpr size_t kSlotsPerBlock = kBlockBytes / kSlotBytes;
+constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr uint16_t kVersion = 1;
+
+// The texts end with a zero byte. A free slot has the role 0, and one that was never used is zero.
+struct StoredRecord {
+  uint64_t checksum = 0;
+  uint16_t version = kVersion;
+  SessionRole role{};
+  uint32_t is_process = 0;
+  ResumeToken token;
+  std::array<char, 272> volume_name{};
+  std::array<char, 128> peer_id{};
+  std::array<char, 80> tag{};
+};
+static_assert(sizeof(StoredRecord) == kSlotBytes);
+
+uint64_t compute_record_checksum(const StoredRecord& record) {
+  return compute_checksum(encode_struct(record).subspan(sizeof(record.checksum)));
+}
+
+StoredRecord seal_record(StoredRecord record) {
+  record.checksum = compute_record_checksum(record);
+  return record;
+}
+
+void encode_text(const std::string& text, std::span<char> field) {
+  CHECK_LT(text.size(), field.size());
+  std::ranges::copy(text, field.begin());
+}
+
+std::string decode_text(std::span<const char> field) {
+  return {field.begin(), std::ranges::find(field, '\0')};
+}
+
+bool is_zero(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
+}
+
+}  // namespace
+
+SessionFile::SessionFile(Runtime& runtime, std::string path, std::unique_ptr<File> file,
+                         std::function<void(Result<RecordMap>)> on_loaded)
+    : runtime_(runtime),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      on_loaded_(std::move(on_loaded)),
+      write_timer_(runtime.create_timer([this] { start_write(); })) {
+  read_next_chunk();
+}
+
+size_t SessionFile::allocate_slot() {
+  if (free_slots_.empty()) {
+    const size_t first_slot = image_.size() / kSlotBytes;
+    image_.resize(image_.size() + kBlockBytes);
+    for (size_t index = 0; index < kSlotsPerBlock; ++index) free_slots_.insert(first_slot + index);
+  }
+  return free_slots_.extract(free_slots_.begin()).value();
+}
+
+void SessionFile::store_record(size_t slot, const SessionRecord& record) {
+  StoredRecord stored{
+      .role = record.role, .is_process = record.is_process ? 1U : 0U, .token = record.token};
+  encode_text(record.volume_name, stored.volume_name);
+  encode_text(record.peer_id, stored.peer_id);
+  encode_text(record.tag, stored.tag);
+  set_slot(slot, encode_struct(seal_record(stored)));
+}
+
+void SessionFile::free_slot(size_t slot) {
+  free_slots_.insert(slot);
+  set_slot(slot, encode_struct(seal_record({})));
+}
+
+void SessionFile::verify_file() {
+  if (image_.empty()) return;
+  dirty_slots_.insert(0);
+  write_timer_->start(0s);
+}
+
+void SessionFile::call_when_durable(Callback callback) {
+  if (file_ == nullptr) verify_file();
+  if (!dirty_slots_.empty()) return next_callbacks_.push_back(std::move(callback));
+  if (is_writing_) return current_callbacks_.push_back(std::move(callback));
+  callback({});
+}
+
+void SessionFile::read_next_chunk() {
+  const Buffer chunk = Buffer::allocate_aligned(kChunkBytes);
+  file_->read(image_.size(), chunk, [this, chunk](const Result<>& result) {
+    if (!result) return on_loaded_(tl::unexpected(result.error()));
+    if (is_zero(chunk.span())) return on_loaded_(decode_image());
+    image_.insert(image_.end(), chunk.span().begin(), chunk.span().end());
+    read_next_chunk();
+  });
+}
+
+Result<SessionFile::RecordMap> SessionFile::decode_image() {
+  RecordMap records;
+  ByteSpan bytes = image_;
+  StoredRecord stored;
+  for (size_t slot = 0; consume_struct(bytes, stored); ++slot) {
+    const bool is_valid = stored.checksum == compute_record_checksum(stored) &&
+                          stored.version == kVersion && stored.role <= SessionRole::kRevoked;
+    if (!is_valid && !is_zero(encode_struct(stored))) {
+      return make_error(ErrorCode::kDamaged,
+                        "record {} of {} is damaged or of another version; stop the clients that "
+                        "used this address, delete the file and restart the gateway",
+                        slot, path_);
+    }
+    if (stored.role == SessionRole{}) {
+      free_slots_.insert(slot);
+      continue;
+    }
+    records[slot] = {.volume_name = decode_text(stored.volume_name),
+                     .peer_id = decode_text(stored.peer_id),
+                     .is_process = stored.is_process != 0,
+                     .tag = decode_text(stored.tag),
+                     .token = stored.token,
+                     .role = stored.role};
+  }
+  return records;
+}
+
+void SessionFile::set_slot(size_t slot, ByteSpan bytes) {
+  copy_bytes(bytes, &image_.at(slot * kSlotBytes));
+  dirty_slots_.insert(slot);
+  write_timer_->start(0s);
+}
+
+void SessionFile::start_write() {
+  if (is_writing_ || dirty_slots_.empty()) return;
+  size_t offset_bytes = *dirty_slots_.begin() / kSlotsPerBlock * kBlockBytes;
+  size_t end_bytes = (*dirty_slots_.rbegin() / kSlotsPerBlock + 1) * kBlockBytes;
+  dirty_slots_.clear();
+  std::ranges::move(std::exchange(next_callbacks_, {}), std::back_inserter(current_callbacks_));
+  is_rewriting_ = file_ == nullptr;
+  if (is_rewriting_) {
+    auto file = runtime_.open_file(path_);
+    if (!file) return finish_write(tl::unexpected(file.error()));
+    file_ = std::move(*file);
+    offset_bytes = 0;
+    end_bytes = image_.size();
+  }
+  const Buffer blocks = Buffer::allocate_aligned(end_bytes - offset_bytes);
+  copy_bytes(ByteSpan(image_).subspan(offset_bytes, blocks.size()), blocks.data());
+  is_writing_ = true;
+  file_->write(offset_bytes, {blocks}, /*is_durable=*/true,
+               [this](const Result<>& result) { finish_write(result); });
+}
+
+void SessionFile::finish_write(const Result<>& result) {
+  is_writing_ = false;
+  if (!dirty_slots_.empty()) write_timer_->start(0s);
+  Result<> outcome;
+  if (!result) {
+    outcome = make_error(ErrorCode::kIoError, "cannot record the session in {}: {}", path_,
+                         result.error().message);
+    log_event(LogLevel::kWarning, "session_file_write_failed", "error={:?}",
+              outcome.error().message);
+    file_.reset();
+    if (!is_rewriting_) return verify_file();
+  }
+  for (const Callback& callback : std::exchange(current_callbacks_, {})) callback(outcome);
+}
+
+}  // namespace buddy

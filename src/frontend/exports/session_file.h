@@ -1,0 +1,79 @@
+#pragma once
+
+// Keeps the sessions of one listen address across restarts of the gateway. The file is an array of
+// checksummed 512-byte records, so each record changes atomically.
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace buddy {
+
+// The values are stored: append, never renumber.
+enum class SessionRole : uint16_t {
+  kReader = 1,
+  kWriter,
+  // Becomes the writer with its first write.
+  kStandby,
+  // Another client has become the writer through the same attachment.
+  kRevoked,
+};
+
+struct SessionRecord {
+  std::string volume_name;
+  // PeerIdentity::id and is_process.
+  std::string peer_id;
+  bool is_process = false;
+  // From the export name. It tells apart the clients that share a peer_id.
+  std::string tag;
+  ResumeToken token;
+  SessionRole role{};
+};
+
+class SessionFile {
+ public:
+  using Callback = std::function<void(Result<>)>;
+  using RecordMap = std::map<size_t, SessionRecord>;  // By slot.
+
+  // Call the other methods only after `on_loaded` has succeeded.
+  SessionFile(Runtime& runtime, std::string path, std::unique_ptr<File> file,
+              std::function<void(Result<RecordMap>)> on_loaded);
+
+  size_t allocate_slot();
+  void store_record(size_t slot, const SessionRecord& record);
+  void free_slot(size_t slot);
+  // Creates the file again if it has been deleted or replaced.
+  void verify_file();
+
+  // Runs `callback`, possibly inside this call, once all changes so far are durable or have failed.
+  void call_when_durable(Callback callback);
+
+ private:
+  void read_next_chunk();
+  Result<RecordMap> decode_image();
+  void set_slot(size_t slot, ByteSpan bytes);
+  void start_write();
+  void finish_write(const Result<>& result);
+
+  Runtime& runtime_;
+  const std::string path_;
+  // Null after a failure, so that the next write opens the path again and writes everything.
+  std::unique_ptr<File> file_;
+  std::function<void(Result<RecordMap>)> on_loaded_;
+  std::vector<std::byte> image_;
+  std::set<size_t> free_slots_;
+  std::set<size_t> dirty_slots_;
+
+  bool is_writing_ = false;
+  bool is_rewriting_ = false;
+  // For the write in flight, and for the one after it.
+  std::vector<Callback> current_callbacks_;
+  std::vector<Callback> next_callbacks_;
+  std::unique_ptr<Timer> write_timer_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "frontend/exports/export_opener.h"
+#include "frontend/gateway.h"
+#include "frontend/gateway_counters.h"
+#include "frontend/memory_budget.h"
+
+namespace buddy {
+
+// What the connections of one gateway share.
+struct GatewayContext {
+  Runtime& runtime;
+  const GatewayOptions options;
+  ExportTable exports;
+  SessionTable sessions;
+  ExportOpener opener;
+  MemoryBudget memory;
+  GatewayCounters counters;
+};
+
+}  // namespace buddy

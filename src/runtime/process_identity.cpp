@@ -1,0 +1,142 @@
+#include "runtime/process_identity.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netdb.h>
+#include <netinet/in.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+#include <sstream>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/socket_address.h"
+
+namespace buddy {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Empty if the file cannot be read.
+std::string read_first_line(const std::string& path) {
+  std::string line;
+  std::ifstream file(path);
+  std::getline(file, line);
+  return line;
+}
+
+// The start time and the boot distinguish processes with the same pid. /proc may hide the former.
+std::string make_process_id(pid_t pid) {
+  constexpr int kStartTimeIndex = 20;  // After the command name.
+  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  const std::string status = read_first_line(fmt::format("/proc/{}/stat", pid));
+  std::istringstream fields(status.substr(status.rfind(')') + 1));
+  std::string start_time;
+  for (int index = 0; index < kStartTimeIndex; ++index) fields >> start_time;
+  return fmt::format("{}/{}/{}", pid, start_time, boot_id);
+}
+
+std::string describe_process(pid_t pid) {
+  return fmt::format("{} (pid {})", read_first_line(fmt::format("/proc/{}/comm", pid)), pid);
+}
+
+PeerIdentity identify_process(pid_t pid) {
+  return {.id = make_process_id(pid), .description = describe_process(pid), .is_process = true};
+}
+
+void copy_endpoint(const SocketAddress& address, void* host, __be16& port) {
+  if (address.get_family() == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address.storage);
+    std::memcpy(host, &ipv4.sin_addr, sizeof(ipv4.sin_addr));
+    port = ipv4.sin_port;
+  } else {
+    const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address.storage);
+    std::memcpy(host, &ipv6.sin6_addr, sizeof(ipv6.sin6_addr));
+    port = ipv6.sin6_port;
+  }
+}
+
+// The inode of the connection's other socket, or 0 if that is not in this network namespace.
+uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{};
+  request.header = {
+      .nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  request.body.sdiag_family = static_cast<uint8_t>(peer.get_family());
+  request.body.sdiag_protocol = IPPROTO_TCP;
+  inet_diag_sockid& id = request.body.id;
+  id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
+  copy_endpoint(peer, id.idiag_src, id.idiag_sport);
+  copy_endpoint(own, id.idiag_dst, id.idiag_dport);
+
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const bool is_found = kernel.is_open() && send(kernel.get(), &request, sizeof(request), 0) > 0 &&
+                        recv(kernel.get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
+                        reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
+  // Without a connection of these addresses, the kernel describes a listener on the peer's port.
+  return is_found && reply.body.id.idiag_dport == id.idiag_dport ? reply.body.idiag_inode : 0;
+}
+
+std::optional<pid_t> find_socket_owner(uint32_t inode) {
+  const fs::path target = fmt::format("socket:[{}]", inode);
+  std::error_code error;
+  for (fs::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    pid_t pid = 0;
+    if (!(std::istringstream(process->path().filename()) >> pid)) continue;
+    for (fs::directory_iterator descriptor(process->path() / "fd", error); descriptor != end;
+         descriptor.increment(error)) {
+      if (fs::read_symlink(descriptor->path(), error) == target) return pid;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+PeerIdentity identify_socket_peer(int socket) {
+  const SocketAddress own = get_own_address(socket);
+  std::string name;
+  if (own.get_family() == AF_UNIX) {
+    ucred credentials{};
+    socklen_t size = sizeof(credentials);
+    getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+    // A process outside this pid namespace has the pid 0.
+    if (credentials.pid > 0) return identify_process(credentials.pid);
+    name = fmt::format("user {}", credentials.uid);
+  } else {
+    const SocketAddress peer = get_peer_address(socket);
+    const bool is_local = is_local_address(peer) || have_same_host(own, peer);
+    if (const uint32_t inode = is_local ? find_peer_inode(own, peer) : 0) {
+      if (const auto pid = find_socket_owner(inode)) return identify_process(*pid);
+    }
+    std::array<char, NI_MAXHOST> host{};
+    getnameinfo(peer.get(), peer.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+    name = fmt::format("address {}", host.data());
+  }
+  return {.id = name, .description = name};
+}
+
+bool is_process_running(const std::string& id) {
+  pid_t pid = 0;
+  std::istringstream(id) >> pid;
+  return pid > 0 && (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid) == id;
+}
+
+std::string describe_own_process() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  return fmt::format("{} on {}", describe_process(getpid()), host.data());
+}
+
+}  // namespace buddy
