@@ -8,6 +8,9 @@ namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+// A gateway detaches shortly after its last client has exited.
+constexpr Duration kDetachTimeout = 1s;
+constexpr Duration kDetachPollInterval = 20ms;
 
 Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
   if (reply.error_code() == 0) return reply;
@@ -15,6 +18,11 @@ Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
 }
 
 }  // namespace
+
+std::string describe_holder(const AttachmentStatus& status) {
+  if (!status.holder) return status.standbys.empty() ? "" : status.standbys.back();
+  return *status.holder + (status.is_holder_connected ? "" : ", which does not answer");
+}
 
 Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem::path& config_path,
                                                           Duration leader_timeout) {
@@ -25,6 +33,8 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
 
   auto client = std::make_unique<AdminClient>();
   AdminClient& self = *client;
+  self.client_options_ = {.controller_addresses = config->controller_addresses,
+                          .credential = config->credential};
   self.leader_timeout_ = leader_timeout;
   self.loop_ = std::move(*loop);
   self.wake_timer_ = self.loop_->create_timer([&self] { self.loop_->stop(); });
@@ -65,6 +75,55 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
   if (reply_ || !error) return check_reply(std::move(reply_).value_or(proto::AdminReply()));
   if (is_change_sent) error->message += "; the request was sent and may still take effect";
   return tl::unexpected(*error);
+}
+
+Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,
+                                                         const AttachmentCommand& command,
+                                                         Duration timeout) {
+  client_options_.io_timeout = timeout;
+  const std::unique_ptr<Client> client = create_client(*loop_, client_options_);
+  std::optional<Result<AttachmentStatus>> status;
+  client->control_attachment(name, command, [&](Result<AttachmentStatus> result) {
+    status = std::move(result);
+    loop_->stop();
+  });
+  while (!status) pause(kPollInterval);
+  return std::move(*status);
+}
+
+Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
+  if (!is_forced) RETURN_IF_ERROR(check_detached(name));
+  proto::AdminRequest request;
+  request.mutable_delete_volume()->set_name(name);
+  return call(request).map([](const proto::AdminReply&) {});
+}
+
+Result<> AdminClient::check_detached(const std::string& name) {
+  proto::AdminRequest request;
+  request.mutable_show_volume()->set_name(name);
+  const auto reply = call(request);
+  RETURN_IF_ERROR(reply);
+  if (reply->volume().epoch() == 0) return {};  // It has never started.
+  const MonotonicTime deadline = loop_->get_time() + kDetachTimeout;
+  while (true) {
+    const auto status = control_attachment(name, {});
+    if (!status && is_retryable(status.error().code)) {
+      return make_error(status.error().code,
+                        "cannot tell whether a client has the volume attached, so only a forced "
+                        "deletion (--force) is possible: {}",
+                        status.error().message);
+    }
+    RETURN_IF_ERROR(status);
+    const std::string holder = describe_holder(*status);
+    if (holder.empty()) return {};
+    if (loop_->get_time() >= deadline) {
+      return make_error(ErrorCode::kAttachedElsewhere,
+                        "volume '{}' is attached to {}; stop that client, or force the deletion "
+                        "(--force)",
+                        name, holder);
+    }
+    pause(kDetachPollInterval);
+  }
 }
 
 void AdminClient::pause(Duration duration) {

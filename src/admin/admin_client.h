@@ -5,11 +5,15 @@
 #include <memory>
 #include <optional>
 
+#include "client/client.h"
 #include "rpc/admin.pb.h"
 #include "rpc/controller_connection.h"
 #include "runtime/io_uring_runtime.h"
 
 namespace buddy {
+
+// For example "gateway buddy (pid 71) on host-a". Empty if nothing is attached.
+std::string describe_holder(const AttachmentStatus& status);
 
 // Sends administrative requests to the leader, one at a time, and blocks for the reply.
 class AdminClient {
@@ -25,15 +29,24 @@ class AdminClient {
   // Error.
   Result<proto::AdminReply> call(proto::AdminRequest request);
 
+  // Asks the volume's primary. Fails with kTimeout if none answers within `timeout`.
+  Result<AttachmentStatus> control_attachment(const std::string& name,
+                                              const AttachmentCommand& command,
+                                              Duration timeout = kDefaultLeaderTimeout);
+  // Without `is_forced`, fails unless the volume is known not to be attached.
+  Result<> delete_volume(const std::string& name, bool is_forced);
+
   // Keeps the connections alive for `duration`.
   void pause(Duration duration);
   // Increases when the leader or the connection to it changes.
   uint64_t get_session_count() const { return session_count_; }
 
  private:
+  Result<> check_detached(const std::string& name);
   void send_request();
   void handle_frame(const Frame& frame);
 
+  ClientOptions client_options_;
   Duration leader_timeout_{};
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Timer> wake_timer_;

@@ -49,7 +49,8 @@ struct BenchOptions {
   uint32_t slice_index = 0;
   uint32_t slice_count = 1;
   uint32_t thread_count = 1;
-  bool is_attach_forced = false;
+  // Fences other clients, and overwrites data that no bench has written.
+  bool is_forced = false;
 
   // Writes every volume completely before the load.
   bool should_prefill = false;

@@ -9,6 +9,12 @@ constexpr size_t kMaxConcurrentAttachments = 256;
 // Detaching only spares the next client a wait, so it gets little time.
 constexpr Duration kDetachTimeout = 3s;
 
+bool may_write(const BenchOptions& options) {
+  const bool has_probes = options.probes.interval > 0s || !options.probes.fault_times.empty();
+  return options.should_prefill ||
+         (options.duration > 0s && (options.traffic.write_fraction > 0 || has_probes));
+}
+
 std::vector<SectorRange> select_whole_volume(VerifiedVolume& volume) {
   return {{0, volume.get_sector_count()}};
 }
@@ -40,7 +46,7 @@ void BenchWorker::attach_volumes() {
   while (started_count_ < names_.size() &&
          started_count_ - completed_count_ < kMaxConcurrentAttachments) {
     const size_t index = started_count_++;
-    client_.attach_volume(names_[index], options_.is_attach_forced,
+    client_.attach_volume(names_[index], options_.is_forced,
                           [this, index](Result<std::shared_ptr<AttachedVolume>> volume) {
                             handle_attachment(index, std::move(volume));
                           });
@@ -53,7 +59,20 @@ void BenchWorker::handle_attachment(size_t index, Result<std::shared_ptr<Attache
     return complete_preparation(make_error(volume.error().code, "cannot attach {}: {}",
                                            names_[index], volume.error().message));
   }
-  volumes_[index] = std::make_unique<VerifiedVolume>(context_, names_[index], std::move(*volume));
+  volumes_[index] = std::make_unique<VerifiedVolume>(context_, names_[index], *volume);
+  if (options_.is_forced || !may_write(options_)) return handle_check(index, {});
+  checks_.try_emplace(
+      index, std::move(*volume), [this] { if (on_prepared_) phase_timer_->start(options_.completion_timeout); },
+      [this, index](const Result<>& result) { handle_check(index, result); });
+}
+
+void BenchWorker::handle_check(size_t index, const Result<>& result) {
+  checks_.erase(index);
+  if (!on_prepared_) return;
+  if (!result) {
+    return complete_preparation(make_error(result.error().code, "cannot use {}: {}", names_[index],
+                                           result.error().message));
+  }
   ++completed_count_;
   attach_volumes();
 }

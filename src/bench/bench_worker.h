@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "bench/foreign_data_check.h"
 #include "bench/load_generator.h"
 #include "bench/volume_sweep.h"
 #include "client/client.h"
@@ -20,7 +22,7 @@ class BenchWorker {
   BenchWorker(BenchContext& context, Client& client, const BenchOptions& options,
               std::vector<std::string> names, std::vector<VolumeRate> rates);
 
-  // Attaches and prefills. After a failure the worker can only be destroyed.
+  // Attaches, checks for foreign data and prefills. After a failure the worker can only be destroyed.
   void prepare_volumes(Callback on_prepared);
   // Runs the remaining phases. Their outcome is in the context's result.
   void run_load(MonotonicTime start_time, std::function<void()> on_finished);
@@ -28,6 +30,7 @@ class BenchWorker {
  private:
   void attach_volumes();
   void handle_attachment(size_t index, Result<std::shared_ptr<AttachedVolume>> volume);
+  void handle_check(size_t index, const Result<>& result);
   void prefill_volumes();
   void verify_volumes();
   void detach_volumes();
@@ -41,6 +44,7 @@ class BenchWorker {
   Callback on_prepared_;
   std::function<void()> on_finished_;
   VerifiedVolumes volumes_;
+  std::map<size_t, ForeignDataCheck> checks_;  // By volume index.
   // Of the attach or detach phase.
   size_t started_count_ = 0;
   size_t completed_count_ = 0;

@@ -72,7 +72,10 @@ class FakeVolume : public AttachedVolume {
   }
 
   void write_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
-  void get_block_status(uint64_t, uint64_t, Callback<std::vector<BlockStatus>>) override { FAIL(); }
+  void get_block_status(uint64_t offset, uint64_t length,
+                        Callback<std::vector<BlockStatus>> callback) override {
+    schedule_completion(offset, length, [=] { callback(std::vector{BlockStatus{length, true}}); });
+  }
   void provision_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
   void claim_handover(Callback<void>) override { FAIL(); }
   void set_reconnect_handler(std::function<void()>) override { FAIL(); }

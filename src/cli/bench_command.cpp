@@ -9,6 +9,7 @@
 #include "bench/bench.h"
 #include "command_line/command.h"
 #include "config/client_config.h"
+#include "runtime/process_identity.h"
 
 namespace buddy {
 namespace {
@@ -60,9 +61,7 @@ Result<> delete_volumes(const std::string& config_path, const std::vector<std::s
   const auto admin = AdminClient::connect(config_path);
   RETURN_IF_ERROR(admin);
   for (const std::string& name : names) {
-    proto::AdminRequest request;
-    request.mutable_delete_volume()->set_name(name);
-    RETURN_IF_ERROR((*admin)->call(request));
+    RETURN_IF_ERROR((*admin)->delete_volume(name, /*is_forced=*/true));
   }
   return {};
 }
@@ -75,8 +74,8 @@ class BenchCommand : public Command {
   }
 
   void declare_volume_options(OptionList& options) {
-    options.add("--volume", bench_.volume_names, "Existing volumes to OVERWRITE");
-    options.add("--prefix", prefix_, "OVERWRITE the existing volumes PREFIX0, PREFIX1, ...");
+    options.add("--volume", bench_.volume_names, "Existing volumes, empty or written by bench");
+    options.add("--prefix", prefix_, "Likewise, the volumes PREFIX0, PREFIX1, ...");
     options.add("--count", volume_count_, "Number of volumes, with --prefix or temporary ones");
     options.add_size("--size", volume_bytes_,
                      "Size of the temporary volumes, used without --volume and --prefix");
@@ -84,7 +83,8 @@ class BenchCommand : public Command {
     options.add("--slice-count", bench_.slice_count, "Number of processes that share the load");
     options.add("--threads", bench_.thread_count, "Event loops, each with its own client");
     options.add("--zone", client_.zone, "The zone in which this client runs");
-    options.add_flag("--force", bench_.is_attach_forced, "Fence any other attached client");
+    options.add_flag("--force", bench_.is_forced,
+"Overwrite data that bench did not write, and fence any other attached client");
     options.add_flag("--prefill", bench_.should_prefill, "Write every volume completely first");
     options.add_flag("--prefilled", bench_.is_prefilled, "Require the data of an earlier prefill");
   }
@@ -146,6 +146,7 @@ class BenchCommand : public Command {
     RETURN_IF_ERROR(config);
     client_.controller_addresses = config->controller_addresses;
     client_.credential = config->credential;
+    client_.description = "bench " + describe_own_process();
     bench_.changes_end = changes_end_.value_or(Duration::max());
     if (!affected_path_.empty()) {
       auto names = read_names(affected_path_);

@@ -12,6 +12,8 @@ namespace buddy {
 namespace {
 
 constexpr uint64_t kCreateBatchSize = 10'000;
+// `volume show` must stay quick while the primary is unreachable.
+constexpr Duration kInspectionTimeout = 500ms;
 
 std::string format_state(proto::VolumeState state) {
   return format_enum_name(proto::VolumeState_Name(state));
@@ -41,7 +43,24 @@ void print_copies(const proto::VolumeDescription& volume) {
   print_table(rows);
 }
 
-void print_volume(const proto::VolumeDescription& volume) {
+// `attachment` is empty if it is unknown.
+void add_attachment_json(const std::optional<AttachmentStatus>& attachment,
+                         nlohmann::ordered_json& volume) {
+  volume["is_attached"] = volume["holder"] = nullptr;
+  if (!attachment) return;
+  const std::string holder = describe_holder(*attachment);
+  volume["is_attached"] = !holder.empty();
+  if (!holder.empty()) volume["holder"] = holder;
+}
+
+std::vector<TableRow> format_attachment(const std::optional<AttachmentStatus>& attachment) {
+  if (!attachment) return {{"Attached to:", "unknown"}};
+  const std::string holder = describe_holder(*attachment);
+  return {{"Attached to:", holder.empty() ? "nothing" : holder}};
+}
+
+void print_volume(const proto::VolumeDescription& volume,
+                  const std::vector<TableRow>& attachment_rows = {}) {
   std::vector<TableRow> rows = {
       {"Name:", volume.name()},
       {"Size:",
@@ -52,6 +71,7 @@ void print_volume(const proto::VolumeDescription& volume) {
       {"Retained:", format_retained(volume)},
       {"Epoch:", std::to_string(volume.epoch())},
       {"Limits:", format_limits(volume.limits())}};
+  rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
   if (volume.state() != proto::VOLUME_HEALTHY) {
     rows.push_back({"Reason:", volume.reason()});
     rows.push_back({"Waiting for:", volume.waiting_for()});
@@ -84,10 +104,10 @@ class VolumeCommand : public AdminCommand {
     });
   }
 
-  Result<> show_volume() {
+  proto::AdminRequest make_show_request() const {
     proto::AdminRequest request;
     request.mutable_show_volume()->set_name(name_);
-    return call_and_print(request);
+    return request;
   }
 
   void declare_limits(OptionList& options) {
@@ -145,7 +165,7 @@ class CreateCommand : public VolumeCommand {
   }
 
   Result<> print_result() {
-    if (!count_ && is_json()) return show_volume();
+    if (!count_ && is_json()) return call_and_print(make_show_request());
     if (!count_) {
       fmt::print("Created {} ({}).\n", name_, format_size(size_bytes_));
     } else if (is_json()) {
@@ -215,7 +235,25 @@ class ListCommand : public AdminCommand {
 };
 
 class ShowCommand : public VolumeCommand {
-  Result<> execute() override { return show_volume(); }
+  Result<> execute() override {
+    const auto reply = call(make_show_request());
+    RETURN_IF_ERROR(reply);
+    const proto::VolumeDescription& volume = reply->volume();
+    std::optional<AttachmentStatus> attachment;
+    if (volume.state() != proto::VOLUME_UNAVAILABLE) {
+      if (auto status = get_client().control_attachment(name_, {}, kInspectionTimeout)) {
+        attachment = std::move(*status);
+      }
+    }
+    if (!is_json()) {
+      print_volume(volume, format_attachment(attachment));
+      return {};
+    }
+    nlohmann::ordered_json json = convert_to_json(volume);
+    add_attachment_json(attachment, json);
+    print_json(json);
+    return {};
+  }
 };
 
 class ResizeCommand : public VolumeCommand {
@@ -272,13 +310,18 @@ class ConfirmCommand : public VolumeCommand {
 };
 
 class DeleteCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add_flag("--force", is_forced_, "Also if a client has the volume attached");
+  }
+
   Result<> execute() override {
-    proto::AdminRequest request;
-    request.mutable_delete_volume()->set_name(name_);
-    RETURN_IF_ERROR(call(request));
+    RETURN_IF_ERROR(get_client().delete_volume(name_, is_forced_));
     is_json() ? print_json({{"deleted", name_}}) : fmt::print("Deleted {}.\n", name_);
     return {};
   }
+
+  bool is_forced_ = false;
 };
 
 const GroupRegistration kGroup("volume", "Manage volumes");

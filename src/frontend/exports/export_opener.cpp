@@ -111,12 +111,14 @@ bool ExportOpener::close_dead_connections(const Opening& opening) {
     // the client has resent it here and then written newer data.
     for (NbdSocket* socket : std::vector(session->sockets)) {
       if (socket->has_peer_closed()) {
-        socket->close();
+        // Another client's unread bytes may hold its disconnect command.
+        if (is_own || waited >= kProbeTimeout) socket->close();
+        is_decided &= !socket->is_open();
       } else if (is_own && policy == MultiConnectionPolicy::kNever) {
         socket->close_with_error("a newer connection opened the export; see multi_connection");
       } else if (needs_probe && socket->probe_peer() > waited) {
         if (waited >= kProbeTimeout) socket->close_with_error("the client's host does not answer");
-        is_decided &= waited >= kProbeTimeout;
+        is_decided &= !socket->is_open();
       }
     }
   }

@@ -19,9 +19,14 @@ struct MemoryCluster {
   // The result of every request, or of every attach.
   std::optional<Error> request_error;
   std::optional<Error> attach_error;
-  bool is_fenced = false;
+  // Raising it fences the attachment of "disk", as another gateway's attach would.
+  uint64_t owner = 0;
+  bool is_handover_allowed = false;
 
   std::vector<bool> attach_force_flags;
+  size_t resume_count = 0;
+  uint64_t provisioned_bytes = 0;
+  std::function<void()> on_reconnect;
   size_t detach_count = 0;
   size_t request_count = 0;
 };
@@ -54,12 +59,12 @@ class SerialExecutor {
 class MemoryVolume final : public AttachedVolume {
  public:
   MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name)
-      : cluster_(cluster), executor_(runtime, [&cluster, name] {
+      : cluster_(cluster), owner_(cluster.owner), is_fenceable_(name == "disk"), executor_(runtime, [&cluster, name] {
           return !name.empty() && cluster.stalled_name == name;
-        }) {}
+        }), control_executor_(runtime, [] { return false; }) {}
 
   VolumeInfo get_info() const override {
-    return {.size_bytes = cluster_.data.size(), .is_closed = cluster_.is_fenced};
+    return {.size_bytes = cluster_.data.size(), .is_closed = is_closed_, .owner = owner_};
   }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
@@ -82,6 +87,12 @@ class MemoryVolume final : public AttachedVolume {
     });
   }
 
+  void provision_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
+                        Callback<void> callback) override {
+    cluster_.provisioned_bytes += length_bytes;
+    write_zeroes(offset_bytes, length_bytes, callback);
+  }
+
   // Exact to the byte.
   void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                         Callback<std::vector<BlockStatus>> callback) override {
@@ -96,6 +107,18 @@ class MemoryVolume final : public AttachedVolume {
       }
       callback(statuses);
     });
+  }
+
+  void claim_handover(Callback<void> callback) override {
+    control_executor_.post([this, callback] {
+      if (check_fence()) return callback(make_error(ErrorCode::kFenced, "fenced"));
+      if (std::exchange(cluster_.is_handover_allowed, false)) return callback({});
+      callback(make_error(ErrorCode::kAttachedElsewhere, "no handover is allowed"));
+    });
+  }
+
+  void set_reconnect_handler(std::function<void()> handler) override {
+    cluster_.on_reconnect = std::move(handler);
   }
 
   void detach(Callback<void> callback) override {
@@ -113,13 +136,20 @@ class MemoryVolume final : public AttachedVolume {
     CHECK_LE(length_bytes, cluster_.data.size() - offset_bytes);
     ++cluster_.request_count;
     executor_.post([=, this] {
+      if (check_fence()) return callback(make_error(ErrorCode::kFenced, "fenced"));
       if (cluster_.request_error) return callback(tl::unexpected(*cluster_.request_error));
       action(std::span(cluster_.data).subspan(offset_bytes, length_bytes));
     });
   }
 
+  bool check_fence() { return is_closed_ = is_fenceable_ && owner_ != cluster_.owner; }
+
   MemoryCluster& cluster_;
+  const uint64_t owner_;
+  const bool is_fenceable_;
+  bool is_closed_ = false;
   SerialExecutor executor_;
+  SerialExecutor control_executor_;
 };
 
 class MemoryClient final : public Client {
@@ -133,8 +163,23 @@ class MemoryClient final : public Client {
     look_up_volume(name, [=, this](const Result<VolumeInfo>& info) {
       if (!info) return callback(tl::unexpected(info.error()));
       if (cluster_.attach_error) return callback(tl::unexpected(*cluster_.attach_error));
+      if (name == "disk") ++cluster_.owner;
       callback(std::make_shared<MemoryVolume>(runtime_, cluster_, name));
     });
+  }
+
+  void resume_volume(const std::string& name, const ResumeToken& token,
+                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
+    executor_.post([=, this] {
+      if (token.owner != cluster_.owner) return callback(make_error(ErrorCode::kFenced, "fenced"));
+      ++cluster_.resume_count;
+      callback(std::make_shared<MemoryVolume>(runtime_, cluster_, name));
+    });
+  }
+
+  void control_attachment(const std::string&, const AttachmentCommand&,
+                          Callback<AttachmentStatus> callback) override {
+    executor_.post([callback] { callback(AttachmentStatus{}); });
   }
 
   void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
