@@ -47,6 +47,15 @@ def get_error(result):
     return result.stderr
 
 
+@contextlib.contextmanager
+def connect_uri(uri):
+    """Yields a connected libnbd handle."""
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    yield handle
+    handle.shutdown()
+
+
 class Cluster:
     """A local cluster in `directory`. `run_options` go to run_buddy."""
 
@@ -123,13 +132,8 @@ class Cluster:
     def get_uri(self, volume_name):
         return f"nbd+unix:///{volume_name}?socket={self.socket}"
 
-    @contextlib.contextmanager
     def connect(self, volume_name):
-        """Yields a libnbd handle that is connected through the gateway."""
-        handle = nbd.NBD()
-        handle.connect_uri(self.get_uri(volume_name))
-        yield handle
-        handle.shutdown()
+        return connect_uri(self.get_uri(volume_name))
 
     def write_volume(self, name, data, offset=0):
         with self.connect(name) as handle:

@@ -1,50 +1,15 @@
 """NBD clients through failures of servers, gateways and the control plane."""
 
-import contextlib
-import json
 import random
 import subprocess
 import time
-import tomllib
 
 import nbd
 import pytest
 
-from harness import BUDDY, KIB, MIB, wait_until
+from gateways import get_gateway_name, start_second_gateway, try_connect
+from harness import KIB, MIB, connect_uri, wait_until
 from nbd_tools import get_reconnecting_options, run_tool, start_tool
-
-
-def get_gateway_name(cluster):
-    (name,) = cluster.get_processes("gateway")
-    return name
-
-
-def try_connect(socket, volume_name):
-    """Returns a connected handle, or None."""
-    handle = nbd.NBD()
-    try:
-        handle.connect_uri(f"nbd+unix:///{volume_name}?socket={socket}")
-    except nbd.Error:
-        return None
-    return handle
-
-
-@contextlib.contextmanager
-def start_second_gateway(cluster, **settings):
-    """Yields the socket of an additional gateway with the given [gateway] settings."""
-    socket = cluster.directory / "second.sock"
-    tables = {"cluster": tomllib.loads(cluster.config.read_text())["cluster"],
-              "gateway": {"listen": [f"unix:{socket}"], **settings}}
-    config = cluster.directory / "second-gateway.toml"
-    config.write_text("".join(
-        f"[{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
-        for name, table in tables.items()))
-    with start_tool(BUDDY, "gateway", "--config", config) as gateway:
-        wait_until(socket.exists, "the second gateway listens")
-        assert socket.stat().st_mode & 0o077 == 0
-        yield socket
-        gateway.terminate()
-        assert gateway.wait(timeout=60) == 0
 
 
 @pytest.mark.parametrize("block_size, queue_depth, size",
@@ -55,11 +20,12 @@ def test_fio_verifies_across_kill_of_primary(cluster, scratch_directory, block_s
     cluster.wait_until_healthy()
     before = cluster.get_volume("disk")
     # The rate keeps fio writing for 4 s, however fast the machine is.
-    with cluster.connect("disk") as observer, start_tool(
-            "fio", "--name=verify", "--ioengine=nbd", f"--uri={cluster.get_uri('disk')}",
+    with (start_second_gateway(cluster, shared_exports=["disk"]) as socket,
+          connect_uri(f"nbd+unix:///disk?socket={socket}") as observer, start_tool(
+            "fio", "--name=verify", "--ioengine=nbd", f"--uri=nbd+unix:///disk?socket={socket}",
             "--rw=randwrite", f"--bs={block_size}", f"--iodepth={queue_depth}", f"--size={size}",
             "--verify=crc32c", "--verify_fatal=1", f"--rate=,{size // 4}",
-            cwd=scratch_directory) as fio:
+            cwd=scratch_directory) as fio):
         wait_until(lambda: any(observer.pread(64 * KIB, offset).strip(b"\0")
                                for offset in range(0, size, 32 * MIB)), "fio has written")
         cluster.kill(before["primary"])
@@ -118,6 +84,7 @@ def test_qemu_reconnects_across_gateway_restart(cluster, stop_method):
     with start_tool("qemu-io", "--image-opts", *commands,
                     get_reconnecting_options(cluster.socket, "disk"),
                     stdout=subprocess.DEVNULL) as qemu:
+        wait_until(lambda: cluster.get_volume("disk")["is_attached"], "qemu-io is connected")
         wait_until(lambda: any(cluster.read_volume("disk", 512)), "qemu-io has written")
         getattr(cluster, stop_method)(gateway)
         assert qemu.poll() is None

@@ -148,7 +148,7 @@ def test_resize_and_delete_reach_open_export(cluster):
     cluster.write_volume("disk", b"y" * 512, 127 * MIB)
     assert cluster.read_volume("disk", 512, 127 * MIB) == b"y" * 512
 
-    cluster.run("volume", "delete", "disk")
+    cluster.run("volume", "delete", "disk", "--force")
     cluster.create_volume("disk")
     assert cluster.read_volume("disk", 512) == bytes(512)
     with pytest.raises(nbd.Error):

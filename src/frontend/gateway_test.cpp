@@ -70,28 +70,6 @@ TEST_F(GatewayTest, ReconnectDiscardsUnreadWriteOfClosedConnection) {
   EXPECT_EQ(client.read_range(0, 3), "new");
 }
 
-TEST_F(GatewayTest, DefaultPolicyDiscardsDelayedWriteOfRemoteConnection) {
-  options.multi_connection_policy = GatewayOptions().multi_connection_policy;
-  NbdTestClient& old_client = open_export();
-  NbdTestClient& client = open_export();
-  client.send_write(0, "new");
-  EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
-  old_client.send_write(0, "old");
-  EXPECT_TRUE(old_client.wait_until_closed());
-  EXPECT_EQ(client.read_range(0, 3), "new");
-}
-
-TEST_F(GatewayTest, FencedGatewayClosesAndDoesNotForceAgain) {
-  options.is_attach_forced = true;
-  NbdTestClient& client = open_export();
-  cluster.is_fenced = true;
-  cluster.request_error = {ErrorCode::kFenced, ""};
-  client.send_write(0, "a");
-  EXPECT_TRUE(client.wait_until_closed());
-  open_export();
-  EXPECT_THAT(cluster.attach_force_flags, ElementsAre(true, false));
-}
-
 TEST_F(GatewayTest, ShutdownAnswersOutstandingCommandsAndDetaches) {
   NbdTestClient& client = open_export();
   NbdTestClient& negotiating = connect();

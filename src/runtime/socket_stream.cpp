@@ -1,7 +1,9 @@
 #include "runtime/socket_stream.h"
 
 #include <netinet/in.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <poll.h>
 
 #include <array>
@@ -230,7 +232,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // An `error_number` of 0 is the end of the stream.
   void fail_transfer(int error_number) {
-    has_peer_shut_down_ = error_number == 0;
+    int unacknowledged_bytes = 0;
+    has_peer_shut_down_ = error_number == 0 &&
+                          ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+                          unacknowledged_bytes == 0;
     fail({ErrorCode::kConnectionClosed, error_number == 0
                                             ? fmt::format("{} closed the connection", peer_name_)
                                             : fmt::format("connection to {} failed: {}", peer_name_,

@@ -10,10 +10,22 @@ using NbdTransmissionTest = GatewayFixture;
 TEST_F(NbdTransmissionTest, WritesZeroesAndTrims) {
   NbdTestClient& client = open_export();
   client.send_write(1, "abcdef");
-  client.send_command(nbd::kWriteZeroes, 2, 1, nbd::kNoHole | nbd::kFastZero | nbd::kFua);
+  client.send_command(nbd::kWriteZeroes, 2, 1, nbd::kFastZero | nbd::kFua);
   client.send_command(nbd::kTrim, 4, 2);
   for (int index = 0; index < 3; ++index) EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
   EXPECT_EQ(client.read_range(0, 8), "\0a\0c\0\0f\0"s);
+}
+
+TEST_F(NbdTransmissionTest, NoHoleProvisionsAndIsNotFast) {
+  NbdTestClient& client = open_export();
+  client.send_write(0, "abc");
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
+  client.send_command(nbd::kWriteZeroes, 0, 1, nbd::kNoHole | nbd::kFastZero);
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kNotSupported);
+  client.send_command(nbd::kWriteZeroes, 1, 1, nbd::kNoHole);
+  EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
+  EXPECT_EQ(client.read_range(0, 3), "a\0c"s);
+  EXPECT_EQ(cluster.provisioned_bytes, 1);
 }
 
 TEST_F(NbdTransmissionTest, SendsStructuredReplies) {

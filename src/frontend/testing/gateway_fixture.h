@@ -45,7 +45,7 @@ class NbdTestClient {
   }
 
   std::string receive_bytes(size_t size) {
-    if (!world_.run_until([&] { return received_.size() >= size; }, 1s)) {
+    if (!world_.run_until([&] { return received_.size() >= size; }, reply_timeout)) {
       throw std::runtime_error(fmt::format("received {} of {} bytes", received_.size(), size));
     }
     std::string bytes = received_.substr(0, size);
@@ -133,6 +133,7 @@ class NbdTestClient {
 
   std::unique_ptr<Stream> stream;
   uint64_t last_cookie = 0;
+  Duration reply_timeout = 1s;
 
  private:
   SimulatedWorld& world_;
@@ -147,7 +148,7 @@ class GatewayFixture : public testing::Test {
     if (gateway == nullptr) {
       gateway = start_gateway(host, options, std::make_unique<MemoryClient>(host, cluster)).value();
     }
-    return clients.emplace_back(world, guest_host, flags);
+    return clients.emplace_back(world, *client_host, flags);
   }
 
   NbdTestClient& open_export(const std::string& name = "disk") {
@@ -165,8 +166,8 @@ class GatewayFixture : public testing::Test {
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("gateway");
   SimulatedHost& guest_host = world.add_host("guest");
+  SimulatedHost* client_host = &guest_host;  // Of the next connection.
   MemoryCluster cluster{.data = std::vector<std::byte>(kMiB)};
-  // Simulated connections are not local.
   GatewayOptions options{.listen_addresses = {"0.0.0.0:1"},
                          .multi_connection_policy = MultiConnectionPolicy::kAlways};
   std::unique_ptr<Gateway> gateway;

@@ -34,6 +34,17 @@ class SimulatedConnection::OpenStream final : public Stream {
     return !end_.is_open || end_.pending_error ||
            (sender.arrived_count > 0 && sender.segments[sender.arrived_count - 1].size_bytes == 0);
   }
+  bool has_peer_shut_down() const override { return end_.has_peer_shut_down; }
+  PeerIdentity identify_peer() const override {
+    const std::string& process_id = connection_->client_process_id_;
+    const std::string& id = process_id.empty() ? end_.peer.host.get_name() : process_id;
+    return {.id = id, .description = id, .is_process = !process_id.empty()};
+  }
+  Duration probe_peer() override {
+    const bool is_answering =
+        end_.peer.is_open && end_.link.block_count == 0 && end_.peer.link.block_count == 0;
+    return is_answering ? 0s : Duration::max();
+  }
   void set_send_deadline(MonotonicTime deadline) override { end_.send_deadline = deadline; }
   void set_receive_paused(bool is_paused) override {
     if (std::exchange(end_.is_receive_paused, is_paused) && !is_paused) {
@@ -66,6 +77,7 @@ SimulatedConnection::SimulatedConnection(SimulatedNetwork& network, uint64_t num
       queue_(network.queue_),
       number_(number),
       port_(std::move(port)),
+      client_process_id_(client.get_process_id()),
       client_(*this, client, server, server_),
       server_(*this, server, client, client_),
       handshake_event_(queue_, nullptr, [this] { attempt_handshake(); }),
@@ -236,6 +248,7 @@ void SimulatedConnection::run_handlers(End& end) {
   const Error error =
       end.pending_error.value_or(Error{ErrorCode::kConnectionClosed, "connection closed by peer"});
   const auto handlers = end.handlers;
+  end.has_peer_shut_down = !end.pending_error && end.segments.empty();
   close(end);
   if (handlers->on_closed) handlers->on_closed(error);
 }

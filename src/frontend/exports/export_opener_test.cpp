@@ -1,0 +1,253 @@
+// Which connection resumes, starts afresh, only reads, or is refused.
+
+#include <gmock/gmock.h>
+
+#include "frontend/testing/gateway_fixture.h"
+
+namespace buddy::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr auto kSessionPath = "0.0.0.0:1.sessions";
+// Stands for a client on another host, of which the gateway knows only the address.
+constexpr auto kRemote = "";
+
+class ExportOpenerTest : public GatewayFixture {
+ protected:
+  ExportOpenerTest() { options.multi_connection_policy = GatewayOptions().multi_connection_policy; }
+
+  NbdTestClient& open_as(const std::string& process, const std::string& name = "disk") {
+    client_host->set_process_id(process);
+    NbdTestClient& client = connect();
+    client.reply_timeout = 5s;
+    EXPECT_EQ(client.request_export(name).back().type, nbd::kReplyAck);
+    return client;
+  }
+
+  // Returns the gateway's message.
+  std::string expect_refusal(const std::string& process, uint32_t type = nbd::kReplyPolicy) {
+    client_host->set_process_id(process);
+    const NbdTestClient::OptionReply reply = connect().request_export("disk").back();
+    EXPECT_EQ(reply.type, type);
+    return reply.data;
+  }
+
+  static uint32_t write_text(NbdTestClient& client, const std::string& text) {
+    client.send_write(0, text);
+    return client.receive_simple_reply();
+  }
+
+  // The next connection starts the gateway again.
+  void cut_gateway_power() {
+    host.lose_power();
+    gateway.reset();
+    host.restore_power();
+  }
+
+  void close_client(NbdTestClient& client) {
+    client.stream.reset();
+    world.run_for(1s);
+  }
+
+  void attach_elsewhere() { ++cluster.owner; }
+};
+
+class ExportOpenerPeerTest : public ExportOpenerTest,
+                             public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(ProcessAndAddress, ExportOpenerPeerTest, testing::Values("vm", kRemote));
+
+TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
+  options.is_attach_forced = true;
+  NbdTestClient& client = open_as(GetParam());
+  attach_elsewhere();
+  client.send_write(0, "a");
+  EXPECT_TRUE(client.wait_until_closed());
+  EXPECT_THAT(expect_refusal(GetParam()), HasSubstr("cannot resume"));
+  cut_gateway_power();
+  expect_refusal(GetParam());
+  EXPECT_THAT(cluster.attach_force_flags, ElementsAre(true));
+}
+
+TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
+  open_as(GetParam());
+  cut_gateway_power();
+  EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
+  EXPECT_EQ(cluster.resume_count, 1);
+  cut_gateway_power();
+  attach_elsewhere();
+  expect_refusal(GetParam());
+  EXPECT_EQ(write_text(open_as(GetParam(), "disk+second"), "b"), nbd::kSuccess);
+  expect_refusal(GetParam());
+}
+
+TEST_P(ExportOpenerPeerTest, ClientThatDisconnectedStartsAfresh) {
+  NbdTestClient& client = open_as(GetParam());
+  client.send_command(nbd::kDisconnect);
+  EXPECT_TRUE(client.wait_until_closed());
+  attach_elsewhere();
+  close_client(open_as(GetParam()));
+  cut_gateway_power();
+  attach_elsewhere();
+  EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
+  EXPECT_EQ(cluster.resume_count, 0);
+}
+
+TEST_P(ExportOpenerPeerTest, CloseWithAnUnansweredRequestIsNoDisconnect) {
+  NbdTestClient& client = open_as(GetParam());
+  client.send_write(0, "a");
+  cluster.stalled_name = "disk";
+  world.run_for(1s);
+  close_client(client);
+  cluster.stalled_name.clear();
+  world.run_for(1s);
+  attach_elsewhere();
+  expect_refusal(GetParam());
+}
+
+TEST_P(ExportOpenerPeerTest, AbandonedReconnectIsNoDisconnect) {
+  open_as(GetParam());
+  cut_gateway_power();
+  close_client(open_as(GetParam()));
+  attach_elsewhere();
+  expect_refusal(GetParam());
+}
+
+TEST_F(ExportOpenerTest, SecondProcessOnlyReadsAlsoAfterRestart) {
+  EXPECT_EQ(write_text(open_as("vm"), "a"), nbd::kSuccess);
+  EXPECT_EQ(write_text(open_as("vm"), "b"), nbd::kSuccess);
+  NbdTestClient& second = open_as("second");
+  EXPECT_EQ(write_text(second, "c"), nbd::kNotPermitted);
+  second.send_command(nbd::kTrim, 0, 1);
+  EXPECT_EQ(second.receive_simple_reply(), nbd::kNotPermitted);
+  EXPECT_EQ(second.read_range(0, 1), "b");
+  cut_gateway_power();
+  EXPECT_EQ(write_text(open_as("second"), "c"), nbd::kNotPermitted);
+  EXPECT_EQ(write_text(open_as("vm"), "d"), nbd::kSuccess);
+}
+
+TEST_F(ExportOpenerTest, SharedExportHasSeveralWriters) {
+  options.shared_exports = {"d*"};
+  NbdTestClient& first = open_as("vm");
+  EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
+  EXPECT_EQ(write_text(first, "b"), nbd::kSuccess);
+  open_as("vm", "other");
+  EXPECT_EQ(write_text(open_as("second", "other"), "c"), nbd::kNotPermitted);
+}
+
+TEST_F(ExportOpenerTest, NewWriterBesideAReaderEndsTheBrokenWritersSession) {
+  open_as("vm");
+  open_as("reader");
+  cut_gateway_power();
+  open_as("reader");
+  EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
+  cut_gateway_power();
+  expect_refusal("vm");
+  EXPECT_EQ(write_text(open_as("second"), "b"), nbd::kSuccess);
+}
+
+TEST_F(ExportOpenerTest, IdleFencedWriterDoesNotBlockANewProcess) {
+  NbdTestClient& fenced = open_as("vm");
+  attach_elsewhere();
+  EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
+  fenced.send_write(0, "b");
+  EXPECT_TRUE(fenced.wait_until_closed());
+  expect_refusal("vm");
+}
+
+TEST_F(ExportOpenerTest, LiveConnectionKeepsOutItsAddressAndOtherWriters) {
+  NbdTestClient& first = open_as(kRemote);
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("already open"));
+  EXPECT_EQ(write_text(open_as(kRemote, "disk+second"), "a"), nbd::kNotPermitted);
+  EXPECT_EQ(write_text(first, "b"), nbd::kSuccess);
+}
+
+TEST_F(ExportOpenerTest, ClientOfAFailedHostIsReplacedFromAnotherHost) {
+  NbdTestClient& first = open_as(kRemote);
+  world.get_network().isolate_host(guest_host);
+  first.send_write(0, "old");
+  client_host = &world.add_host("second");
+  NbdTestClient& second = open_as(kRemote);
+  EXPECT_EQ(write_text(second, "new"), nbd::kSuccess);
+  world.get_network().heal_partitions();
+  EXPECT_TRUE(first.wait_until_closed(60s));
+  client_host = &guest_host;
+  expect_refusal(kRemote);
+  EXPECT_EQ(second.read_range(0, 3), "new");
+}
+
+TEST_F(ExportOpenerTest, BehindAProxyOnlyTheDisconnectCommandEndsASession) {
+  options.multi_connection_policy = MultiConnectionPolicy::kNever;
+  NbdTestClient& old_client = open_as("proxy");
+  NbdTestClient& client = open_as("proxy");
+  EXPECT_EQ(write_text(client, "new"), nbd::kSuccess);
+  old_client.send_write(0, "old");
+  EXPECT_TRUE(old_client.wait_until_closed());
+  EXPECT_EQ(client.read_range(0, 3), "new");
+  close_client(client);
+  attach_elsewhere();
+  expect_refusal("proxy");
+}
+
+TEST_F(ExportOpenerTest, FirstWriteOfAStandbyFencesTheWriterDurably) {
+  NbdTestClient& source = open_as("source");
+  cluster.is_handover_allowed = true;
+  NbdTestClient& destination = open_as("destination");
+  EXPECT_EQ(write_text(open_as("third"), "x"), nbd::kNotPermitted);
+  EXPECT_EQ(write_text(source, "a"), nbd::kSuccess);
+  EXPECT_EQ(destination.read_range(0, 1), "a");
+  EXPECT_EQ(write_text(destination, "b"), nbd::kSuccess);
+  EXPECT_TRUE(source.wait_until_closed());
+  cut_gateway_power();
+  expect_refusal("source");
+  EXPECT_EQ(write_text(open_as("destination"), "c"), nbd::kSuccess);
+}
+
+TEST_F(ExportOpenerTest, SessionOfAnEndedProcessIsRemoved) {
+  options.is_process_running = [](const std::string& id) { return id != "ended"; };
+  open_as("ended");
+  open_as("running");
+  cut_gateway_power();
+  attach_elsewhere();
+  expect_refusal("ended");
+  world.run_for(1min);
+  expect_refusal("running");
+  open_as("ended");
+}
+
+TEST_F(ExportOpenerTest, KeepsManySessions) {
+  constexpr int kProcessCount = 300;
+  for (int index = 0; index < kProcessCount; ++index) open_as(std::to_string(index));
+  cut_gateway_power();
+  attach_elsewhere();
+  for (int index = 0; index < kProcessCount; ++index) expect_refusal(std::to_string(index));
+}
+
+TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {
+  open_as("vm");
+  cut_gateway_power();
+  host.get_disk().find_file(kSessionPath)->corrupt_byte(40);
+  EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown), HasSubstr("record 0 of 0.0.0.0:1.sessions"));
+}
+
+TEST_F(ExportOpenerTest, UnwritableSessionFileRefusesOnlyNewClients) {
+  open_as("vm");
+  cut_gateway_power();
+  open_as("vm");
+  host.get_disk().set_conditions({.error_probability = 1});
+  EXPECT_THAT(expect_refusal("second", nbd::kReplyUnknown), HasSubstr("cannot record the session"));
+  EXPECT_EQ(write_text(open_as("vm"), "a"), nbd::kSuccess);
+  host.get_disk().set_conditions({.error_probability = 0});
+  open_as("second");
+}
+
+TEST_F(ExportOpenerTest, RejectsInvalidTag) {
+  EXPECT_THAT(connect().request_export("disk+").back().data, HasSubstr("invalid tag \"\""));
+  EXPECT_EQ(connect().request_export("disk+" + std::string(65, 'x')).back().type,
+            nbd::kReplyUnknown);
+  EXPECT_TRUE(cluster.attach_force_flags.empty());
+}
+
+}  // namespace
+}  // namespace buddy::test

@@ -1,0 +1,187 @@
+"""Who may write a volume, as a reconnecting QEMU client sees it."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import nbd
+import pytest
+
+from gateways import Gateway
+from harness import KIB, MIB, connect_uri, wait_until
+from nbd_tools import get_map, run_tool, start_tool
+
+TRANSPORTS = ["unix", "tcp"]
+# How long QEMU retries before a test concludes that it is refused.
+REFUSAL_SECONDS = 2
+
+
+class QemuIo:
+    """An interactive qemu-io, which reconnects and resends as a guest's QEMU does."""
+
+    def __init__(self, process):
+        self.process = process
+        self.read_output()
+
+    def read_output(self):
+        output = ""
+        while not output.endswith("qemu-io> "):
+            letter = self.process.stdout.read(1)
+            assert letter, f"qemu-io has exited: {output}"
+            output += letter
+        return output
+
+    def send(self, command):
+        print(command, file=self.process.stdin, flush=True)
+
+    def run(self, command):
+        self.send(command)
+        return self.read_output()
+
+    def write(self, byte):
+        return "wrote 4096/4096" in self.run(f"write -P {byte} 0 4k")
+
+
+@contextlib.contextmanager
+def start_qemu(gateway, reconnect_seconds=REFUSAL_SECONDS):
+    with start_tool("qemu-io", "--image-opts", gateway.get_qemu_options("disk", reconnect_seconds),
+                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                    stderr=subprocess.STDOUT) as process:
+        yield QemuIo(process)
+
+
+def try_write(cluster, byte):
+    """Writes from a new process through the cluster's own gateway."""
+    command = ["qemu-io", "-f", "raw", "-c", f"write -P {byte} 0 4k", cluster.get_uri("disk")]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def read_byte(cluster):
+    (byte,) = set(cluster.read_volume("disk", 4 * KIB))
+    return byte
+
+
+@pytest.fixture(params=TRANSPORTS)
+def gateway(cluster, request):
+    cluster.create_volume("disk")
+    with Gateway(cluster, request.param) as started:
+        yield started
+
+
+def test_client_of_deleted_volume_never_reaches_its_successor(cluster, gateway):
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x11)
+        holder = cluster.get_volume("disk")["holder"]
+        assert f"(pid {gateway.process.pid}) on {os.uname().nodename}" in holder
+        assert holder in cluster.run("volume", "show", "disk").stdout
+        assert holder in cluster.run_failing("volume", "delete", "disk")
+        assert qemu.write(0x12)
+
+        cluster.run("volume", "delete", "disk", "--force")
+        cluster.create_volume("disk")
+        assert try_write(cluster, 0x42)
+        assert "read failed" in qemu.run("read 0 4k")
+        gateway.kill()
+        gateway.start()
+        assert not qemu.write(0xaa)
+        with connect_uri(gateway.get_uri("disk")) as new_client:
+            assert new_client.pread(4 * KIB, 0) == b"\x42" * 4 * KIB
+    cluster.run("volume", "delete", "disk")
+
+
+def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway):
+    with start_qemu(gateway) as qemu:
+        gateway.process.send_signal(signal.SIGSTOP)
+        qemu.send("write -P 0x11 0 4k")
+        wait_until(lambda: try_write(cluster, 0x22), "the volume is taken from the paused gateway")
+        gateway.process.send_signal(signal.SIGCONT)
+        assert "write failed" in qemu.read_output()
+    assert read_byte(cluster) == 0x22
+
+
+@pytest.mark.parametrize("stop_method", ["stop", "kill"])
+def test_client_resumes_after_restart_unless_another_has_attached(cluster, gateway, stop_method):
+    with start_qemu(gateway, reconnect_seconds=5) as qemu:
+        # A running gateway replaces a lost session file at the next change.
+        (session_file,) = cluster.directory.glob("[s1]*.sessions")
+        session_file.unlink()
+        with connect_uri(gateway.get_uri("disk")):
+            assert session_file.exists()
+        getattr(gateway, stop_method)()
+        gateway.start()
+        assert qemu.write(0x11)
+
+        getattr(gateway, stop_method)()
+        wait_until(lambda: try_write(cluster, 0x22), "the volume is free")
+        gateway.start()
+        assert not qemu.write(0x33)
+    assert read_byte(cluster) == 0x22
+
+
+def test_second_process_only_reads(cluster, gateway):
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x11)
+        second = subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 0x22 0 4k",
+                                 gateway.get_uri("disk")], capture_output=True)
+        assert second.returncode != 0
+        with connect_uri(gateway.get_uri("disk")) as reader:
+            assert reader.is_read_only()
+            reader.set_strict_mode(0)
+            with pytest.raises(nbd.Error, match="not permitted"):
+                reader.pwrite(b"x" * 512, 0)
+            assert reader.pread(4 * KIB, 0) == b"\x11" * 4 * KIB
+        assert qemu.write(0x12)
+
+
+def test_killed_client_starts_again_on_either_gateway(cluster, gateway):
+    for byte in (0x11, 0x12):
+        with start_qemu(gateway) as qemu:
+            assert qemu.write(byte)
+    wait_until(lambda: try_write(cluster, 0x22), "the first gateway has detached")
+    wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the second")
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x33)
+        gateway.kill()
+    gateway.start()
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x44)
+
+
+def test_process_that_disconnected_starts_afresh_with_several_connections(cluster, gateway):
+    with connect_uri(gateway.get_uri("disk")) as handle:
+        handle.pwrite(b"1" * 512, 0)
+    cluster.run("volume", "delete", "disk")
+    cluster.create_volume("disk")
+    with connect_uri(gateway.get_uri("disk")) as first, connect_uri(gateway.get_uri("disk")) as last:
+        assert first.can_multi_conn()
+        first.pwrite(b"2" * 512, 0)
+        last.pwrite(b"3" * 512, 512)
+        assert first.pread(KIB, 0) == b"2" * 512 + b"3" * 512
+
+
+def test_tcp_gateway_needs_a_writable_state_directory(cluster):
+    gateway = Gateway(cluster, "tcp", state_directory=str(cluster.config / "state"))
+    assert str(cluster.config) in cluster.run_failing("gateway", "--config", gateway.config)
+
+
+def test_no_hole_provisions(cluster):
+    cluster.create_volume("disk", "4M")
+    run_tool("qemu-io", "-f", "raw", "--discard=unmap", "-c", "write -P 1 0 2M", "-c",
+             "write -z -u 0 1M", "-c", "write -z 1M 2M", cluster.get_uri("disk"))
+    assert get_map(cluster.get_uri("disk")) == [
+        (0, MIB, "hole,zero"), (MIB, 2 * MIB, "data"), (3 * MIB, MIB, "hole,zero")]
+    assert cluster.read_volume("disk", 4 * MIB) == bytes(4 * MIB)
+
+
+def test_bench_overwrites_foreign_data_only_by_force(cluster):
+    cluster.create_volume("disk", "8M")
+    arguments = ("bench", "--volume", "disk", "--prefill", "--duration", 0)
+    cluster.run(*arguments)
+    cluster.run(*arguments)
+    cluster.write_volume("disk", b"x" * 512, 7 * MIB)
+    wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "the gateway has detached")
+    assert f"did not write at offset_bytes={7 * MIB}" in cluster.run_failing(*arguments)
+    assert cluster.read_volume("disk", 512, 7 * MIB) == b"x" * 512
+    cluster.run(*arguments, "--force")
+    assert cluster.read_volume("disk", 512, 7 * MIB) != b"x" * 512
