@@ -145,6 +145,7 @@ class DrillRunner:
     def _get_bench_command(self) -> list[str]:
         return [
             "bench",
+            "--force",  # The volumes are the drill's own, so no scan for other data is needed.
             f"--prefix={VOLUME_PREFIX}",
             f"--count={self._scenario.volumes.count}",
             f"--threads={self._scenario.load.threads}",

@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from sector_values import SECTOR_BYTES, ZERO_VALUE, decode_sectors, encode_sectors
-from transports import NativeClient, NativeSession, NbdSession, RequestError
+from transports import NativeClient, NativeSession, NbdOpener, RequestError
 
 HOT_SECTOR_COUNT = 64
 SCAN_SECTOR_COUNT = 512
@@ -197,7 +197,8 @@ def create_attachments(arguments, record):
     """Returns one entry for each worker, beginning with each volume's first."""
     worker_count = arguments.workers if arguments.mode == "load" else 1
     if arguments.nbd:
-        return [Attachment(record, volume, lambda name: NbdSession(arguments.nbd, name))
+        opener = NbdOpener(arguments.nbd)
+        return [Attachment(record, volume, opener.open_session)
                 for volume in arguments.volumes * worker_count]
     client = NativeClient(Path(arguments.binding, "native_binding.so").resolve(), arguments.config)
     return [Attachment(record, volume, lambda name: NativeSession(client, name, arguments.force))

@@ -92,6 +92,23 @@ class NbdSession:
         self.socket.close()
 
 
+class NbdOpener:
+    """Opens sessions as one client per volume, and as a new one after a refused reconnect."""
+
+    def __init__(self, uri):
+        self.uri = uri
+        self.tags = {}
+
+    def open_session(self, volume):
+        tag = self.tags.get(volume, 0)
+        try:
+            return NbdSession(self.uri, f"{volume}+{tag}" if tag else volume)
+        except RequestError as error:
+            if "cannot resume" in error.code:
+                self.tags[volume] = max(self.tags.get(volume, 0), tag + 1)
+            raise
+
+
 def check_native_result(result):
     if result:
         raise RequestError(NATIVE_ERRORS[result - 1])
