@@ -232,6 +232,17 @@ void ConfigTable::read_address(const std::string& key, std::string& address) {
   }
 }
 
+void ConfigTable::read(const std::string& key, std::vector<std::string>& values) {
+  const toml::node* node = section_->consume_node(key);
+  if (node == nullptr) return;
+  const toml::array* array = node->as_array();
+  if (array == nullptr || !std::ranges::all_of(*array, &toml::node::is_string)) {
+    return reject(key, "expected a list of quoted strings, found " + format_literal(*node));
+  }
+  values.clear();
+  for (const toml::node& element : *array) values.push_back(element.as_string()->get());
+}
+
 void ConfigTable::read_addresses(const std::string& key, std::vector<std::string>& addresses,
                                  bool is_unix_allowed) {
   const toml::node* node = section_->consume_node(key);

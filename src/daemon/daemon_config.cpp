@@ -134,6 +134,8 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read_duration("io_timeout", options.client.io_timeout);
   if (options.client.io_timeout == 0s) table.reject("io_timeout", "must be above 0");
   table.read("socket_group_access", config.is_group_access_enabled);
+  table.read_path("state_directory", options.state_directory);
+  table.read("shared_exports", options.shared_exports);
   table.read("force_attach", options.is_attach_forced);
   read_choice(table, "multi_connection", options.multi_connection_policy,
               {{"local", MultiConnectionPolicy::kLocal},
@@ -212,7 +214,12 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
 }
 
 Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
-  const auto read_keys = [](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
+  const auto read_keys = [&path](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
+    if (config.options.state_directory.empty()) {
+      const char* unit_directory = secure_getenv("STATE_DIRECTORY");  // From systemd.
+      config.options.state_directory =
+          unit_directory != nullptr ? unit_directory : std::filesystem::absolute(path).parent_path();
+    }
     table.read_address("metrics_address", config.metrics_address);
     const ClientConfig cluster = read_client_config(root, AccessLevel::kClient);
     config.options.client.controller_addresses = cluster.controller_addresses;
