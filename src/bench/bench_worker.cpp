@@ -62,7 +62,10 @@ void BenchWorker::handle_attachment(size_t index, Result<std::shared_ptr<Attache
   volumes_[index] = std::make_unique<VerifiedVolume>(context_, names_[index], *volume);
   if (options_.is_forced || !may_write(options_)) return handle_check(index, {});
   checks_.try_emplace(
-      index, std::move(*volume), [this] { if (on_prepared_) phase_timer_->start(options_.completion_timeout); },
+      index, std::move(*volume),
+      [this] {
+        if (on_prepared_) phase_timer_->start(options_.completion_timeout);
+      },
       [this, index](const Result<>& result) { handle_check(index, result); });
 }
 

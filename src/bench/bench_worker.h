@@ -22,7 +22,8 @@ class BenchWorker {
   BenchWorker(BenchContext& context, Client& client, const BenchOptions& options,
               std::vector<std::string> names, std::vector<VolumeRate> rates);
 
-  // Attaches, checks for foreign data and prefills. After a failure the worker can only be destroyed.
+  // Attaches, checks for foreign data and prefills. After a failure the worker can only be
+  // destroyed.
   void prepare_volumes(Callback on_prepared);
   // Runs the remaining phases. Their outcome is in the context's result.
   void run_load(MonotonicTime start_time, std::function<void()> on_finished);

@@ -125,9 +125,13 @@ class FakeClient : public Client {
     timers_.back()->start(1ms);
   }
   void resume_volume(const std::string&, const ResumeToken&,
-                     Callback<std::shared_ptr<AttachedVolume>>) override { FAIL(); }
+                     Callback<std::shared_ptr<AttachedVolume>>) override {
+    FAIL();
+  }
   void control_attachment(const std::string&, const AttachmentCommand&,
-                          Callback<AttachmentStatus>) override { FAIL(); }
+                          Callback<AttachmentStatus>) override {
+    FAIL();
+  }
   void look_up_volume(const std::string&, Callback<VolumeInfo>) override { FAIL(); }
   void list_volumes(Callback<std::vector<std::string>>) override { FAIL(); }
   void collect_metrics(MetricList&) const override {}

@@ -83,8 +83,9 @@ class BenchCommand : public Command {
     options.add("--slice-count", bench_.slice_count, "Number of processes that share the load");
     options.add("--threads", bench_.thread_count, "Event loops, each with its own client");
     options.add("--zone", client_.zone, "The zone in which this client runs");
-    options.add_flag("--force", bench_.is_forced,
-"Overwrite data that bench did not write, and fence any other attached client");
+    options.add_flag(
+        "--force", bench_.is_forced,
+        "Overwrite data that bench did not write, and fence any other attached client");
     options.add_flag("--prefill", bench_.should_prefill, "Write every volume completely first");
     options.add_flag("--prefilled", bench_.is_prefilled, "Require the data of an earlier prefill");
   }

@@ -48,7 +48,10 @@ Result<ClientConfig> load_admin_config(const std::filesystem::path& path) {
 
 Result<ClientOptions> load_client_options(const std::filesystem::path& path) {
   return load_client_config(path).map([](const ClientConfig& config) {
-    return ClientOptions{.controller_addresses = config.controller_addresses, .credential = config.credential, .zone = config.zone, .description = describe_own_process()};
+    return ClientOptions{.controller_addresses = config.controller_addresses,
+                         .credential = config.credential,
+                         .zone = config.zone,
+                         .description = describe_own_process()};
   });
 }
 

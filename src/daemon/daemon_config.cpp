@@ -217,8 +217,9 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   const auto read_keys = [&path](ConfigTable& root, ConfigTable& table, GatewayConfig& config) {
     if (config.options.state_directory.empty()) {
       const char* unit_directory = secure_getenv("STATE_DIRECTORY");  // From systemd.
-      config.options.state_directory =
-          unit_directory != nullptr ? unit_directory : std::filesystem::absolute(path).parent_path();
+      config.options.state_directory = unit_directory != nullptr
+                                           ? unit_directory
+                                           : std::filesystem::absolute(path).parent_path();
     }
     table.read_address("metrics_address", config.metrics_address);
     const ClientConfig cluster = read_client_config(root, AccessLevel::kClient);

@@ -27,15 +27,15 @@ class NbdGateway final : public Gateway {
  public:
   NbdGateway(Runtime& runtime, const GatewayOptions& options, std::unique_ptr<Client> client)
       : client_(std::move(client)),
-        context_{runtime,
-                 options,
-                 ExportTable(*client_, options.is_attach_forced, [this] { stop_if_drained(); }),
-                 SessionTable(runtime, context_.options,
-                              [this] { context_.opener.retry_requests(); }),
-                 ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
-                 MemoryBudget(runtime, options.max_total_buffer_bytes,
-                              options.max_connection_buffer_bytes),
-                 {}},
+        context_{
+            runtime,
+            options,
+            ExportTable(*client_, options.is_attach_forced, [this] { stop_if_drained(); }),
+            SessionTable(runtime, context_.options, [this] { context_.opener.retry_requests(); }),
+            ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
+            MemoryBudget(runtime, options.max_total_buffer_bytes,
+                         options.max_connection_buffer_bytes),
+            {}},
         stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
 
   Result<> listen() {

@@ -424,11 +424,9 @@ void Replica::try_accept_prepare() {
     ++received->header.start_sequence;
   }
   store.accept_prepare(
-      volume_, {prepare.epoch,
-                prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through,
-                prepare.start_sequence,
-                {prepare.attach_generation, prepare.attached_client},
-                std::move(received->tail)});
+      volume_,
+      {prepare.epoch, prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through,
+       prepare.start_sequence, prepare.attachment, std::move(received->tail)});
   record_role_epoch(prepare.epoch);
   role_.emplace<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }

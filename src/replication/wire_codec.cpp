@@ -20,43 +20,58 @@ std::optional<Buffer> consume_blocks(const Buffer& payload, ByteSpan& remainder,
   return data;
 }
 
+std::optional<Buffer> consume_entry_payload(const EntryHeader& header, const Buffer& payload,
+                                            ByteSpan& remainder) {
+  if (header.kind != to_integer(EntryKind::kAttach)) {
+    const bool has_data = header.kind == to_integer(EntryKind::kWrite);
+    return consume_blocks(payload, remainder, has_data ? header.block_count : 0);
+  }
+  Attachment attachment;
+  if (!consume_struct(remainder, attachment)) return std::nullopt;
+  return Buffer::copy_from(encode_struct(attachment));
+}
+
 }  // namespace
 
 EntryHeader encode_entry_header(const LogEntry& entry) {
-  const bool is_attach = entry.kind == EntryKind::kAttach;
-  return {entry.sequence, to_integer(entry.kind),
-          is_attach ? entry.attachment.generation : entry.first_block,
-          is_attach ? to_integer(entry.attachment.client) : entry.block_count};
+  return {entry.sequence, to_integer(entry.kind), entry.first_block, entry.block_count};
+}
+
+Buffer encode_entry_payload(const LogEntry& entry) {
+  return entry.kind == EntryKind::kAttach ? Buffer::copy_from(encode_struct(entry.attachment))
+                                          : entry.data;
 }
 
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
-  if (header.kind == to_integer(EntryKind::kAttach) && data.empty()) {
-    return LogEntry{
-        .sequence = header.sequence,
-        .kind = EntryKind::kAttach,
-        .attachment = {header.first_block_or_generation, ClientId{header.block_count_or_client}}};
+  if (header.kind == to_integer(EntryKind::kAttach)) {
+    LogEntry entry{.sequence = header.sequence, .kind = EntryKind::kAttach};
+    ByteSpan bytes = data.span();
+    if (!consume_struct(bytes, entry.attachment) || !bytes.empty()) return std::nullopt;
+    return entry;
   }
   const bool is_write = header.kind == to_integer(EntryKind::kWrite);
-  const uint64_t block_count = header.block_count_or_client;
+  const uint64_t block_count = header.block_count;
   if ((!is_write && header.kind != to_integer(EntryKind::kZero)) ||
-      !is_valid_block_range(header.first_block_or_generation, block_count,
+      !is_valid_block_range(header.first_block, block_count,
                             is_write ? kMaxEntryBlocks : kMaxVolumeBlocks) ||
       data.size() != (is_write ? block_count * kBlockBytes : 0)) {
     return std::nullopt;
   }
   return LogEntry{.sequence = header.sequence,
                   .kind = static_cast<EntryKind>(header.kind),
-                  .first_block = header.first_block_or_generation,
+                  .first_block = header.first_block,
                   .block_count = block_count,
                   .data = std::move(data)};
 }
 
 Buffer encode_tail(const std::deque<LogEntry>& tail) {
-  Buffer payload = Buffer::allocate(tail.size() * sizeof(EntryHeader) + count_data_bytes(tail));
+  const size_t attach_count = std::ranges::count(tail, EntryKind::kAttach, &LogEntry::kind);
+  Buffer payload = Buffer::allocate(tail.size() * sizeof(EntryHeader) + count_data_bytes(tail) +
+                                    attach_count * sizeof(Attachment));
   std::byte* cursor = payload.data();
   for (const LogEntry& entry : tail) {
     cursor = copy_bytes(encode_struct(encode_entry_header(entry)), cursor);
-    cursor = copy_bytes(entry.data.span(), cursor);
+    cursor = copy_bytes(encode_entry_payload(entry).span(), cursor);
   }
   return payload;
 }
@@ -71,8 +86,7 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
         header.sequence != start_sequence + tail.size() + 1) {
       return std::nullopt;
     }
-    const bool has_data = header.kind == to_integer(EntryKind::kWrite);
-    auto data = consume_blocks(payload, remainder, has_data ? header.block_count_or_client : 0);
+    auto data = consume_entry_payload(header, payload, remainder);
     auto entry = data ? decode_entry(header, std::move(*data)) : std::nullopt;
     if (!entry) return std::nullopt;
     tail.push_back(std::move(*entry));

@@ -14,6 +14,7 @@
 namespace buddy {
 
 EntryHeader encode_entry_header(const LogEntry& entry);
+Buffer encode_entry_payload(const LogEntry& entry);
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data);
 
 Buffer encode_tail(const std::deque<LogEntry>& tail);

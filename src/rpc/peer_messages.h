@@ -6,6 +6,7 @@
 
 #include <cstdint>
 
+#include "common/attachment.h"
 #include "common/identifiers.h"
 #include "common/units.h"
 #include "rpc/frame_type.h"
@@ -58,11 +59,11 @@ struct Leave {
 struct EntryHeader {
   Sequence sequence = 0;
   uint64_t kind = 0;
-  uint64_t first_block_or_generation = 0;
-  uint64_t block_count_or_client = 0;
+  uint64_t first_block = 0;
+  uint64_t block_count = 0;
 };
 
-// The payload is the entry's data.
+// The payload is the entry's data, or its Attachment.
 struct Append {
   static constexpr FrameType kType = FrameType::kAppend;
   VolumeId volume{};
@@ -91,15 +92,14 @@ struct Watermark {
   Sequence watermark = 0;
 };
 
-// The payload is the tail: for each entry, its EntryHeader and its data.
+// The payload is the tail: for each entry, its EntryHeader and its payload.
 struct Prepare {
   static constexpr FrameType kType = FrameType::kPrepare;
   VolumeId volume{};
   Epoch epoch{};
   Sequence start_sequence = 0;
   Sequence keep_through = 0;
-  uint64_t attach_generation = 0;
-  ClientId attached_client{};
+  Attachment attachment;
   uint32_t is_other_member = 0;
   uint32_t is_proposer_restarted = 0;
 };

@@ -66,8 +66,9 @@ uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } request{};
-  request.header = {
-      .nlmsg_len = sizeof(request), .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  request.header = {.nlmsg_len = sizeof(request),
+                    .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                    .nlmsg_flags = NLM_F_REQUEST};
   request.body.sdiag_family = static_cast<uint8_t>(peer.get_family());
   request.body.sdiag_protocol = IPPROTO_TCP;
   inet_diag_sockid& id = request.body.id;

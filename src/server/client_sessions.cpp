@@ -28,7 +28,11 @@ class ClientSessions::Session final : public Connection::Handler {
  public:
   Session(ClientSessions& owner, uint64_t number, ClientId client, std::string description,
           std::unique_ptr<Connection> connection)
-      : owner_(owner), number_(number), client_(client), description_(std::move(description)), connection_(std::move(connection)) {
+      : owner_(owner),
+        number_(number),
+        client_(client),
+        description_(std::move(description)),
+        connection_(std::move(connection)) {
     connection_->set_handler(*this);
   }
 
@@ -89,7 +93,9 @@ void ClientSessions::accept_connection(std::unique_ptr<Connection> connection,
     return;
   }
   const uint64_t number = ++session_count_;
-  sessions_[number] = std::make_unique<Session>(*this, number, hello.client, decode_description(first_frame.payload.span()), std::move(connection));
+  sessions_[number] = std::make_unique<Session>(*this, number, hello.client,
+                                                decode_description(first_frame.payload.span()),
+                                                std::move(connection));
 }
 
 void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buffer payload) {

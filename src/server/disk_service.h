@@ -54,9 +54,7 @@ class DiskService final : private ReplicaHost {
   void notify_when_writable(VolumeId volume) override { replicas_.notify_when_writable(volume); }
   void retire_disk(const std::string& reason) override;
   void send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) override;
-  ClientPresence get_client_presence(ClientId client) const override {
-    return clients_.get_presence(client);
-  }
+  ClientDirectory& get_clients() override { return clients_; }
 
   void reject_store(StoreDisposal disposal, const std::string& reason);
   LinkContext make_link_context();

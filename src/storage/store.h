@@ -19,6 +19,7 @@
 #include <string>
 #include <vector>
 
+#include "common/attachment.h"
 #include "common/buffer.h"
 #include "common/identifiers.h"
 #include "common/metrics.h"
@@ -40,18 +41,6 @@ inline constexpr size_t kMaxFillRanges = 64;
 inline constexpr size_t kMaxSnapshots = 256;
 // The highest sequence and block version that a store accepts.
 inline constexpr Sequence kMaxStoredSequence = (Sequence{1} << 56) - 1;
-
-// The client that may use a volume. A detached volume has the client 0.
-struct Attachment {
-  uint64_t generation = 0;
-  ClientId client{};
-  // Opaque to the store. See AttachFence.
-  uint64_t owner = 0;
-  uint64_t last_owner = 0;
-  uint64_t handover_seconds = 0;
-
-  bool operator==(const Attachment&) const = default;
-};
 
 // Applying a kSnapshot entry adds its sequence to CopyState::snapshots.
 enum class EntryKind : uint32_t { kWrite = 1, kZero, kAttach, kSnapshot };

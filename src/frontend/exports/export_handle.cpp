@@ -28,7 +28,8 @@ bool ExportHandle::take_over_volume() {
     if (!result) return socket_.close_with_error(result.error().message);
     if (session_->record.role == SessionRole::kStandby) {
       // Another standby may have become the writer meanwhile.
-      const bool has_writer = sessions_.has_writer(session_->record.volume_name, session_->record.token);
+      const bool has_writer =
+          sessions_.has_writer(session_->record.volume_name, session_->record.token);
       if (!has_writer) SessionTable::set_role(*session_, SessionRole::kWriter);
     }
     if (is_waiting) socket_.resume_input();

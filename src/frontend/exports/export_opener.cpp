@@ -53,9 +53,10 @@ void ExportOpener::open_export(Request request) {
   if (record.volume_name != request.export_name) {
     record.tag = request.export_name.substr(record.volume_name.size() + 1);
     if (!is_valid_tag(record.tag)) {
-      return request.callback(make_error(
-          ErrorCode::kInvalidArgument, "invalid tag {:?}: expected 1 to {} printable ASCII characters",
-          record.tag, kMaxTagBytes));
+      return request.callback(
+          make_error(ErrorCode::kInvalidArgument,
+                     "invalid tag {:?}: expected 1 to {} printable ASCII characters", record.tag,
+                     kMaxTagBytes));
     }
   }
   const std::string volume_name = record.volume_name;
@@ -104,9 +105,9 @@ bool ExportOpener::close_dead_connections(const Opening& opening) {
   bool is_decided = true;
   for (const auto& session : sessions_.list_sessions(opening.record.volume_name)) {
     const bool is_own = is_same_client(session->record, opening.record);
-    const bool needs_probe = !session->record.is_process &&
-                             (is_own ? policy == MultiConnectionPolicy::kLocal
-                                     : session->record.role == SessionRole::kWriter);
+    const bool needs_probe =
+        !session->record.is_process && (is_own ? policy == MultiConnectionPolicy::kLocal
+                                               : session->record.role == SessionRole::kWriter);
     // This may be a reconnect. An unread write of the abandoned connection must not execute after
     // the client has resent it here and then written newer data.
     for (NbdSocket* socket : std::vector(session->sockets)) {
@@ -138,7 +139,9 @@ std::shared_ptr<Session> ExportOpener::find_session(const Opening& opening) cons
     // A process whose connections are all open is not reconnecting.
     if (!is_current && !session->is_broken && !can_reconnect_unnoticed) continue;
     // The connection may belong to any of several sessions, so the oldest decides.
-    const auto get_age_key = [](const ResumeToken& key) { return std::pair(key.volume, key.owner); };
+    const auto get_age_key = [](const ResumeToken& key) {
+      return std::pair(key.volume, key.owner);
+    };
     if (found == nullptr || get_age_key(token) < get_age_key(found->record.token)) found = session;
   }
   return found;
@@ -188,7 +191,8 @@ void ExportOpener::attach_volume(Opening& opening, const std::optional<ResumeTok
   const std::string& volume_name = opening.record.volume_name;
   exports_.attach_volume(
       volume_name, token,
-      [this, &opening, is_resume = token.has_value()](Result<std::shared_ptr<AttachedVolume>> volume) {
+      [this, &opening,
+       is_resume = token.has_value()](Result<std::shared_ptr<AttachedVolume>> volume) {
         if (!volume && is_resume && volume.error().code == ErrorCode::kFenced) {
           return refuse_resume(opening, volume.error().message);
         }
@@ -231,17 +235,18 @@ void ExportOpener::store_session(Opening& opening) {
 }
 
 void ExportOpener::refuse_resume(Opening& opening, std::string_view cause) {
-  finish_opening(opening,
-                 make_error(ErrorCode::kFenced,
-                            "the broken connection of {0} to export '{1}' cannot resume: {2}; a new "
-                            "client there can open '{1}{3}TAG' with an unused TAG",
-                            opening.peer.description, opening.record.volume_name, cause,
-                            kTagSeparator));
+  finish_opening(
+      opening,
+      make_error(ErrorCode::kFenced,
+                 "the broken connection of {0} to export '{1}' cannot resume: {2}; a new "
+                 "client there can open '{1}{3}TAG' with an unused TAG",
+                 opening.peer.description, opening.record.volume_name, cause, kTagSeparator));
 }
 
 void ExportOpener::finish_opening(Opening& opening, Result<std::shared_ptr<Session>> session) {
   const std::string volume_name = opening.record.volume_name;
-  if (!session) log_event(LogLevel::kWarning, "export_refused", "reason={:?}", session.error().message);
+  if (!session)
+    log_event(LogLevel::kWarning, "export_refused", "reason={:?}", session.error().message);
   // The callback may add a request, which waits behind this one.
   if (opening.request.is_waiting()) {
     opening.request.callback(session.map([&](const std::shared_ptr<Session>& opened) {
@@ -256,7 +261,8 @@ void ExportOpener::finish_opening(Opening& opening, Result<std::shared_ptr<Sessi
 void ExportOpener::close_connections(const std::string& volume_name) const {
   for (const auto& session : sessions_.list_sessions(volume_name)) {
     for (NbdSocket* socket : std::vector(session->sockets)) {
-      socket->close_with_error(fmt::format("volume '{}' asks its clients to reconnect", volume_name));
+      socket->close_with_error(
+          fmt::format("volume '{}' asks its clients to reconnect", volume_name));
     }
   }
 }

@@ -228,7 +228,8 @@ TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {
   open_as("vm");
   cut_gateway_power();
   host.get_disk().find_file(kSessionPath)->corrupt_byte(40);
-  EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown), HasSubstr("record 0 of 0.0.0.0:1.sessions"));
+  EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown),
+              HasSubstr("record 0 of 0.0.0.0:1.sessions"));
 }
 
 TEST_F(ExportOpenerTest, UnwritableSessionFileRefusesOnlyNewClients) {

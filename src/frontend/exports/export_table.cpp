@@ -16,11 +16,11 @@ std::shared_ptr<AttachedVolume> ExportTable::find_volume(const std::string& name
 
 void ExportTable::attach_volume(const std::string& name, const std::optional<ResumeToken>& token,
                                 VolumeCallback callback) {
-  auto on_attached = [this, name, callback = std::move(callback)](
-                         Result<std::shared_ptr<AttachedVolume>> volume) {
-    if (volume) *volume = add_volume(name, std::move(*volume));
-    callback(std::move(volume));
-  };
+  auto on_attached =
+      [this, name, callback = std::move(callback)](Result<std::shared_ptr<AttachedVolume>> volume) {
+        if (volume) *volume = add_volume(name, std::move(*volume));
+        callback(std::move(volume));
+      };
   if (token) return client_.resume_volume(name, *token, std::move(on_attached));
   client_.attach_volume(name, is_attach_forced_, std::move(on_attached));
 }

@@ -2,8 +2,8 @@
 
 namespace buddy {
 
-NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream, SessionFile& session_file,
- std::function<void()> on_finished)
+NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
+                             SessionFile& session_file, std::function<void()> on_finished)
     : context_(context),
       socket_(
           std::move(stream),

@@ -133,9 +133,10 @@ void NbdHandshake::handle_info_or_go() {
     return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
   }
   if (option_.option == nbd::kOptionGo) return open_export(name);
-  context_.exports.look_up_export(get_volume_name(name), wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
-                            send_export_info(describe_export(info.size_bytes, /*is_read_only=*/false));
-                          }));
+  context_.exports.look_up_export(
+      get_volume_name(name), wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
+        send_export_info(describe_export(info.size_bytes, /*is_read_only=*/false));
+      }));
 }
 
 void NbdHandshake::handle_structured_reply() {
@@ -204,13 +205,13 @@ nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes, bool i
                    nbd::kSendWriteZeroes | nbd::kSendFastZero;
   if (has_structured_replies_) flags |= nbd::kSendDontFragment;
   if (is_read_only) flags |= nbd::kReadOnly;
-  if (is_multi_connection_enabled(context_.options, socket_.get_peer())) flags |= nbd::kCanMultiConn;
+  if (is_multi_connection_enabled(context_.options, socket_.get_peer()))
+    flags |= nbd::kCanMultiConn;
   return {.size_bytes = size_bytes, .flags = flags};
 }
 
 void NbdHandshake::send_export_info(const nbd::ExportDescription& description) {
-  send_reply(nbd::kReplyInfo,
-             encode_struct(nbd::ExportInfo{.description = description}));
+  send_reply(nbd::kReplyInfo, encode_struct(nbd::ExportInfo{.description = description}));
   send_reply(nbd::kReplyInfo, encode_struct(nbd::BlockSizeInfo{
                                   .minimum_bytes = kMinimumBlockBytes,
                                   .preferred_bytes = kBlockBytes,
@@ -223,9 +224,9 @@ void NbdHandshake::send_cluster_error(const Error& error) {
   // This option has no error reply.
   if (option_.option == nbd::kOptionExportName) return socket_.close();
   const bool is_denied =
- error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced;
-  send_reply(is_denied ? nbd::kReplyPolicy : nbd::kReplyUnknown,
-             {}, std::string_view(error.message).substr(0, nbd::kMaxStringBytes));
+      error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kFenced;
+  send_reply(is_denied ? nbd::kReplyPolicy : nbd::kReplyUnknown, {},
+             std::string_view(error.message).substr(0, nbd::kMaxStringBytes));
 }
 
 void NbdHandshake::send_reply(nbd::OptionReplyType type, ByteSpan fields, std::string_view text) {

@@ -96,8 +96,8 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
 }
 
 void NbdTransmission::handle_header() {
-  state_ = is_modification(header_.command) ? State::kWaitingForWriteAccess
-                                            : State::kWaitingForMemory;
+  state_ =
+      is_modification(header_.command) ? State::kWaitingForWriteAccess : State::kWaitingForMemory;
   negotiated_.handle->confirm_connection();
   if (header_.magic != nbd::kRequestMagic) {
     socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
@@ -120,11 +120,12 @@ void NbdTransmission::execute_command() {
   } else {
     send_error(
         header_, error,
-        fmt::format("{}: command={} flags={:#x} offset_bytes={} "
-                    "length_bytes={} size_bytes={}",
-                    error == nbd::kNotPermitted ? "another client had the export open" : "invalid request",
-                    header_.command.value(), header_.flags.value(), header_.offset_bytes.value(),
-                    header_.length_bytes.value(), negotiated_.size_bytes));
+        fmt::format(
+            "{}: command={} flags={:#x} offset_bytes={} "
+            "length_bytes={} size_bytes={}",
+            error == nbd::kNotPermitted ? "another client had the export open" : "invalid request",
+            header_.command.value(), header_.flags.value(), header_.offset_bytes.value(),
+            header_.length_bytes.value(), negotiated_.size_bytes));
   }
   account_for_reply(header_);
 }

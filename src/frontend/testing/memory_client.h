@@ -59,9 +59,12 @@ class SerialExecutor {
 class MemoryVolume final : public AttachedVolume {
  public:
   MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name)
-      : cluster_(cluster), owner_(cluster.owner), is_fenceable_(name == "disk"), executor_(runtime, [&cluster, name] {
-          return !name.empty() && cluster.stalled_name == name;
-        }), control_executor_(runtime, [] { return false; }) {}
+      : cluster_(cluster),
+        owner_(cluster.owner),
+        is_fenceable_(name == "disk"),
+        executor_(runtime,
+                  [&cluster, name] { return !name.empty() && cluster.stalled_name == name; }),
+        control_executor_(runtime, [] { return false; }) {}
 
   VolumeInfo get_info() const override {
     return {.size_bytes = cluster_.data.size(), .is_closed = is_closed_, .owner = owner_};

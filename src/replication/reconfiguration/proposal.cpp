@@ -84,9 +84,8 @@ void Proposal::send_prepare() {
                       .epoch = get_epoch(),
                       .start_sequence = start_sequence_,
                       .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
-                      .attach_generation =
-                          is_bug_seeded("prepare_omits_attachment") ? 0 : log.attachment.generation,
-                      .attached_client = log.attachment.client,
+                      .attachment =
+                          is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment,
                       .is_other_member = grant_.is_other_member() ? 1U : 0U,
                       .is_proposer_restarted = is_restarted_ ? 1U : 0U},
               encode_tail(log.tail));

@@ -33,12 +33,13 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
   }
 
   ReplyStatus submit_attach(ClientId client, uint32_t flags = 0, uint64_t owner = 0) {
-    return submit_request(client, {.owner = owner, .operation = Operation::kAttach, .flags = flags});
+    return submit_request(client,
+                          {.owner = owner, .operation = Operation::kAttach, .flags = flags});
   }
 
   ReplyStatus allow_handover(uint64_t timeout_seconds = 60) {
-    return submit_request(ClientId{9},
-                          {.length_bytes = timeout_seconds, .operation = Operation::kAllowHandover});
+    return submit_request(
+        ClientId{9}, {.length_bytes = timeout_seconds, .operation = Operation::kAllowHandover});
   }
 
   void start_epoch() { fence.emplace(host, copy, *this); }

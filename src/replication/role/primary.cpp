@@ -16,16 +16,12 @@ bool is_query(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kBlockStatus;
 }
 
-bool is_attachment_change(Operation operation) {
-  return operation == Operation::kAttach || operation == Operation::kDetach;
-}
-
 bool is_well_formed(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
     return false;
   }
-  if (is_attachment_change(header.operation)) return true;
+  if (AttachFence::is_control_operation(header.operation)) return true;
   if (header.length_bytes == 0 || header.length_bytes > kMaxVolumeBytes ||
       header.offset_bytes > kMaxVolumeBytes - header.length_bytes) {
     return false;
@@ -58,8 +54,7 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
     : host_(host),
       view_(view),
       log_(host, volume, view, std::move(link), joined_session, [this] { advance_queues(); }),
-      fence_(host.get_runtime(), log_.get_copy(),
-             [&host](ClientId client) { return host.get_client_presence(client); }),
+      fence_(host.get_runtime(), log_.get_copy(), host.get_clients()),
       reader_(host, volume, view),
       merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }) {}
 
@@ -67,7 +62,8 @@ void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
     return send_refusal(request, status);
   }
-  if (is_attachment_change(request.header.operation)) return change_attachment(std::move(request));
+  if (AttachFence::is_control_operation(request.header.operation))
+    return change_attachment(std::move(request));
   if (is_query(request.header.operation)) {
     const LogEntry* entry =
         find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
@@ -98,6 +94,10 @@ void Primary::handle_store_progress() {
 
 void Primary::poll() {
   log_.poll();
+  if (fence_.has_expired_permit() && view_.is_primary_complete &&
+      log_.can_append(EntryKind::kAttach, 0)) {
+    log_.append({.kind = EntryKind::kAttach, .attachment = fence_.expire_permit()});
+  }
   if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() &&
       unconfirmed_replies_.empty()) {
     return;
@@ -126,7 +126,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
-  if (is_attachment_change(header.operation)) return ReplyStatus::kOk;
+  if (AttachFence::is_control_operation(header.operation)) return ReplyStatus::kOk;
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
   const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
@@ -137,8 +137,9 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
 }
 
 void Primary::change_attachment(PendingRequest request) {
-  if (!log_.can_append(EntryKind::kAttach, 0))
+  if (request.header.operation != Operation::kInspect && !log_.can_append(EntryKind::kAttach, 0)) {
     return send_refusal(request, ReplyStatus::kUnavailable);
+  }
   const auto decision = fence_.decide_change(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
@@ -149,7 +150,8 @@ void Primary::change_attachment(PendingRequest request) {
   if (status != ReplyStatus::kOk && status != ReplyStatus::kAttachedElsewhere) {
     return send_refusal(request, status);
   }
-  send_when_confirmed({std::move(request), log_.request_confirmation()}, status, {});
+  Buffer report = fence_.make_report(request.header);
+  send_when_confirmed({std::move(request), log_.request_confirmation()}, status, std::move(report));
 }
 
 void Primary::advance_queues() {
@@ -197,7 +199,8 @@ void Primary::finish_request(CommitWaiter waiter) {
   log_.check_acknowledgement(waiter.sequence);
   CHECK_EQ(view_.epoch, get_epoch());
   if (is_query(waiter.request.header.operation)) return start_query(std::move(waiter));
-  host_.send_reply(waiter.request, make_reply(ReplyStatus::kOk), {});
+  host_.send_reply(waiter.request, make_reply(waiter.request, ReplyStatus::kOk),
+                   fence_.make_report(waiter.request.header));
 }
 
 void Primary::start_query(Waiter waiter) {
@@ -229,8 +232,8 @@ void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer pay
 void Primary::send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload) {
   const auto position = std::ranges::upper_bound(unconfirmed_replies_, waiter.confirmation_number,
                                                  {}, &Waiter::confirmation_number);
-  unconfirmed_replies_.insert(position,
-                              {std::move(waiter), make_reply(status), std::move(payload)});
+  const ClientReply reply = make_reply(waiter.request, status);
+  unconfirmed_replies_.insert(position, {std::move(waiter), reply, std::move(payload)});
   send_confirmed_replies();
 }
 
@@ -247,11 +250,11 @@ void Primary::send_confirmed_replies() {
 }
 
 void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
-  host_.send_reply(request, make_reply(status), {});
+  host_.send_reply(request, make_reply(request, status), {});
 }
 
-ClientReply Primary::make_reply(ReplyStatus status) const {
-  return {0, status, get_epoch(), log_.get_copy().attachment.generation};
+ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
+  return fence_.make_reply(request.header, status, get_epoch());
 }
 
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {

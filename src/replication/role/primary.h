@@ -64,7 +64,7 @@ class Primary {
   void send_when_confirmed(Waiter waiter, ReplyStatus status, Buffer payload);
   void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);
-  ClientReply make_reply(ReplyStatus status) const;
+  ClientReply make_reply(const PendingRequest& request, ReplyStatus status) const;
   void refuse_requests(MonotonicTime arrived_before, ReplyStatus status);
 
   ReplicaHost& host_;

@@ -84,7 +84,7 @@ void PrimaryLog::send_entry(const LogEntry& entry) {
   sent_watermark_ = get_copy().watermark;
   link_->send(
       Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), runtime_.get_time()},
-      entry.data);
+      encode_entry_payload(entry));
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {

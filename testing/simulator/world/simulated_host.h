@@ -38,6 +38,11 @@ class SimulatedHost final : public Runtime {
   // From now on the clock gains `parts_per_million` on true time, or loses if it is negative.
   void set_clock_drift(int64_t parts_per_million);
 
+  // Peers identify the connections that this host opens from now on as those of a local process
+  // with this identifier. If it is empty, they see only the host's name.
+  void set_process_id(std::string id) { process_id_ = std::move(id); }
+  const std::string& get_process_id() const { return process_id_; }
+
   MonotonicTime get_time() override;
   uint64_t generate_random() override { return queue_.get_random().generate(); }
   void generate_secret(std::span<std::byte> destination) override;
@@ -56,6 +61,7 @@ class SimulatedHost final : public Runtime {
   EventQueue& queue_;
   SimulatedNetwork& network_;
   std::string name_;
+  std::string process_id_;
   size_t index_;
   EventQueue::Group group_;
   SimulatedDisk disk_;
