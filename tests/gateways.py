@@ -54,8 +54,11 @@ class Gateway:
 
     def is_listening(self):
         assert self.process.poll() is None, "the gateway has exited"
-        with socket.socket(self.family) as probe:
-            return probe.connect_ex(self.address) == 0
+        # A killed gateway's listener outlives its process for a moment, but sends no greeting.
+        with socket.socket(self.family) as probe, contextlib.suppress(OSError):
+            probe.connect(self.address)
+            return bool(probe.recv(1))
+        return False
 
     def start(self):
         self.process = subprocess.Popen([BUDDY, "gateway", "--config", self.config])

@@ -153,7 +153,8 @@ def test_process_that_disconnected_starts_afresh_with_several_connections(cluste
         handle.pwrite(b"1" * 512, 0)
     cluster.run("volume", "delete", "disk")
     cluster.create_volume("disk")
-    with connect_uri(gateway.get_uri("disk")) as first, connect_uri(gateway.get_uri("disk")) as last:
+    uri = gateway.get_uri("disk")
+    with connect_uri(uri) as first, connect_uri(uri) as last:
         assert first.can_multi_conn()
         first.pwrite(b"2" * 512, 0)
         last.pwrite(b"3" * 512, 512)

@@ -121,7 +121,7 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     def encode_request(operation, generation, offset_bytes, length_bytes, payload=b""):
         return encode_frame(CLIENT_REQUEST_TYPE, struct.pack(
-            "<7QII", 1, volume["id"], volume["epoch"], generation, 1, offset_bytes, length_bytes,
+            "<8QII", 1, volume["id"], volume["epoch"], generation, 0, 1, offset_bytes, length_bytes,
             operation, 0), payload)
 
     def exchange(frame):
