@@ -112,7 +112,7 @@ class NativeClient final : public Client {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
           if (VolumeId{route->volume()} != token.volume &&
               !is_bug_seeded("resume_ignores_volume_identifier")) {
-            return callback(make_error(ErrorCode::kFenced,
+            return callback(make_error(ErrorCode::kNotFound,
                                        "volume '{}' has been deleted, and its name used again",
                                        route->name()));
           }

@@ -136,8 +136,9 @@ class Client {
   // most one AttachedVolume per name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
                              Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
-  // Like attach_volume, but fails with kFenced if `name` is no longer the token's volume, or if a
-  // client has attached it since without the token. Fences the token's previous user.
+  // Like attach_volume, but fails with kNotFound if `name` is no longer the token's volume, and
+  // with kFenced if a client has attached it since without the token. Fences the token's previous
+  // user.
   virtual void resume_volume(const std::string& name, const ResumeToken& token,
                              Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
   // Fails with kAttachedElsewhere if this client has the volume attached.

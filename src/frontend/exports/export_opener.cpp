@@ -96,7 +96,7 @@ void ExportOpener::start_opening(Opening& opening) {
   opening.volume = exports_.find_volume(opening.record.volume_name);
   if (const auto session = find_session(opening)) return continue_session(opening, session);
   if (opening.volume != nullptr) return join_attachment(opening);
-  attach_volume(opening, std::nullopt);
+  attach_volume(opening, nullptr);
 }
 
 bool ExportOpener::close_dead_connections(const Opening& opening) {
@@ -128,16 +128,14 @@ bool ExportOpener::close_dead_connections(const Opening& opening) {
 
 std::shared_ptr<Session> ExportOpener::find_session(const Opening& opening) const {
   if (is_bug_seeded("reconnect_starts_afresh")) return nullptr;
-  const bool can_reconnect_unnoticed =
-      !opening.peer.is_process || options_.multi_connection_policy == MultiConnectionPolicy::kNever;
   std::shared_ptr<Session> found;
   for (const auto& session : sessions_.list_sessions(opening.record.volume_name)) {
     if (!is_same_client(session->record, opening.record)) continue;
     const ResumeToken& token = session->record.token;
-    const bool is_current =
-        opening.volume != nullptr && opening.volume->get_info().get_token() == token;
-    // A process whose connections are all open is not reconnecting.
-    if (!is_current && !session->is_broken && !can_reconnect_unnoticed) continue;
+    const bool is_deleted =
+        token.volume < opening.min_volume ||
+        (opening.volume != nullptr && opening.volume->get_info().id != token.volume);
+    if (is_deleted && !may_be_reconnecting(*session)) continue;
     // The connection may belong to any of several sessions, so the oldest decides.
     const auto get_age_key = [](const ResumeToken& key) {
       return std::pair(key.volume, key.owner);
@@ -147,11 +145,16 @@ std::shared_ptr<Session> ExportOpener::find_session(const Opening& opening) cons
   return found;
 }
 
+bool ExportOpener::may_be_reconnecting(const Session& session) const {
+  return session.is_broken || !session.record.is_process ||
+         options_.multi_connection_policy == MultiConnectionPolicy::kNever;
+}
+
 void ExportOpener::continue_session(Opening& opening, const std::shared_ptr<Session>& session) {
   const std::string& volume_name = opening.record.volume_name;
   const ResumeToken token = session->record.token;
   if (opening.volume == nullptr && session->record.role != SessionRole::kRevoked) {
-    return attach_volume(opening, token);
+    return attach_volume(opening, session);
   }
   if (session->record.role == SessionRole::kRevoked ||
       opening.volume->get_info().get_token() != token) {
@@ -187,22 +190,32 @@ void ExportOpener::join_attachment(Opening& opening) {
   });
 }
 
-void ExportOpener::attach_volume(Opening& opening, const std::optional<ResumeToken>& token) {
-  const std::string& volume_name = opening.record.volume_name;
-  exports_.attach_volume(
-      volume_name, token,
-      [this, &opening,
-       is_resume = token.has_value()](Result<std::shared_ptr<AttachedVolume>> volume) {
-        if (!volume && is_resume && volume.error().code == ErrorCode::kFenced) {
-          return refuse_resume(opening, volume.error().message);
-        }
-        if (!volume) return finish_opening(opening, tl::unexpected(volume.error()));
-        opening.volume = std::move(*volume);
-        opening.volume->set_reconnect_handler(
-            [this, name = opening.record.volume_name] { close_connections(name); });
-        if (is_resume) return start_opening(opening);
-        add_session(opening, SessionRole::kWriter);
-      });
+void ExportOpener::attach_volume(Opening& opening, const std::shared_ptr<Session>& session) {
+  const auto handle_result = [this, &opening,
+                              session](Result<std::shared_ptr<AttachedVolume>> volume) {
+    if (!volume) return handle_attach_error(opening, session.get(), volume.error());
+    opening.volume = std::move(*volume);
+    opening.volume->set_reconnect_handler(
+        [this, name = opening.record.volume_name] { close_connections(name); });
+    if (session != nullptr) return start_opening(opening);
+    add_session(opening, SessionRole::kWriter);
+  };
+  exports_.attach_volume(opening.record.volume_name,
+                         session == nullptr ? std::nullopt : std::optional(session->record.token),
+                         handle_result);
+}
+
+void ExportOpener::handle_attach_error(Opening& opening, const Session* session,
+                                       const Error& error) {
+  if (session == nullptr ||
+      (error.code != ErrorCode::kFenced && error.code != ErrorCode::kNotFound)) {
+    return finish_opening(opening, tl::unexpected(error));
+  }
+  if (error.code == ErrorCode::kFenced || may_be_reconnecting(*session)) {
+    return refuse_resume(opening, error.message);
+  }
+  opening.min_volume = VolumeId{to_integer(session->record.token.volume) + 1};
+  start_opening(opening);
 }
 
 void ExportOpener::add_session(Opening& opening, SessionRole role) {

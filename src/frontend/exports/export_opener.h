@@ -49,6 +49,8 @@ class ExportOpener {
     PeerIdentity peer;
     MonotonicTime start_time;
     std::shared_ptr<AttachedVolume> volume;
+    // The name's volumes with lower identifiers are known to be deleted.
+    VolumeId min_volume{};
   };
 
   void start_next_opening(const std::string& volume_name);
@@ -56,10 +58,13 @@ class ExportOpener {
   // Returns false while it is unknown whether a connection that matters is alive.
   bool close_dead_connections(const Opening& opening);
   std::shared_ptr<Session> find_session(const Opening& opening) const;
+  // A process whose connections are all open is not, so it may open the next volume of a name.
+  bool may_be_reconnecting(const Session& session) const;
   void continue_session(Opening& opening, const std::shared_ptr<Session>& session);
   void join_attachment(Opening& opening);
-  // Restarts the opening if it succeeds with a session, which may have changed meanwhile.
-  void attach_volume(Opening& opening, const std::optional<ResumeToken>& token);
+  // Resumes `session` if it is not null.
+  void attach_volume(Opening& opening, const std::shared_ptr<Session>& session);
+  void handle_attach_error(Opening& opening, const Session* session, const Error& error);
   void add_session(Opening& opening, SessionRole role);
   void store_session(Opening& opening);
   void refuse_resume(Opening& opening, std::string_view cause);

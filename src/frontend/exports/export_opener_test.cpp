@@ -151,6 +151,9 @@ TEST_F(ExportOpenerTest, IdleFencedWriterDoesNotBlockANewProcess) {
   NbdTestClient& fenced = open_as("vm");
   attach_elsewhere();
   EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
+  close_client(clients.back());
+  // Not even as an additional connection.
+  expect_refusal("vm");
   fenced.send_write(0, "b");
   EXPECT_TRUE(fenced.wait_until_closed());
   expect_refusal("vm");
