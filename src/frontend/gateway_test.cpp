@@ -1,13 +1,9 @@
 // The lifetime of attachments, reconnects and shutdown.
 
-#include <gmock/gmock.h>
-
 #include "frontend/testing/gateway_fixture.h"
 
 namespace buddy::test {
 namespace {
-
-using testing::ElementsAre;
 
 using GatewayTest = GatewayFixture;
 

@@ -243,7 +243,8 @@ void ExportOpener::store_session(Opening& opening) {
   const auto session = sessions_.add_session(*opening.request.file, opening.record);
   sessions_.call_when_durable([this, &opening, session](const Result<>& result) {
     if (!result || !opening.request.is_waiting()) sessions_.remove_session(*session);
-    finish_opening(opening, result.map([&] { return session; }));
+    if (!result) return finish_opening(opening, tl::unexpected(result.error()));
+    finish_opening(opening, session);
   });
 }
 
