@@ -1,4 +1,4 @@
 # The simulators. They are the executable buddy-simulator, so that no daemon contains them.
-foreach(component checkers simulator fleet commands)
+foreach(component checkers simulator fleet heal commands)
   add_subdirectory(${component})
 endforeach()

@@ -110,6 +110,14 @@ Result<> parse_setting(const std::string& key, const std::string& text,
   });
 }
 
+Result<> parse_setting_assignment(const std::string& assignment, proto::ClusterSettings& settings) {
+  const size_t separator = assignment.find('=');
+  if (separator == std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}': expected KEY=VALUE", assignment);
+  }
+  return parse_setting(assignment.substr(0, separator), assignment.substr(separator + 1), settings);
+}
+
 proto::ClusterSettings read_settings(ConfigTable& table) {
   proto::ClusterSettings settings;
   for (const FieldDescriptor* field : get_fields()) {

@@ -15,6 +15,8 @@ namespace buddy {
 // Rates and durations may have units, and enumerations are lower case without their prefix.
 Result<> parse_setting(const std::string& key, const std::string& text,
                        proto::ClusterSettings& settings);
+// The same for "KEY=VALUE".
+Result<> parse_setting_assignment(const std::string& assignment, proto::ClusterSettings& settings);
 
 proto::ClusterSettings read_settings(ConfigTable& table);
 

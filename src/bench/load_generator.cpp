@@ -30,6 +30,8 @@ LoadGenerator::LoadGenerator(BenchContext& context, const BenchOptions& options,
       start_time_(start_time),
       end_time_(start_time + options.duration),
       on_finished_(std::move(on_finished)),
+      arrival_random_(options.traffic.seed +
+                      (volumes.empty() ? 0 : std::hash<std::string>{}(volumes[0]->get_name()))),
       random_(runtime_.generate_random()),
       timer_(runtime_.create_timer([this] { handle_timer(); })) {
   result_.timeline.resize(
@@ -43,7 +45,7 @@ LoadGenerator::LoadGenerator(BenchContext& context, const BenchOptions& options,
     const bool is_affected =
         options.affected_volumes && options.affected_volumes->contains(volume.get_name());
     loads_.push_back({.volume = &volume,
-                      .arrivals = ArrivalProcess(rates[index], random_),
+                      .arrivals = ArrivalProcess(rates[index], arrival_random_),
                       .accesses = AccessGenerator(options.traffic, sector_count, random_),
                       .result = {.name = volume.get_name(), .is_affected = is_affected},
                       .last_write_time = start_time - options.probes.interval});
@@ -55,9 +57,9 @@ LoadGenerator::LoadGenerator(BenchContext& context, const BenchOptions& options,
 }
 
 void LoadGenerator::schedule_first_events(uint32_t volume_index) {
-  const Duration first_arrival = options_.queue_depth > 0
-                                     ? Duration::zero()
-                                     : loads_[volume_index].arrivals.generate_arrival(random_);
+  const Duration first_arrival =
+      options_.queue_depth > 0 ? Duration::zero()
+                               : loads_[volume_index].arrivals.generate_arrival(arrival_random_);
   schedule_event({.time = start_time_ + first_arrival, .volume_index = volume_index});
   const ProbeOptions& probes = options_.probes;
   if (probes.interval > 0s) {
@@ -109,7 +111,7 @@ void LoadGenerator::handle_event(const Event& event, MonotonicTime now) {
       }
       result_.send_delays.record(now - event.time);
       submit_load(load, event.time);
-      next.time = start_time_ + load.arrivals.generate_arrival(random_);
+      next.time = start_time_ + load.arrivals.generate_arrival(arrival_random_);
       return schedule_event(next);
     case EventKind::kIdleProbe:
       if (event.time >= load.last_write_time + options_.probes.interval) {

@@ -68,6 +68,9 @@ class LoadGenerator {
   MonotonicTime start_time_;
   MonotonicTime end_time_;
   std::function<void()> on_finished_;
+  // Depends only on the seed and the volumes, so that runs with and without a fault have the same
+  // arrivals and bursts.
+  TrafficRandom arrival_random_;
   TrafficRandom random_;
   std::vector<VolumeLoad> loads_;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;

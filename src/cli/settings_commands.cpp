@@ -84,12 +84,7 @@ class SettingsSetCommand : public SettingsShowCommand {
   Result<> execute() override {
     proto::ClusterSettings changes;
     for (const std::string& assignment : assignments_) {
-      const size_t separator = assignment.find('=');
-      if (separator == std::string::npos) {
-        return make_error(ErrorCode::kInvalidArgument, "'{}': expected KEY=VALUE", assignment);
-      }
-      RETURN_IF_ERROR(parse_setting(assignment.substr(0, separator),
-                                    assignment.substr(separator + 1), changes));
+      RETURN_IF_ERROR(parse_setting_assignment(assignment, changes));
     }
     return update_settings(changes);
   }

@@ -1,4 +1,4 @@
-// `buddy simulate` and `buddy simulate-fleet`: hand over to the executable buddy-simulator.
+// The `buddy simulate*` commands hand over to the executable buddy-simulator.
 
 #include "cli/replace_process.h"
 #include "command_line/command.h"
@@ -30,6 +30,9 @@ const CommandRegistration<SimulatorCommand> kSimulate(
     "simulate");
 const CommandRegistration<SimulatorCommand> kSimulateFleet(
     "simulate-fleet", "Run the controller against thousands of modelled servers", "simulate-fleet");
+const CommandRegistration<SimulatorCommand> kSimulateHeal(
+    "simulate-heal", "Measure the latency and the time of a heal on simulated hardware",
+    "simulate-heal");
 
 }  // namespace
 }  // namespace buddy

@@ -150,13 +150,7 @@ class SimulateFleetCommand : public Command {
     scenario.run_time = run_time_.value_or(scenario.run_time);
     if (outage_ && !scenario.events.empty()) scenario.events.front().duration = outage_;
     for (const std::string& setting : settings_) {
-      const size_t separator = setting.find('=');
-      if (separator == std::string::npos) {
-        return make_error(ErrorCode::kInvalidArgument, "--set is '{}', expected KEY=VALUE",
-                          setting);
-      }
-      RETURN_IF_ERROR(parse_setting(setting.substr(0, separator), setting.substr(separator + 1),
-                                    scenario.settings));
+      RETURN_IF_ERROR(parse_setting_assignment(setting, scenario.settings));
     }
     if (scale_percent_ == 0 || scale_percent_ > 100) {
       return make_error(ErrorCode::kOutOfRange, "--scale-percent is {}, expected 1 to 100",

@@ -43,6 +43,7 @@ void EventQueue::resume_group(Group& group) {
 
 void EventQueue::occupy_group(Group& group, Duration duration) {
   group.busy_end_time_ = std::max(group.busy_end_time_, time_) + duration;
+  group.busy_time_ += duration;
   if (!std::exchange(group.is_busy_, true)) run_backlog(group);
 }
 
@@ -113,6 +114,9 @@ void EventQueue::run_task(const Entry& entry) {
   add_to_trace(time_.count() + entry.number);
   entry.task->number = 0;
   running_group_ = entry.task->group;
+  if (Group* group = entry.task->group; group != nullptr && group->event_time_ > 0s) {
+    occupy_group(*group, group->event_time_);
+  }
   entry.task->callback();
 }
 

@@ -25,12 +25,18 @@ class EventQueue {
   class Group {
    public:
     bool is_paused() const { return is_paused_; }
+    // The processor time that each event is charged; none by default.
+    void set_event_time(Duration event_time) { event_time_ = event_time; }
+    Duration get_event_time() const { return event_time_; }
+    Duration get_busy_time() const { return busy_time_; }
 
    private:
     friend class EventQueue;
     bool is_paused_ = false;
     std::vector<Entry> deferred_;
     bool is_busy_ = false;
+    Duration event_time_{};
+    Duration busy_time_{};
     Duration busy_end_time_{};
     std::deque<Entry> backlog_;
   };

@@ -195,6 +195,7 @@ Duration SimulatedDisk::admit_operation(uint64_t size_bytes) {
   next_admission_time_ =
       admission_time + std::max(get_duration(1, conditions_.operations_per_second),
                                 get_duration(size_bytes, conditions_.bytes_per_second));
+  counters_.busy_time += next_admission_time_ - admission_time;
   return admission_time - now;
 }
 

@@ -37,6 +37,7 @@ class SimulatedDisk {
     uint64_t write_count = 0;
     uint64_t written_bytes = 0;
     uint64_t sync_count = 0;
+    Duration busy_time{};  // Charged to the caps.
   };
 
   SimulatedDisk(EventQueue& queue, EventQueue::Group& group) : queue_(queue), group_(group) {}

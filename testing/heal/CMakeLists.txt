@@ -1,0 +1,1 @@
+add_component(heal buddy_bench buddy_simulator)

@@ -1,0 +1,195 @@
+#include "heal/heal_simulation.h"
+
+#include "bench/bench_worker.h"
+#include "checkers/convergence_checker.h"
+
+namespace buddy::heal {
+namespace {
+
+constexpr uint64_t kVolumeBytes = 64 * kMiB;
+constexpr uint32_t kBootVolumeCount = 50;
+constexpr uint64_t kBootVolumeBytes = kMiB;
+constexpr Duration kBootStormDuration = 15s;
+constexpr Duration kSetUpTimeout = 1min;
+constexpr Duration kIoTimeout = 2min;
+constexpr Duration kWarmUpDuration = 2s;
+constexpr Duration kCalibrationDuration = 4s;
+constexpr Duration kDurationBeforeCut = 10s;
+constexpr Duration kPollInterval = 100ms;
+constexpr std::string_view kFailedZone = "zone-1";
+
+// One client process that runs the load generator on its own volumes.
+class Load {
+ public:
+  Load(Deployment& deployment, const std::string& name)
+      : deployment_(deployment), host_(deployment.get_world().add_host(name)) {}
+
+  Result<> prepare_volumes(uint32_t count, uint64_t size_bytes) {
+    proto::AdminRequest request;
+    for (uint32_t index = 0; index < count; ++index) {
+      options.volume_names.push_back(fmt::format("{}-{}", host_.get_name(), index));
+      request.MergeFrom(make_create_request(options.volume_names.back(), size_bytes));
+    }
+    deployment_.get_administrator().submit_request(
+        request, [this](const auto& reply) { outcome_ = reply.map([](const auto&) {}); });
+    RETURN_IF_ERROR(wait_for_outcome());
+
+    const ServerOptions& server = deployment_.get_servers().front().get_loop_options().front();
+    client_ = create_client(host_, {.controller_addresses = server.controller_addresses,
+                                    .credential = derive_client_credential(server.credential),
+                                    .io_timeout = kIoTimeout});
+    std::vector<VolumeRate> rates = assign_volume_rates(options.traffic, count);
+    // In a cluster this small, one burst exceeds the whole load, and would hide the heal.
+    for (VolumeRate& rate : rates) rate.is_bursty = false;
+    worker_.emplace(context_, *client_, options, options.volume_names, std::move(rates));
+    worker_->prepare_volumes([this](Result<> outcome) { outcome_ = std::move(outcome); });
+    return wait_for_outcome();
+  }
+
+  void start() {
+    if (worker_) worker_->run_load(host_.get_time(), [] {});
+  }
+
+  BenchOptions options{.verify_scope = VerifyScope::kNone};
+  BenchResult result;
+
+ private:
+  Result<> wait_for_outcome() {
+    if (deployment_.get_world().run_until([this] { return outcome_.has_value(); }, kSetUpTimeout)) {
+      return *std::exchange(outcome_, std::nullopt);
+    }
+    return make_error(ErrorCode::kTimeout, "the volumes of {} are not ready", host_.get_name());
+  }
+
+  Deployment& deployment_;
+  SimulatedHost& host_;
+  BenchContext context_{host_, result};
+  std::optional<Result<>> outcome_;
+  std::unique_ptr<Client> client_;
+  std::optional<BenchWorker> worker_;
+};
+
+class HealSimulation {
+ public:
+  explicit HealSimulation(const HealScenario& scenario)
+      : scenario_(scenario),
+        deployment_({.server_count = scenario.server_count,
+                     .client_count = 0,
+                     .seed = scenario.seed,
+                     .settings = scenario.settings}) {}
+  ~HealSimulation() { set_log_sink(LogLevel::kError, {}); }
+
+  Result<HealReport> run() {
+    RETURN_IF_ERROR(prepare_loads());
+    Bottleneck bottleneck(deployment_, scenario_.bottleneck);
+    load_.start();
+    world_.run_for(kWarmUpDuration);
+    bottleneck.calibrate(kCalibrationDuration, scenario_.utilization);
+    world_.run_for(kDurationBeforeCut);
+    if (!scenario_.is_fault_free) cut_zone();
+    // Two zones cannot carry 70% of what three can, and that backlog would hide the re-copy's
+    // effect.
+    bottleneck.set_enabled(false);
+    world_.run_for(scenario_.outage);
+    deployment_.get_network().heal_partitions();
+    world_.run_for(get_hold_down());
+    bottleneck.set_enabled(true);
+    boot_storm_.start();
+    observe_heal();
+    for (const Load* load : {&load_, &boot_storm_}) {
+      if (load->result.is_correct()) continue;
+      return make_error(ErrorCode::kDamaged, "{}", format_bench_summary(load->result));
+    }
+    return report_;
+  }
+
+ private:
+  Duration get_hold_down() const {
+    return deployment_.get_state().settings.hold_down_seconds() * 1s;
+  }
+
+  Duration get_heal_offset() const {
+    return kWarmUpDuration + kCalibrationDuration + kDurationBeforeCut + scenario_.outage +
+           get_hold_down();
+  }
+
+  Result<> prepare_loads() {
+    const ClusterState& state = deployment_.get_state();
+    if (!world_.run_until([&] { return state.disks.size() == scenario_.server_count; },
+                          kSetUpTimeout)) {
+      return make_error(ErrorCode::kTimeout, "only {} servers registered", state.disks.size());
+    }
+    world_.run_for(1s);
+    load_.options.duration = get_heal_offset() + scenario_.timeout + 2s;
+    load_.options.traffic = {.requests_per_second = scenario_.requests_per_second,
+                             .has_mixed_sizes = scenario_.has_mixed_sizes,
+                             .seed = scenario_.seed};
+    RETURN_IF_ERROR(load_.prepare_volumes(scenario_.volume_count, kVolumeBytes));
+    auto& affected_volumes = load_.options.affected_volumes.emplace();
+    for (const auto& [id, volume] : state.volumes) {
+      for (const DiskId disk : {volume.primary, volume.buddy}) {
+        if (state.disks.find(disk)->server->zone == kFailedZone) {
+          affected_volumes.insert(volume.name);
+        }
+      }
+    }
+    if (!scenario_.has_boot_storm) return {};
+    boot_storm_.options.should_prefill = true;
+    boot_storm_.options.duration = kBootStormDuration;
+    boot_storm_.options.traffic = load_.options.traffic;
+    boot_storm_.options.traffic.write_fraction = 0.1;
+    return boot_storm_.prepare_volumes(kBootVolumeCount, kBootVolumeBytes);
+  }
+
+  void cut_zone() {
+    for (SimulatedServer& server : deployment_.get_servers()) {
+      if (server.get_loop_options().front().zone != kFailedZone) continue;
+      deployment_.get_network().isolate_host(server.get_host());
+    }
+  }
+
+  void observe_heal() {
+    set_log_sink(LogLevel::kWarning, [this](LogLevel, std::string_view event, std::string_view) {
+      if (event == "peer_unreachable") ++report_.false_suspicion_count;
+    });
+    Duration end = scenario_.timeout;
+    for (Duration elapsed{}; elapsed < end; elapsed += kPollInterval) {
+      const size_t degraded_count =
+          std::ranges::count_if(deployment_.get_state().volumes,
+                                [](const auto& entry) { return !is_synchronized(entry.second); });
+      if (elapsed % 1s == 0s) report_.degraded_counts.push_back(degraded_count);
+      if (degraded_count == 0 && !report_.heal_time && !scenario_.is_fault_free) {
+        report_.heal_time = elapsed;
+        end = std::min<Duration>(end, elapsed + HealReport::kWindowSeconds * 1s);
+      }
+      world_.run_for(kPollInterval);
+    }
+    // Lets the requests of the last window finish.
+    world_.run_for(1s);
+    for (size_t group = 0; group < report_.window_p99s.size(); ++group) {
+      for (size_t first = 0; (first + HealReport::kWindowSeconds) * 1s <= end; ++first) {
+        LatencyHistogram window;
+        for (size_t index = first; index < first + HealReport::kWindowSeconds; ++index) {
+          window.merge(
+              load_.result.timeline[get_heal_offset() / 1s + index].write_latencies[group]);
+        }
+        report_.window_p99s[group].push_back(window.get_quantile(0.99));
+      }
+    }
+  }
+
+  const HealScenario& scenario_;
+  Deployment deployment_;
+  SimulatedWorld& world_ = deployment_.get_world();
+  Load load_{deployment_, "load"};
+  Load boot_storm_{deployment_, "boot"};
+  HealReport report_;
+};
+
+}  // namespace
+
+Result<HealReport> run_heal_simulation(const HealScenario& scenario) {
+  return HealSimulation(scenario).run();
+}
+
+}  // namespace buddy::heal

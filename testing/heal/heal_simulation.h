@@ -1,0 +1,52 @@
+#pragma once
+
+// A zone outage and its heal, with the production servers, controllers, client and load generator,
+// on simulated hardware of which one kind is the bottleneck. The bottleneck is lifted from the cut
+// to the end of the hold-down, and "the heal" means that end.
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/result.h"
+#include "heal/bottleneck.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy::heal {
+
+struct HealScenario {
+  BottleneckKind bottleneck = BottleneckKind::kZoneLink;
+  // The foreground's use of the busiest resource of that kind, without a fault.
+  double utilization = 0.3;
+  bool has_mixed_sizes = false;
+  // From the heal, other volumes double the request rate for 15 s, mostly with reads.
+  bool has_boot_storm = false;
+  // Without the outage, which gives the reference for the latencies.
+  bool is_fault_free = false;
+  uint32_t server_count = 12;
+  uint32_t volume_count = 400;
+  double requests_per_second = 4000;
+  Duration outage = 10s;
+  // The run ends this long after the heal, or one window after the last volume is healthy.
+  Duration timeout = 90s;
+  uint64_t seed = 1;
+  proto::ClusterSettings settings;
+};
+
+struct HealReport {
+  static constexpr size_t kWindowSeconds = 10;
+
+  // From the heal until every volume has two complete copies.
+  std::optional<Duration> heal_time;
+  // The p99 of the small writes in the window that starts at each second from the heal, for
+  // unaffected and for affected volumes.
+  std::array<std::vector<Duration>, 2> window_p99s;
+  // At each second from the heal.
+  std::vector<size_t> degraded_counts;
+  uint64_t false_suspicion_count = 0;
+};
+
+// Fails if the load generator sees a wrong read or an error.
+Result<HealReport> run_heal_simulation(const HealScenario& scenario);
+
+}  // namespace buddy::heal
