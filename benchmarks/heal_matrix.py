@@ -5,7 +5,6 @@ Usage: python3 benchmarks/heal_matrix.py [--jobs N] [--seed N] [--match REGEX] [
 
 import argparse
 import hashlib
-import itertools
 import json
 import math
 import os
@@ -13,12 +12,17 @@ import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 from typing import Any
 
 BOTTLENECKS = ("zone", "rack", "server", "disk", "processor")
 GROUP_KEYS = ("unaffected_p99_ms", "affected_p99_ms")
-PROFILES = {"small": [], "mixed": ["--mixed", "--rate=800"], "boot": ["--boot-storm"]}
+PROFILES: dict[str, list[str]] = {
+    "small": [],
+    "mixed": ["--mixed", "--rate=800"],
+    "boot": ["--boot-storm"],
+}
 COLUMNS = [
     "case",
     *(f"p99 ms, {run}" for run in ("fault-free", "re-copy paused", "default")),
@@ -27,6 +31,8 @@ COLUMNS = [
     "heal s",
     "best fixed budget s",
 ]
+# By use in percent. Less is spare at 70%, and the heal should still end within the timeout.
+OUTAGE_SECONDS = {30: 15, 70: 3}
 P99_TARGET_MS = 5
 MAX_P99_RATIO = 1.2
 # Bisecting this range of budgets 6 times finds the best one to within 11%.
@@ -49,7 +55,8 @@ class Case:
 def run_simulation(options: argparse.Namespace, case: Case, arguments: list[str]) -> Report:
     """Runs with `arguments` are the references, which options.cache may hold."""
     command = ["simulate-heal", "--json", f"--seed={options.seed}", *PROFILES[case.profile]]
-    command += [f"--bottleneck={case.bottleneck}", f"--use-percent={case.use_percent}", *arguments]
+    command += [f"--bottleneck={case.bottleneck}", f"--use-percent={case.use_percent}"]
+    command += [f"--outage={OUTAGE_SECONDS[case.use_percent]}", *arguments]
     path = None
     if options.cache and arguments:
         path = options.cache / hashlib.sha256(" ".join(command).encode()).hexdigest()
@@ -61,15 +68,23 @@ def run_simulation(options: argparse.Namespace, case: Case, arguments: list[str]
     return dict(json.loads(output))
 
 
-def compute_p99_excess(report: Report, reference: Report) -> float:
+def get_worst_p99(run: Report, key: str, report: Report) -> float:
+    """Returns the worst window of `run` within the time that `report` covers."""
+    return float(max(run["timeline"][key][: len(report["timeline"][key])]))
+
+
+def compute_p99_excess(report: Report, references: list[Report]) -> float:
     """Returns the worse group's p99 over its goal, so that a calm run has at most 1."""
-    return float(
-        max(report[key] / max(P99_TARGET_MS, MAX_P99_RATIO * reference[key]) for key in GROUP_KEYS)
-    )
+
+    def get_goal(key: str) -> float:
+        reference_p99 = max(get_worst_p99(run, key, report) for run in references)
+        return max(P99_TARGET_MS, MAX_P99_RATIO * reference_p99)
+
+    return max(float(report[key]) / get_goal(key) for key in GROUP_KEYS)
 
 
-def find_best_fixed_heal(options: argparse.Namespace, case: Case, reference: Report) -> float:
-    """Returns the shortest calm heal in seconds, or infinity."""
+def find_best_heal(options: argparse.Namespace, case: Case, references: list[Report]) -> float:
+    """Returns the shortest calm heal with a fixed budget in seconds, or infinity."""
     scope = case.bottleneck if case.bottleneck in ("zone", "rack") else "server"
     low, high = BUDGET_RANGE
     best_seconds = math.inf
@@ -77,7 +92,7 @@ def find_best_fixed_heal(options: argparse.Namespace, case: Case, reference: Rep
         budget = math.sqrt(low * high)
         settings = [f"{scope}_bytes_per_second={budget:.0f}", "is_latency_feedback_enabled=false"]
         report = run_simulation(options, case, [f"--set={setting}" for setting in settings])
-        if compute_p99_excess(report, reference) > 1:
+        if compute_p99_excess(report, references) > 1:
             high = budget
         else:
             low = budget
@@ -90,19 +105,19 @@ def format_row(cells: list[str]) -> str:
 
 
 def measure_case(options: argparse.Namespace, case: Case) -> str:
-    fault_free = run_simulation(options, case, ["--fault-free", "--timeout=30s"])
+    fault_free = run_simulation(options, case, ["--fault-free"])
     # The primaries stay in two zones until the heal has ended, which no budget can change.
-    paused = run_simulation(options, case, ["--set=server_bytes_per_second=0", "--timeout=30s"])
-    reference = {key: max(fault_free[key], paused[key]) for key in GROUP_KEYS}
+    paused = run_simulation(options, case, ["--set=server_bytes_per_second=0"])
+    references = [fault_free, paused]
     report = run_simulation(options, case, [])
     runs = (fault_free, paused, report)
     cells = [
         case.get_name(),
-        *(", ".join(f"{run[key]:.1f}" for key in GROUP_KEYS) for run in runs),
-        *(f"{compute_p99_excess(report, run):.2f}" for run in (fault_free, reference)),
+        *(f"{max(get_worst_p99(run, key, report) for key in GROUP_KEYS):.1f}" for run in runs),
+        *(f"{compute_p99_excess(report, runs):.2f}" for runs in ([fault_free], references)),
         str(report["false_suspicions"]),
         str(report["heal_seconds"] or math.inf),
-        "" if options.no_search else str(find_best_fixed_heal(options, case, reference)),
+        "" if options.no_search else str(find_best_heal(options, case, references)),
     ]
     return format_row(cells)
 
@@ -117,12 +132,12 @@ def main() -> None:
     parser.add_argument("--cache", type=Path, help="a directory that keeps the reference runs")
     options = parser.parse_args()
     cases = [
-        case
-        for case in itertools.starmap(Case, itertools.product(BOTTLENECKS, (30, 70), PROFILES))
+        Case(bottleneck, use_percent, profile)
+        for bottleneck, use_percent, profile in product(BOTTLENECKS, OUTAGE_SECONDS, PROFILES)
         # A boot storm doubles the load, which would exceed the capacity at 70%.
-        if (case.use_percent, case.profile) != (70, "boot")
-        and re.search(options.match, case.get_name())
+        if (use_percent, profile) != (70, "boot")
     ]
+    cases = [case for case in cases if re.search(options.match, case.get_name())]
     print(format_row(COLUMNS), format_row(["---"] * len(COLUMNS)), sep="\n")
     with ThreadPoolExecutor(options.jobs) as pool:
         for row in pool.map(lambda case: measure_case(options, case), cases):

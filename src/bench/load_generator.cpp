@@ -134,7 +134,7 @@ void LoadGenerator::submit_load(VolumeLoad& load, MonotonicTime intended_time) {
   if (options_.traffic.pattern == AccessPattern::kRealistic &&
       generate_fraction(random_) >= kConflictingFraction) {
     for (size_t count = 0; count < kMaxRedrawCount && load.volume->has_conflict(request); ++count) {
-      request.range = load.accesses.generate_range(random_);
+      request.range = load.accesses.generate_range(redraw_random_);
     }
   }
   submit_request(load, request);

@@ -72,6 +72,8 @@ class LoadGenerator {
   // arrivals and bursts.
   TrafficRandom arrival_random_;
   TrafficRandom random_;
+  // Conflicts depend on timing, so their redraws must not shift the other draws.
+  TrafficRandom redraw_random_{random_()};
   std::vector<VolumeLoad> loads_;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   size_t outstanding_count_ = 0;

@@ -42,9 +42,7 @@ struct FillReply {
   Epoch number{};
   // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
   uint64_t next_block = 0;
-  uint32_t is_refused = 0;
-  // The part of the lease to leave unused, because the target's foreground latency has risen.
-  uint32_t backoff_percent = 0;
+  uint64_t is_refused = 0;
 };
 
 }  // namespace buddy

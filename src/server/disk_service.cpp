@@ -32,8 +32,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       repairer_(*this),
       damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
       replicas_(*this),
-      fill_sender_({*this, options.credential, addresses_, statistics_}),
-      fill_receiver_(*this, feedback_),
+      fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
+      fill_receiver_(*this),
       scrubber_(*this),
       copy_reporter_(*this),
       acceptor_(runtime, options.credential,
@@ -188,7 +188,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   if (message.has_settings()) {
     links_.set_partners(message.settings().partners());
     scrubber_.set_rate_limit(message.settings().scrub_bytes_per_second());
-    is_feedback_enabled_ = !message.settings().is_latency_feedback_disabled();
+    fill_sender_.set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
     is_recopy_paused_ = message.settings().is_recopy_paused();
     update_fill_port();
   }
@@ -226,9 +226,11 @@ void DiskService::run_periodic_work() {
   if (is_second_tick || disk_monitor_.is_lagging()) store_.probe_device();
   if (!is_second_tick) return;
 
-  const bool was_filling = fill_receiver_.maintain() || fill_sender_.has_orders();
-  feedback_.observe(statistics_.finish_interval(LatencyFeedback::kQuantile), was_filling);
-  fill_sender_.maintain(is_feedback_enabled_ ? std::optional(feedback_.get_share()) : std::nullopt);
+  ForegroundBaseline::Interval interval = statistics_.finish_interval();
+  interval.is_recovering = fill_receiver_.maintain() || !links_.list_unreachable_peers().empty();
+  interval.flow_count = fill_sender_.get_flow_count();
+  baseline_.observe_interval(interval);
+  fill_sender_.maintain();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
   report_statistics();

@@ -74,14 +74,13 @@ class DiskService final : private ReplicaHost {
   RejectionHandler on_rejected_;
   proto::ServerCondition condition_ = proto::CONDITION_HEALTHY;
   bool is_stopping_ = false;
-  bool is_feedback_enabled_ = true;
   bool is_recopy_paused_ = true;
   uint64_t tick_count_ = 0;
 
   AddressBook addresses_;
   DiskMonitor disk_monitor_;
-  LatencyFeedback feedback_;
   TrafficStatistics statistics_;
+  ForegroundBaseline baseline_;
   std::unique_ptr<Timer> poll_timer_;
   std::unique_ptr<Timer> tick_timer_;
   LinkTable links_;

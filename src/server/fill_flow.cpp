@@ -4,12 +4,13 @@
 
 #include "common/log.h"
 #include "rpc/range_codec.h"
-#include "server/latency_feedback.h"
 
 namespace buddy {
 namespace {
 
 constexpr uint32_t kUnavailableVolumePriority = 0;
+// Such a fill ends an outage, so it may delay other volumes, but heartbeats must stay timely.
+constexpr Duration kUrgentAllowedDelay = 40ms;
 constexpr size_t kMaxOpenFills = 4;
 // Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
 // own burst.
@@ -55,18 +56,24 @@ void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
   schedule_advance();
 }
 
-void FillFlow::apply_feedback() {
-  // Backing off would prolong an outage to protect the latency of other volumes.
-  const bool is_restoring_service =
-      !fills_.empty() && fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
-  const std::optional<double> source_share = context_.feedback_share;
-  const bool is_limited = source_share && !is_restoring_service;
-  pacer_.set_share(is_limited ? std::min(*source_share, target_share_) : 1, runtime_.get_time());
+void FillFlow::record_delay(const SentFrame& sent) {
+  // The source's disk and the path to the target's disk each delay other foreground requests.
+  const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
+  context_.statistics.record_fill_reply(sent.window_bytes, delay);
+  BackgroundLimits limits = context_.baseline.get_limits();
+  if (is_urgent_) limits.allowed_delay = kUrgentAllowedDelay;
+  window_.record_reply(sent.window_bytes, delay, limits);
+}
+
+uint64_t FillFlow::get_chunk_bytes() const {
+  const uint64_t paced_bytes = pacer_.get_chunk_bytes(runtime_.get_time());
+  return context_.is_feedback_enabled ? std::min(paced_bytes, window_.get_request_bytes())
+                                      : paced_bytes;
 }
 
 void FillFlow::maintain() {
   const MonotonicTime now = runtime_.get_time();
-  // A higher share may shorten the wait for the next frame.
+  // Feedback may have been disabled.
   schedule_advance();
   for (const auto& [key, fill] : fills_) {
     if (fill.is_opened) report_fill(fill, false);
@@ -90,7 +97,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
-  target_share_ = std::max(1 - reply.backoff_percent / 100.0, LatencyFeedback::kMinShare);
+  if (!sent.is_open) record_delay(sent);
   schedule_advance();
 
   const auto found = fills_.find(sent.key);
@@ -100,8 +107,11 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
     if (reply.is_refused != 0) report_fill(fill, true);
     fills_.erase(found);
   } else if (sent.is_open) {
-    fill.source = std::make_unique<FillSource>(context_.host, fill.order, reply.next_block,
-                                               [this] { schedule_advance(); });
+    fill.source =
+        std::make_unique<FillSource>(context_.host, fill.order, reply.next_block, [this, &fill] {
+          fill.read_delay = runtime_.get_time() - fill.read_start_time;
+          schedule_advance();
+        });
   }
 }
 
@@ -126,9 +136,10 @@ void FillFlow::schedule_advance(Duration delay) {
 }
 
 void FillFlow::advance_fills() {
-  apply_feedback();
   const MonotonicTime now = runtime_.get_time();
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
+  const bool is_urgent = fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
+  if (std::exchange(is_urgent_, is_urgent) != is_urgent) window_ = {};
   if (!connection_) {
     if (now < next_connect_time_) return schedule_advance(next_connect_time_ - now);
     if (!try_pay(kConnectionCost)) return;
@@ -142,7 +153,10 @@ void FillFlow::advance_fills() {
   size_t open_count = 0;
   for (auto& [key, fill] : fills_) {
     can_send = can_send && advance_fill(key, fill);
-    if (fill.source) fill.source->read_chunk(pacer_.get_chunk_bytes(now));
+    if (fill.source && fill.source->can_read()) {
+      fill.read_start_time = now;
+      fill.source->read_chunk(get_chunk_bytes());
+    }
     const bool is_finished = fill.source && fill.source->is_finished();
     if (!is_finished && ++open_count == kMaxOpenFills) break;
   }
@@ -150,19 +164,20 @@ void FillFlow::advance_fills() {
 
 bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   if (!fill.is_opened) {
-    fill.is_opened = try_send(key, FillOpen{VolumeId{fill.order.volume()}, key.second, target_},
-                              FillSource::encode_ranges(fill.order));
+    fill.is_opened =
+        try_send(key, fill, FillOpen{VolumeId{fill.order.volume()}, key.second, target_},
+                 FillSource::encode_ranges(fill.order));
     return fill.is_opened;
   }
   if (!fill.source) return true;
   const auto& chunk = fill.source->get_chunk();
   if (!chunk) return true;
   // The rate has fallen since the chunk was read, and it would now exceed a burst.
-  if (chunk->payload.size() > 2 * pacer_.get_chunk_bytes(runtime_.get_time())) {
+  if (chunk->payload.size() > 2 * get_chunk_bytes()) {
     fill.source->discard_chunk();
     return true;
   }
-  if (!try_send(key, chunk->header, chunk->payload)) return false;
+  if (!try_send(key, fill, chunk->header, chunk->payload)) return false;
   fill.sent_bytes += chunk->data_bytes;
   context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());
   fill.source->advance();
@@ -176,12 +191,19 @@ bool FillFlow::try_pay(FillCost cost) {
 }
 
 template <typename Header>
-bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& payload) {
+bool FillFlow::try_send(const FillKey& key, const Fill& fill, const Header& header,
+                        const Buffer& payload) {
   const MonotonicTime now = runtime_.get_time();
   const uint64_t rate = pacer_.get_rate(now);
   const uint64_t window_bytes =
       std::clamp(rate / (1s / FillPacer::kBurstDuration), kMinWindowBytes, kMaxWindowBytes);
   if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
+  constexpr bool kIsOpen = std::is_same_v<Header, FillOpen>;
+  if (context_.is_feedback_enabled && !kIsOpen) {
+    const Duration delay = window_.get_send_delay(unanswered_bytes_, now);
+    if (delay != Duration::max() && delay > Duration::zero()) schedule_advance(delay);
+    if (delay > Duration::zero()) return false;
+  }
   const FillCost cost = compute_frame_cost(sizeof(Header) + payload.size());
   if (!try_pay(cost)) return false;
   connection_->get_channel().send(header, payload);
@@ -189,7 +211,8 @@ bool FillFlow::try_send(const FillKey& key, const Header& header, const Buffer& 
   const uint64_t used_bytes =
       std::max(cost.forward_bytes,
                static_cast<uint64_t>(static_cast<double>(cost.reverse_bytes) / kMaxReverseShare));
-  unanswered_frames_.push_back({key, std::is_same_v<Header, FillOpen>, used_bytes, now});
+  unanswered_frames_.push_back({key, kIsOpen, used_bytes, now, fill.read_delay});
+  if (!kIsOpen) window_.record_send(used_bytes, now);
   unanswered_bytes_ += used_bytes;
   return true;
 }

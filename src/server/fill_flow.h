@@ -9,6 +9,7 @@
 #include "server/address_book.h"
 #include "server/connection.h"
 #include "server/fill_pacer.h"
+#include "server/foreground_baseline.h"
 #include "server/traffic_statistics.h"
 
 namespace buddy {
@@ -19,12 +20,13 @@ struct FlowContext {
   Credential credential;
   const AddressBook& addresses;
   TrafficStatistics& statistics;
-  // The share that this server's LatencyFeedback allows. Empty if feedback is disabled.
-  std::optional<double> feedback_share;
+  const ForegroundBaseline& baseline;
+  bool is_feedback_enabled = true;
 };
 
-// Sends this server's fills to one target, in priority order and at the leased rate. The first few
-// are open at once, so that small fills do not each wait for a round trip.
+// Sends this server's fills to one target, in priority order as fast as the lease and the
+// window allow. The first few are open at once, so that small fills do not each wait for a round
+// trip.
 class FillFlow : private Connection::Handler {
  public:
   FillFlow(FlowContext& context, DiskId target);
@@ -51,6 +53,9 @@ class FillFlow : private Connection::Handler {
     bool is_opened = false;
     std::unique_ptr<FillSource> source;  // Set once the target has answered FillOpen.
     uint64_t sent_bytes = 0;
+    // Of the latest chunk.
+    MonotonicTime read_start_time{};
+    Duration read_delay{};
   };
 
   struct SentFrame {
@@ -58,20 +63,22 @@ class FillFlow : private Connection::Handler {
     bool is_open = false;
     uint64_t window_bytes = 0;
     MonotonicTime send_time{};
+    Duration read_delay{};
   };
 
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
   void schedule_advance(Duration delay = Duration::zero());
-  void apply_feedback();
+  void record_delay(const SentFrame& sent);
+  uint64_t get_chunk_bytes() const;
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
   bool advance_fill(const FillKey& key, Fill& fill);
   // Returns false, and schedules another attempt, if the pacer cannot pay `cost` yet.
   bool try_pay(FillCost cost);
   template <typename Header>
-  bool try_send(const FillKey& key, const Header& header, const Buffer& payload);
+  bool try_send(const FillKey& key, const Fill& fill, const Header& header, const Buffer& payload);
   void report_fill(const Fill& fill, bool has_failed);
 
   FlowContext& context_;
@@ -84,7 +91,8 @@ class FillFlow : private Connection::Handler {
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
-  double target_share_ = 1;
+  BackgroundWindow window_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace buddy

@@ -20,16 +20,10 @@ void FillPacer::set_lease(uint64_t bytes_per_second, MonotonicTime expiry, Monot
   expiry_ = expiry;
 }
 
-void FillPacer::set_share(double share, MonotonicTime now) {
-  accrue_tokens(now);
-  share_ = share;
-}
-
 uint64_t FillPacer::get_rate(MonotonicTime now) const {
   if (now >= expiry_) return 0;
   // The bound keeps an unlimited lease convertible to an integer.
-  return static_cast<uint64_t>(static_cast<double>(std::min(leased_bytes_per_second_, kTiB)) *
-                               share_);
+  return std::min(leased_bytes_per_second_, kTiB);
 }
 
 uint64_t FillPacer::get_chunk_bytes(MonotonicTime now) const {

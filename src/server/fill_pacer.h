@@ -16,11 +16,8 @@ class FillPacer {
   // Replaces the lease. Nothing may be sent from `expiry` on.
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime now);
 
-  // Uses only `share` of the lease, at most 1.
-  void set_share(double share, MonotonicTime now);
-
   MonotonicTime get_expiry() const { return expiry_; }
-  // The lease times the share; 0 without a lease.
+  // The leased rate; 0 without a lease.
   uint64_t get_rate(MonotonicTime now) const;
   // The block data to put in one frame: a few milliseconds' worth, and at most half a burst.
   uint64_t get_chunk_bytes(MonotonicTime now) const;
@@ -44,7 +41,6 @@ class FillPacer {
 
   uint64_t leased_bytes_per_second_ = 0;
   MonotonicTime expiry_{};
-  double share_ = 1;
   TokenBucket forward_{kMinFlowBurst.forward_bytes};
   TokenBucket reverse_{kMinFlowBurst.reverse_bytes};
   MonotonicTime accrual_time_{};

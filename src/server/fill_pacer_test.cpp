@@ -72,12 +72,5 @@ TEST(FillPacerTest, StopsWhenTheLeaseExpires) {
   EXPECT_EQ(pacer.get_rate(kStart + 1s), 0U);
 }
 
-TEST(FillPacerTest, UsesOnlyItsShareOfTheLease) {
-  FillPacer pacer;
-  pacer.set_lease(1000 * kKiB, kStart + 1h, kStart);
-  pacer.set_share(0.1, kStart);
-  EXPECT_EQ(pacer.get_rate(kStart), 100 * kKiB);
-}
-
 }  // namespace
 }  // namespace buddy

@@ -1,6 +1,5 @@
 #include "server/fill_receiver.h"
 
-#include <cmath>
 #include <deque>
 #include <map>
 
@@ -127,7 +126,6 @@ class FillReceiver::Source final : private Connection::Handler {
 
   void send_reply(Reply& reply) {
     if (!owner_.is_gate_open()) close_connection();
-    reply.header.backoff_percent = std::lround(100 * (1 - owner_.feedback_.get_share()));
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
@@ -147,9 +145,8 @@ class FillReceiver::Source final : private Connection::Handler {
   std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
 };
 
-FillReceiver::FillReceiver(ReplicaHost& host, const LatencyFeedback& feedback)
+FillReceiver::FillReceiver(ReplicaHost& host)
     : host_(host),
-      feedback_(feedback),
       results_(
           host.get_runtime(), [&host]() -> auto& { return host.get_control_batch(); }) {}
 

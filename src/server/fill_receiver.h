@@ -7,7 +7,6 @@
 #include "server/connection.h"
 #include "server/fill_port_gate.h"
 #include "server/fill_result_batcher.h"
-#include "server/latency_feedback.h"
 
 namespace buddy {
 
@@ -15,7 +14,7 @@ namespace buddy {
 // reports finished fills to the controller. The sources' windows bound what waits here.
 class FillReceiver {
  public:
-  FillReceiver(ReplicaHost& host, const LatencyFeedback& feedback);
+  explicit FillReceiver(ReplicaHost& host);
   ~FillReceiver();
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
@@ -30,7 +29,6 @@ class FillReceiver {
   class Source;
 
   ReplicaHost& host_;
-  const LatencyFeedback& feedback_;
   FillResultBatcher results_;
   FillPortGate gate_;
   std::list<Source> sources_;

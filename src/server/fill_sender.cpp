@@ -53,8 +53,7 @@ bool FillSender::apply_lease(const proto::RateLease& lease) {
   return has_rate_fallen;
 }
 
-void FillSender::maintain(std::optional<double> feedback_share) {
-  context_.feedback_share = feedback_share;
+void FillSender::maintain() {
   std::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
   for (auto& [target, flow] : flows_) flow.maintain();
 }

@@ -12,6 +12,7 @@ class FillSender {
   explicit FillSender(FlowContext context) : context_(context) {}
 
   bool has_orders() const;
+  size_t get_flow_count() const { return flows_.size(); }
   uint64_t get_lease_number() const { return lease_number_; }
 
   void add_order(const proto::FillOrder& order);
@@ -21,8 +22,9 @@ class FillSender {
   // Returns whether a flow's rate fell, which frees budget once the controller hears of it.
   bool apply_lease(const proto::RateLease& lease);
 
-  // Call about once a second with the share of this server's LatencyFeedback, if that is enabled.
-  void maintain(std::optional<double> feedback_share);
+  void set_feedback_enabled(bool is_enabled) { context_.is_feedback_enabled = is_enabled; }
+  // Call about once a second.
+  void maintain();
 
  private:
   FillFlow& get_flow(DiskId target);

@@ -45,7 +45,8 @@ class FillSenderTest : public storage::StoreTestBase {
   testing::NiceMock<MockHost> replica_host;
   AddressBook addresses;
   TrafficStatistics statistics;
-  FillSender sender{{replica_host, {}, addresses, statistics}};
+  ForegroundBaseline baseline;
+  FillSender sender{{replica_host, {}, addresses, statistics, baseline}};
 };
 
 TEST_F(FillSenderTest, CancellationDropsOnlyItsOrder) {

@@ -5,7 +5,6 @@ namespace {
 
 // The latency target applies to writes up to this size.
 constexpr uint64_t kSmallWriteBytes = 16 * kKiB;
-constexpr uint64_t kMinimumSampleCount = 20;
 
 }  // namespace
 
@@ -20,6 +19,7 @@ void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus 
   } else if (header.operation == Operation::kWrite) {
     ++total_.write_count;
     total_.written_bytes += header.length_bytes;
+    interval_.written_bytes += header.length_bytes;
     if (header.length_bytes <= kSmallWriteBytes)
       current_latency_.record(now - request.arrival_time);
   }
@@ -29,10 +29,15 @@ void TrafficStatistics::record_fill(uint64_t data_bytes, bool is_full_copy) {
   (is_full_copy ? total_.full_copy_bytes : total_.replay_bytes) += data_bytes;
 }
 
-Duration TrafficStatistics::finish_interval(double quantile) {
+void TrafficStatistics::record_fill_reply(uint64_t frame_bytes, Duration delay) {
+  interval_.fill_bytes += frame_bytes;
+  interval_.delays.record(delay);
+}
+
+ForegroundBaseline::Interval TrafficStatistics::finish_interval() {
   finished_latency_ = std::exchange(current_latency_, {});
-  if (finished_latency_.get_count() < kMinimumSampleCount) return Duration::zero();
-  return finished_latency_.get_quantile(quantile);
+  interval_.delays.merge(finished_latency_);
+  return std::exchange(interval_, {});
 }
 
 void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaired_block_count) {

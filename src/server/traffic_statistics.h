@@ -3,6 +3,7 @@
 #include "common/latency_histogram.h"
 #include "common/metrics.h"
 #include "replication/replica_host.h"
+#include "server/foreground_baseline.h"
 
 namespace buddy {
 
@@ -11,10 +12,10 @@ class TrafficStatistics {
  public:
   void record_reply(const PendingRequest& request, ReplyStatus status, MonotonicTime now);
   void record_fill(uint64_t data_bytes, bool is_full_copy);
+  void record_fill_reply(uint64_t frame_bytes, Duration delay);
 
-  // Ends the current latency interval. Returns its small writes' latency at `quantile`, or zero if
-  // there were too few samples.
-  Duration finish_interval(double quantile);
+  // Returns the traffic since the previous call.
+  ForegroundBaseline::Interval finish_interval();
   // Moves the increments since the previous call into `report`.
   void write_report(proto::Statistics& report, uint64_t repaired_block_count);
   void collect_metrics(MetricList& metrics) const;
@@ -35,6 +36,7 @@ class TrafficStatistics {
   Counters reported_;
   LatencyHistogram current_latency_;
   LatencyHistogram finished_latency_;
+  ForegroundBaseline::Interval interval_;
 };
 
 }  // namespace buddy

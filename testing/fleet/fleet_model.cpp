@@ -342,8 +342,6 @@ void FleetModel::advance_second() {
   for (const auto& server : servers_) server->offer_fills();
   load_.update();
 
-  // Each server's write count, and the sum of those writes' mean delays.
-  std::vector<std::pair<double, double>> server_sums(servers_.size());
   // By index, because silencing a link may add pairs.
   for (size_t index = 0; index < load_.get_pairs().size(); ++index) {
     const PairLoad& pair = load_.get_pairs()[index];
@@ -353,8 +351,6 @@ void FleetModel::advance_second() {
       counters_.latencies[group].add_writes(pair.delay_seconds, pair.writes_per_second[group]);
       write_count += pair.writes_per_second[group];
     }
-    server_sums[pair.primary_index].first += write_count;
-    server_sums[pair.primary_index].second += write_count * pair.delay_seconds;
     // A link falls silent if a heartbeat is delayed by more than the timeout less the interval.
     const double margin = to_seconds(kFailureTimeout - kHeartbeatInterval);
     if (write_count > 0 && pair.network_delay_seconds > margin / 20 &&
@@ -362,11 +358,7 @@ void FleetModel::advance_second() {
       silence_link(pair);
     }
   }
-  for (size_t index = 0; index < servers_.size(); ++index) {
-    const auto [write_count, delay_sum] = server_sums[index];
-    servers_[index]->observe_latency(write_count > 0 ? delay_sum / write_count : 0);
-  }
-  for (const auto& server : servers_) server->apply_feedback();
+  for (const auto& server : servers_) server->apply_load();
 }
 
 void FleetModel::silence_link(const PairLoad& pair) {

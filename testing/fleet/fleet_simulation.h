@@ -1,6 +1,6 @@
 #pragma once
 
-// Runs the production controllers, and the production pacing and feedback code, against thousands
+// Runs the production controllers, and the production pacing code, against thousands
 // of modelled servers. Control messages are real; block data and guest requests are modelled as
 // flows over shared disks, rack uplinks and zone links. docs/fleet-simulator.md has the model.
 

@@ -13,6 +13,10 @@ constexpr double kIdleDelaySeconds = 0.0003;
 constexpr double kDiskBytesPerWrite = 20 * kKiB;
 constexpr double kNetworkBytesPerWrite = kBlockBytes + 200;
 constexpr double kFillFrameBytes = 256 * kKiB;
+// With latency feedback, as `buddy simulate-heal` finds on a link or disk with little foreground
+// use.
+constexpr double kFeedbackFrameBytes = 64 * kKiB;
+constexpr double kFeedbackSpareShare = 0.7;
 // As in server/fill_flow.cpp.
 constexpr double kMaxFillWindowBytes = 8 * kMiB;
 constexpr double kMaxUtilization = 0.98;
@@ -67,7 +71,7 @@ double LoadModel::change_fill_rate(const LinkPath& path, double current_rate,
   double rate = requested_rate;
   for (const uint32_t link : path) {
     const Resource& resource = resources_[get_resource_index(link)];
-    const double unused_rate = resource.capacity - resource.foreground_rate - resource.fill_rate;
+    const double unused_rate = get_fill_capacity(resource) - resource.fill_rate;
     rate = std::min(rate, current_rate + std::max(0.0, unused_rate));
   }
   for (const uint32_t link : path)
@@ -78,6 +82,11 @@ double LoadModel::change_fill_rate(const LinkPath& path, double current_rate,
 uint32_t LoadModel::find_bottleneck(const LinkPath& path) const {
   return get_resource_index(std::ranges::min(
       path, {}, [&](uint32_t link) { return resources_[get_resource_index(link)].fill_share; }));
+}
+
+double LoadModel::get_fill_capacity(const Resource& resource) const {
+  return std::max(resource.capacity - resource.foreground_rate, 1.0) *
+         (is_feedback_enabled_ ? kFeedbackSpareShare : 1);
 }
 
 void LoadModel::compute_throughput() {
@@ -92,7 +101,7 @@ void LoadModel::compute_throughput() {
     for (const uint32_t link : path) resources_[get_resource_index(link)].offered_rate += rate;
   }
   for (Resource& resource : resources_) {
-    const double available = std::max(resource.capacity - resource.foreground_rate, 1.0);
+    const double available = get_fill_capacity(resource);
     if (resource.offered_rate > available) resource.fill_share = available / resource.offered_rate;
   }
   for (const auto& [path, rate] : offered_fills_) {
@@ -100,7 +109,7 @@ void LoadModel::compute_throughput() {
     for (const uint32_t link : path) {
       resources_[get_resource_index(link)].fill_rate += rate * bottleneck.fill_share;
     }
-    if (bottleneck.fill_share < 1) {
+    if (bottleneck.fill_share < 1 && !is_feedback_enabled_) {
       bottleneck.queued_bytes +=
           std::min(rate * to_seconds(FillPacer::kBurstDuration), kMaxFillWindowBytes);
     }
@@ -108,10 +117,11 @@ void LoadModel::compute_throughput() {
 }
 
 void LoadModel::compute_delays() {
+  const double frame_bytes = is_feedback_enabled_ ? kFeedbackFrameBytes : kFillFrameBytes;
   for (Resource& resource : resources_) {
     const double utilization = (resource.foreground_rate + resource.fill_rate) / resource.capacity;
     const double residual_bytes =
-        (resource.fill_rate * kFillFrameBytes + resource.foreground_rate * kDiskBytesPerWrite) /
+        (resource.fill_rate * frame_bytes + resource.foreground_rate * kDiskBytesPerWrite) /
         resource.capacity / 2;
     resource.delay_seconds =
         (residual_bytes / (1 - std::min(utilization, kMaxUtilization)) + resource.queued_bytes) /

@@ -4,6 +4,8 @@
 //
 // Below its capacity, a resource delays a request as an M/G/1 queue does. At its capacity, the
 // fills that it limits share what the foreground leaves, and their full send windows are its queue.
+// Latency feedback acts within milliseconds, so it is modelled by its steady state: fills leave
+// part of the spare capacity unused, send smaller frames, and form no standing queue.
 
 #include <array>
 #include <deque>
@@ -32,6 +34,8 @@ class LoadModel {
   static constexpr double kBaseLatencySeconds = 0.001;
 
   explicit LoadModel(const FleetScenario& scenario) : scenario_(scenario) {}
+
+  void set_feedback_enabled(bool is_enabled) { is_feedback_enabled_ = is_enabled; }
 
   // Servers get consecutive indexes.
   void add_server(const std::string& name, const std::string& rack, const std::string& zone);
@@ -67,10 +71,12 @@ class LoadModel {
   // Both directions of a server's link stand for its one disk.
   uint32_t get_resource_index(uint32_t link) const { return is_disk(link) ? link & ~1U : link; }
   uint32_t find_bottleneck(const LinkPath& path) const;
+  double get_fill_capacity(const Resource& resource) const;
   void compute_throughput();
   void compute_delays();
 
   const FleetScenario& scenario_;
+  bool is_feedback_enabled_ = true;
   BudgetLinks links_;
   std::vector<NetworkLocation> locations_;
   std::vector<Resource> resources_;

@@ -19,9 +19,7 @@ ModelFlow::ModelFlow(FleetModel& model, DiskId source, DiskId target)
       source_(source),
       target_(target),
       path_(model.get_load().get_path(get_server_index(source), get_server_index(target))),
-      completion_event_(model.get_world(), nullptr, [this] { update_progress(); }) {
-  pacer_.set_share(model.get_server(source).get_feedback_share(target), get_source_time());
-}
+      completion_event_(model.get_world(), nullptr, [this] { update_progress(); }) {}
 
 MonotonicTime ModelFlow::get_source_time() const {
   return model_.get_server(source_).get_host().get_time();
@@ -64,12 +62,10 @@ void ModelFlow::offer_load() {
   update_progress();
   offered_rate_ = get_paced_rate();
   model_.get_load().offer_fill(path_, offered_rate_);
-  if (has_orders()) model_.get_server(target_).record_incoming_fill();
 }
 
-void ModelFlow::apply_feedback() {
+void ModelFlow::apply_load() {
   bytes_per_second_ = model_.get_load().get_fill_rate(path_, offered_rate_);
-  pacer_.set_share(model_.get_server(source_).get_feedback_share(target_), get_source_time());
   update_progress();
   if (has_orders()) report_progress(*orders_.begin());
 }

@@ -20,8 +20,8 @@ class ModelFlow {
 
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
   void offer_load();
-  // Also reports progress. Call it once a second.
-  void apply_feedback();
+  // Adopts the rate of the latest load update, and reports progress. Call it once a second.
+  void apply_load();
   // Accounts for the bytes sent since the last call, and adopts the current rate.
   void update_progress();
 

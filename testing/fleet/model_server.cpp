@@ -144,7 +144,7 @@ void ModelServer::handle_message(const proto::ControllerMessage& message) {
     partners_.clear();
     for (const uint64_t partner : message.settings().partners())
       partners_.push_back(DiskId{partner});
-    is_feedback_enabled_ = !message.settings().is_latency_feedback_disabled();
+    model_.get_load().set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
   }
   for (const auto& view : message.views()) model_.handle_view(disk_, view);
   for (const auto& grant : message.grants()) model_.handle_grant(disk_, grant);
@@ -189,28 +189,11 @@ void ModelServer::count_sent_bytes(bool is_full_copy, double size_bytes) {
 
 void ModelServer::offer_fills() {
   std::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
-  for (auto& [target, flow] : flows_) {
-    flow.offer_load();
-    is_filling_ |= flow.has_orders();
-  }
+  for (auto& [target, flow] : flows_) flow.offer_load();
 }
 
-void ModelServer::observe_latency(double mean_delay_seconds) {
-  const double quantile_seconds = LoadModel::kBaseLatencySeconds -
-                                  mean_delay_seconds * std::log(1 - LatencyFeedback::kQuantile);
-  feedback_.observe(from_seconds(mean_delay_seconds > 0 ? quantile_seconds : 0),
-                    std::exchange(is_filling_, false));
-}
-
-double ModelServer::get_feedback_share(DiskId target) const {
-  if (!is_feedback_enabled_) return 1;
-  return std::min(feedback_.get_share(), model_.get_server(target).feedback_.get_share());
-}
-
-void ModelServer::apply_feedback() {
-  for (auto& [target, flow] : flows_) {
-    flow.apply_feedback();
-  }
+void ModelServer::apply_load() {
+  for (auto& [target, flow] : flows_) flow.apply_load();
   const auto [replay_bytes, full_copy_bytes] = std::exchange(unreported_bytes_, {});
   if (replay_bytes + full_copy_bytes == 0) return;
   proto::Statistics& statistics = *get_batch().mutable_statistics();

@@ -9,7 +9,6 @@
 #include "fleet/model_flow.h"
 #include "rpc/controller_connection.h"
 #include "server/fill_result_batcher.h"
-#include "server/latency_feedback.h"
 
 namespace buddy::fleet {
 
@@ -45,14 +44,11 @@ class ModelServer {
   // Repeats the volume's proposal for as long as it is this server's.
   void watch_proposal(VolumeId volume) { proposing_volumes_.insert(volume); }
 
-  double get_feedback_share(DiskId target) const;
   void update_flows();
   void count_sent_bytes(bool is_full_copy, double size_bytes);
   // These run once a second, in this order, each for all servers.
   void offer_fills();
-  void record_incoming_fill() { is_filling_ = true; }
-  void observe_latency(double mean_delay_seconds);
-  void apply_feedback();
+  void apply_load();
 
  private:
   void start_session();
@@ -89,9 +85,6 @@ class ModelServer {
   std::map<DiskId, ModelFlow> flows_;
   uint64_t lease_number_ = 0;
   std::map<DiskId, uint64_t> leased_rates_;
-  LatencyFeedback feedback_;
-  bool is_filling_ = false;
-  bool is_feedback_enabled_ = true;
   std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
 
   FillResultBatcher fill_results_{host_, [this]() -> auto& {return get_batch();

@@ -12,9 +12,9 @@ constexpr uint64_t kBootVolumeBytes = kMiB;
 constexpr Duration kBootStormDuration = 15s;
 constexpr Duration kSetUpTimeout = 1min;
 constexpr Duration kIoTimeout = 2min;
-constexpr Duration kWarmUpDuration = 2s;
+constexpr Duration kWarmUpDuration = 1s;
 constexpr Duration kCalibrationDuration = 4s;
-constexpr Duration kDurationBeforeCut = 10s;
+constexpr Duration kDurationBeforeCut = 15s;
 constexpr Duration kPollInterval = 100ms;
 constexpr std::string_view kFailedZone = "zone-1";
 
@@ -46,7 +46,9 @@ class Load {
     return wait_for_outcome();
   }
 
-  void start() {
+  // The requests depend only on `seed`, so that runs with other settings have the same load.
+  void start(uint64_t seed) {
+    deployment_.get_world().get_random() = Random(seed);
     if (worker_) worker_->run_load(host_.get_time(), [] {});
   }
 
@@ -82,7 +84,7 @@ class HealSimulation {
   Result<HealReport> run() {
     RETURN_IF_ERROR(prepare_loads());
     Bottleneck bottleneck(deployment_, scenario_.bottleneck);
-    load_.start();
+    load_.start(scenario_.seed);
     world_.run_for(kWarmUpDuration);
     bottleneck.calibrate(kCalibrationDuration, scenario_.utilization);
     world_.run_for(kDurationBeforeCut);
@@ -94,7 +96,7 @@ class HealSimulation {
     deployment_.get_network().heal_partitions();
     world_.run_for(get_hold_down());
     bottleneck.set_enabled(true);
-    boot_storm_.start();
+    boot_storm_.start(scenario_.seed + 1);
     observe_heal();
     for (const Load* load : {&load_, &boot_storm_}) {
       if (load->result.is_correct()) continue;

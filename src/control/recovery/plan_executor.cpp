@@ -88,7 +88,7 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_retur
     if (queue_.submit(id, request) || (may_return_early && is_early_return(plan))) {
       take_step(*volume, task, plan, now);
     } else if (is_early_return(plan)) {
-      early_returns_.insert(id);
+      early_returns_.push(plan.candidate, id, plan.estimated_bytes);
     }
   }
 }
@@ -108,10 +108,10 @@ void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
     for (const VolumeId volume : batch) advance_volume(volume, now);
   }
   // Half of the directives are left to admitted volumes, which keep the links busy.
-  while (work_count_ < end && recent_directives_.size() < max_directive_count / 2 &&
-         !early_returns_.empty()) {
-    const VolumeId volume = early_returns_.extract(early_returns_.begin()).value();
-    advance_volume(volume, now, /*may_return_early=*/true);
+  while (work_count_ < end && recent_directives_.size() < max_directive_count / 2) {
+    const std::optional<VolumeId> volume = early_returns_.pop(now);
+    if (!volume) break;
+    advance_volume(*volume, now, /*may_return_early=*/true);
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "control/recovery/fill_queue.h"
 #include "control/recovery/rebalancer.h"
+#include "control/recovery/return_queue.h"
 #include "control/recovery/volume_plan.h"
 
 namespace buddy {
@@ -86,8 +87,7 @@ class PlanExecutor {
   Rebalancer& rebalancer_;
   std::map<VolumeId, VolumeTask> tasks_;
   std::set<std::pair<MonotonicTime, VolumeId>> retries_;
-  // The volumes that await their turn to move back before admission.
-  std::set<VolumeId> early_returns_;
+  ReturnQueue early_returns_;
   // When each unanswered directive was sent, for the last moments only.
   std::map<VolumeId, MonotonicTime> recent_directives_;
   std::array<size_t, kWaitReasonCount> waiting_counts_{};

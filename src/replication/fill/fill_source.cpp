@@ -45,7 +45,6 @@ Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
 }
 
 void FillSource::read_chunk(uint64_t max_data_bytes) {
-  if (is_reading_ || chunk_ || is_finished_) return;
   // The target has every block already, and an empty last frame makes it report that again.
   if (next_block_ == kMaxVolumeBlocks) return set_chunk({}, kMaxVolumeBlocks);
   is_reading_ = true;

@@ -30,7 +30,9 @@ class FillSource {
 
   static Buffer encode_ranges(const proto::FillOrder& order);
 
-  // Starts reading the next chunk, unless one is being read, is ready, or none remains.
+  // No chunk is being read or is ready, and one remains.
+  bool can_read() const { return !is_reading_ && !chunk_ && !is_finished_; }
+  // Starts reading the next chunk. Requires can_read().
   void read_chunk(uint64_t max_data_bytes);
   const std::optional<Chunk>& get_chunk() const { return chunk_; }
   // The chunk has been sent; the next one follows it.

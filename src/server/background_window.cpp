@@ -1,0 +1,91 @@
+#include "server/background_window.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+constexpr double kInitialBytesPerSecond = 64 * kKiB;
+constexpr double kRequestsPerWindow = 2;
+constexpr double kEfficientWindowBytes = 64 * kKiB;
+// A reply changes the logarithm of the window by one step. A very late reply and a long streak of
+// timely ones take several.
+constexpr double kStep = 0.1;
+constexpr double kMaxDecreaseSteps = 2;
+constexpr double kMaxIncreaseSteps = 2.5;
+constexpr double kStreakPerStep = 4;
+// Added to the rate by each timely reply, so that slow streams catch up with fast ones.
+constexpr double kAdditiveBytesPerSecond = 2 * kKiB;
+// A queue that one reply revealed is outdated after this many times its delay.
+constexpr double kMaxBackoffDelayCount = 4;
+// The first delays may all have met a queue, so their minimum does not yet describe the path.
+constexpr uint64_t kMinPathReplyCount = 16;
+
+}  // namespace
+
+uint64_t BackgroundWindow::get_request_bytes() const {
+  // On a long path, the window is mostly in transit, and half of it would exceed the allowed delay.
+  const double size_bytes =
+      std::clamp(window_bytes_ * allowed_share_, std::min(window_bytes_, kEfficientWindowBytes),
+                 window_bytes_) /
+      kRequestsPerWindow;
+  return std::max<uint64_t>(static_cast<uint64_t>(size_bytes) / kBlockBytes, 1) * kBlockBytes;
+}
+
+Duration BackgroundWindow::get_send_interval() const {
+  if (reply_count_ == 0) return Duration::zero();
+  const auto sent_bytes = static_cast<double>(sent_bytes_);
+  const double round_trip_count = sent_bytes / window_bytes_;
+  const double delay_seconds = to_seconds(latest_delay_);
+  return from_seconds(std::min(
+      {round_trip_count * delay_seconds,
+       round_trip_count * to_seconds(target_delay_) + kMaxBackoffDelayCount * delay_seconds,
+       sent_bytes / min_rate_}));
+}
+
+Duration BackgroundWindow::get_send_delay(uint64_t unanswered_bytes, MonotonicTime now) {
+  const bool is_full =
+      unanswered_bytes > 0 && static_cast<double>(unanswered_bytes) >= window_bytes_;
+  const Duration delay =
+      is_full ? Duration::max() : std::max(send_time_ + get_send_interval(), now) - now;
+  is_limiting_ |= delay > Duration::zero();
+  return delay;
+}
+
+void BackgroundWindow::record_send(uint64_t size_bytes, MonotonicTime now) {
+  send_time_ = now;
+  sent_bytes_ = size_bytes;
+}
+
+void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
+                                    const BackgroundLimits& limits) {
+  latest_delay_ = std::max<Duration>(delay, 1us);
+  min_delay_ = std::min(min_delay_, latest_delay_);
+  min_rate_ = static_cast<double>(std::max(kMinBytesPerSecond, limits.min_bytes_per_second));
+  // This path may be slower than those that the foreground takes.
+  const Duration path_delay = ++reply_count_ >= kMinPathReplyCount ? min_delay_ : 0s;
+  target_delay_ = std::max(limits.base_delay, path_delay) + limits.allowed_delay;
+  allowed_share_ = to_seconds(limits.allowed_delay) / to_seconds(target_delay_);
+
+  const double round_trip_seconds = to_seconds(std::min(latest_delay_, target_delay_));
+  if (reply_count_ == 1) window_bytes_ = kInitialBytesPerSecond * round_trip_seconds;
+  // The replies of one round trip take a bounded number of steps, however many they are.
+  const double weight =
+      std::min(1.0, kRequestsPerWindow * static_cast<double>(size_bytes) / window_bytes_);
+  if (latest_delay_ > target_delay_) {
+    timely_reply_streak_ = 0;
+    const double step_count =
+        std::min(kMaxDecreaseSteps, to_seconds(latest_delay_) / to_seconds(target_delay_));
+    window_bytes_ *= std::exp(-weight * step_count * kStep);
+  } else if (std::exchange(is_limiting_, false)) {
+    const double step_count = std::clamp(
+        static_cast<double>(++timely_reply_streak_) / kStreakPerStep, 1.0, kMaxIncreaseSteps);
+    window_bytes_ *= std::exp(weight * step_count * kStep);
+    window_bytes_ += weight * kAdditiveBytesPerSecond * round_trip_seconds;
+  }
+  window_bytes_ = std::max(window_bytes_, min_rate_ * to_seconds(target_delay_));
+}
+
+}  // namespace buddy

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/units.h"
+
+namespace buddy {
+
+// How much a stream of background requests may disturb the foreground.
+struct BackgroundLimits {
+  // The median delay without background work, and how far the stream may raise it.
+  Duration base_delay{};
+  Duration allowed_delay{};
+  // The rate that the stream keeps whatever the delay, if one block per round trip allows it.
+  uint64_t min_bytes_per_second = 0;
+};
+
+// Delay-based congestion control for one stream of background requests, such as a fill flow.
+//
+// The window is the mean number of bytes in flight, which bounds the stream's part of any queue. It
+// may be a fraction of a request, since thousands of streams share a zone link; requests are then
+// several round trips apart. The rate is the window over the latest delay, so it falls as soon as a
+// queue forms. The window itself seeks the size at which half of the delays exceed the target. A
+// higher quantile would mostly measure the foreground's own bursts (journal/recopy-feedback.md).
+class BackgroundWindow {
+ public:
+  // Applies when BackgroundLimits::min_bytes_per_second is lower.
+  static constexpr uint64_t kMinBytesPerSecond = 16 * kKiB;
+
+  // The block data to put in one request.
+  uint64_t get_request_bytes() const;
+
+  // Returns zero if a request may be sent, and otherwise how long to wait before asking again.
+  // Duration::max() waits for a reply.
+  Duration get_send_delay(uint64_t unanswered_bytes, MonotonicTime now);
+  void record_send(uint64_t size_bytes, MonotonicTime now);
+  // `delay` is how long the request of `size_bytes` took.
+  void record_reply(uint64_t size_bytes, Duration delay, const BackgroundLimits& limits);
+
+ private:
+  // From the latest request to the next.
+  Duration get_send_interval() const;
+
+  double window_bytes_ = 0;
+  double min_rate_ = kMinBytesPerSecond;
+  // The window has delayed a request since it last grew, so a larger one would be used.
+  bool is_limiting_ = false;
+  uint64_t reply_count_ = 0;
+  uint64_t timely_reply_streak_ = 0;
+  Duration latest_delay_{};
+  Duration min_delay_ = Duration::max();
+  Duration target_delay_{};
+  // The part of the target delay that is this stream's own.
+  double allowed_share_ = 0;
+  MonotonicTime send_time_{};
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace buddy
