@@ -49,11 +49,13 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
     if (table_.is_sealed(segment)) ++counts.at(table_.get_live_blocks(segment));
     if (segment % kSegmentsPerStep == 0) co_await device_.yield_periodically(kSegmentsPerStep / 4);
   }
-  // The victims are freed only after their live blocks have been written elsewhere.
+  // The victims are freed only after their live blocks have been written elsewhere. An eighth of
+  // the space is left to the index and a quarter to writes. The reserve is the last resort.
   const uint64_t space_blocks =
-      pool_.is_file_system_full() ? pool_.get_ready_blocks() : pool_.get_free_blocks();
+      pool_.is_file_system_full() ? pool_.get_ready_blocks()
+                                  : std::max(get_unreserved_blocks(), pool_.get_free_blocks() / 4);
   const uint64_t max_moved_blocks =
-      std::max(std::min(space_blocks * 2 / 3, is_short_of_space() ? space_blocks : pass_blocks),
+      std::max(std::min(space_blocks * 5 / 8, is_short_of_space() ? space_blocks : pass_blocks),
                segment_blocks);
   uint64_t moved_blocks = 0;
   uint64_t gain_blocks = 0;
@@ -86,7 +88,7 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   start_log_blocks_ = log_blocks;
   // Admitting less than the gain makes up for the missing space.
   admitted_blocks_ = std::min(gain_blocks - std::min(missing_blocks, gain_blocks / 2),
-                              subtract_saturating(get_unreserved_blocks(), moved_blocks));
+                              subtract_saturating(get_unreserved_blocks() * 7 / 8, moved_blocks));
   index_page_count = std::max<uint64_t>(index_page_count, 1);
   page_work_ = kWorkPerPage + static_cast<double>(moved_blocks) / index_page_count;
   total_work_ = page_work_ * index_page_count;

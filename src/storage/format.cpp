@@ -153,28 +153,31 @@ Result<Superblock> decode_superblock(ByteSpan block) {
   return superblock;
 }
 
-size_t BatchHeader::get_free_bytes() const {
-  return kBlockBytes - sizeof(Fields) - get_encoded_bytes(operations, checksums);
+size_t BatchHeader::get_encoded_bytes() const {
+  return sizeof(Fields) + storage::get_encoded_bytes(operations, checksums);
 }
 
-Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret) {
+Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret,
+                           ByteSpan previous_header) {
   Buffer block = allocate_zeroed_block();
   Encoder encoder(block.span());
   encoder.append_bytes(encode_struct(header.fields));
   encoder.append_array(header.operations);
   encoder.append_array(header.checksums);
   encoder.write_envelope(Magic::kBatch, log_secret);
+  encoder.append_bytes(previous_header);
   return block;
 }
 
-std::optional<BatchHeader> decode_batch_header(ByteSpan block, uint64_t log_secret) {
-  Result<ByteSpan> payload = decode_envelope(block, Magic::kBatch, log_secret);
+std::optional<BatchHeader> decode_batch_header(ByteSpan bytes, uint64_t log_secret) {
+  Result<ByteSpan> payload = decode_envelope(bytes, Magic::kBatch, log_secret);
   BatchHeader header;
   if (!payload || !consume_struct(*payload, header.fields) ||
       !consume_array(*payload, header.operations) || !consume_array(*payload, header.checksums) ||
       !std::ranges::all_of(header.operations, &Operation::is_valid)) {
     return std::nullopt;
   }
+  if (get_envelope_version(bytes) < 3) header.data_offset_blocks = 2;
   return header;
 }
 

@@ -31,7 +31,7 @@ inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
 inline constexpr uint32_t kMinSegmentBlocks = 16;
 inline constexpr uint32_t kMaxSegmentBlocks = 2048;
-// Batch headers and pages are stored this many times, in consecutive blocks.
+// Pages are stored this many times, in consecutive blocks.
 inline constexpr uint64_t kMetadataCopies = 2;
 
 uint32_t compute_block_checksum(ByteSpan block);
@@ -200,8 +200,10 @@ Buffer encode_superblock(const Superblock& superblock);
 // kDamaged otherwise.
 Result<Superblock> decode_superblock(ByteSpan block);
 
-// One durable log write: this header's copies, then one data block per checksum. The operations
-// and the data blocks are two streams, so a group may continue in later batches.
+// One durable log write: a block with this header, then one data block per checksum. The header's
+// second copy follows it in the same segment: behind the next batch's header in that block, or else
+// in a trailer block after the data. The operations and the data blocks are two streams, so a group
+// may continue in later batches.
 struct BatchHeader {
   struct Fields {
     uint64_t session = 0;
@@ -211,15 +213,20 @@ struct BatchHeader {
     Location next_location = 0;
   };
 
-  size_t get_free_bytes() const;
+  size_t get_encoded_bytes() const;
 
   Fields fields;
   std::vector<Operation> operations;
   std::vector<uint32_t> checksums;
+  // Not encoded. Before version 3, the second copy was a block between the header and the data.
+  uint64_t data_offset_blocks = 1;
 };
 
-Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret);
-std::optional<BatchHeader> decode_batch_header(ByteSpan block, uint64_t log_secret);
+// Returns a block. previous_header is the encoding of the previous batch's header, or empty.
+Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret,
+                           ByteSpan previous_header = {});
+// Decodes the header at the start of `bytes`.
+std::optional<BatchHeader> decode_batch_header(ByteSpan bytes, uint64_t log_secret);
 
 struct TreeRoot {
   VolumeId volume{};

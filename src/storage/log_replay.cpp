@@ -19,14 +19,17 @@ class LogReplay {
 
  private:
   struct Batch {
+    Location location = 0;
     BatchHeader header;
     Buffer data;
-    // The valid header block, if the other copy differs from it.
-    Buffer repair_block;
+    Buffer encoded_header;
+    // Whether the header was read from its second copy.
+    bool needs_repair = false;
   };
 
-  std::optional<BatchHeader> decode_header(const Buffer& blocks, uint64_t index) const;
-  std::optional<Batch> decode_batch(const Buffer& blocks, uint64_t batch_number) const;
+  std::optional<BatchHeader> decode_header(ByteSpan bytes) const;
+  std::optional<Batch> decode_batch(Location location, const Buffer& blocks,
+                                    uint64_t batch_number) const;
   bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
   bool is_torn(const Batch& batch) const;
   Task<> apply_oldest_batch();
@@ -45,9 +48,8 @@ class LogReplay {
 };
 
 // Rejects what an earlier session left beyond the end that its recovery found.
-std::optional<BatchHeader> LogReplay::decode_header(const Buffer& blocks, uint64_t index) const {
-  std::optional<BatchHeader> header = decode_batch_header(
-      blocks.span().subspan(index * kBlockBytes, kBlockBytes), superblock_.log_secret);
+std::optional<BatchHeader> LogReplay::decode_header(ByteSpan bytes) const {
+  std::optional<BatchHeader> header = decode_batch_header(bytes, superblock_.log_secret);
   if (header && header->fields.batch_number >= superblock_.session_first_batch &&
       header->fields.session != superblock_.session) {
     return std::nullopt;
@@ -55,23 +57,28 @@ std::optional<BatchHeader> LogReplay::decode_header(const Buffer& blocks, uint64
   return header;
 }
 
-// `blocks` reach from the batch's location to the end of its segment.
-std::optional<LogReplay::Batch> LogReplay::decode_batch(const Buffer& blocks,
+// `blocks` reach from `location` to the end of its segment.
+std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const Buffer& blocks,
                                                         uint64_t batch_number) const {
   const uint64_t block_count = blocks.size() / kBlockBytes;
-  if (block_count < kMetadataCopies) return std::nullopt;
-  for (uint64_t index = 0; index < kMetadataCopies; ++index) {
-    std::optional<BatchHeader> header = decode_header(blocks, index);
+  for (uint64_t index = 0; index < block_count; ++index) {
+    Buffer bytes = get_block(blocks, index);
+    std::optional<BatchHeader> header = decode_header(bytes.span());
+    if (header && header->fields.batch_number == batch_number + 1) {
+      bytes = bytes.slice(header->get_encoded_bytes(), kBlockBytes - header->get_encoded_bytes());
+      header = decode_header(bytes.span());
+    }
     if (!header || header->fields.batch_number != batch_number ||
-        header->checksums.size() > block_count - kMetadataCopies) {
+        header->data_offset_blocks + header->checksums.size() > block_count) {
       continue;
     }
-    Batch batch{std::move(*header)};
-    batch.data =
-        blocks.slice(kMetadataCopies * kBlockBytes, batch.header.checksums.size() * kBlockBytes);
-    if (std::memcmp(blocks.data(), blocks.data() + kBlockBytes, kBlockBytes) != 0) {
-      batch.repair_block = get_block(blocks, index);
-    }
+    Batch batch{location, *header,
+                blocks.slice(header->data_offset_blocks * kBlockBytes,
+                             header->checksums.size() * kBlockBytes),
+                bytes.slice(0, header->get_encoded_bytes()), index > 0};
+    // An earlier session may have left the trailer of a torn batch with this number.
+    if (batch.needs_repair && batch_number < superblock_.session_first_batch && is_torn(batch))
+      continue;
     return batch;
   }
   return std::nullopt;
@@ -81,19 +88,20 @@ std::optional<LogReplay::Batch> LogReplay::decode_batch(const Buffer& blocks,
 bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const {
   if (batch_number < confirmed_batch_end_) return true;
   for (uint64_t index = 0; index < following_blocks.size() / kBlockBytes; ++index) {
-    const std::optional<BatchHeader> header = decode_header(following_blocks, index);
+    const std::optional<BatchHeader> header =
+        decode_header(get_block(following_blocks, index).span());
     if (header && header->fields.durable_batch_end > batch_number) return true;
   }
   return false;
 }
 
-// `batch` starts at log_.end. An unreadable block may have been acknowledged, so it counts as
+// An unreadable block may have been acknowledged, so it counts as
 // damage.
 bool LogReplay::is_torn(const Batch& batch) const {
   for (size_t index = 0; index < batch.header.checksums.size(); ++index) {
     if (compute_block_checksum(get_block(batch.data, index).span()) !=
             batch.header.checksums[index] &&
-        !unreadable_locations_.contains(log_.end.location + kMetadataCopies + index)) {
+        !unreadable_locations_.contains(batch.location + batch.header.data_offset_blocks + index)) {
       return true;
     }
   }
@@ -110,7 +118,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
       const std::vector<Location> unreadable = co_await engine_.device.read(location, blocks);
       unreadable_locations_.insert(unreadable.begin(), unreadable.end());
     }
-    std::optional<Batch> batch = decode_batch(blocks, batch_number);
+    std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
       if (!is_confirmed(blocks, batch_number)) break;
       co_await engine_.device.fail(
@@ -119,9 +127,12 @@ Task<ReplayedLog> LogReplay::replay_batches() {
                       batch_number, location * kBlockBytes));
     }
     const BatchHeader::Fields fields = batch->header.fields;
-    const uint64_t size_bytes = kMetadataCopies * kBlockBytes + batch->data.size();
-    const bool is_adjacent = fields.next_location == location + size_bytes / kBlockBytes;
-    blocks = is_adjacent ? blocks.slice(size_bytes, blocks.size() - size_bytes) : Buffer();
+    // A lower location wraps around to a large size.
+    const uint64_t size_blocks = fields.next_location - location;
+    blocks =
+        size_blocks < blocks.size() / kBlockBytes
+            ? blocks.slice(size_blocks * kBlockBytes, blocks.size() - size_blocks * kBlockBytes)
+            : Buffer();
     location = fields.next_location;
     unapplied_batches_.push_back(std::move(*batch));
     confirmed_batch_end_ = std::max(confirmed_batch_end_, fields.durable_batch_end);
@@ -146,17 +157,25 @@ Task<> LogReplay::apply_oldest_batch() {
   }
   operations_.insert(operations_.end(), header.operations.begin(), header.operations.end());
   for (size_t index = 0; index < header.checksums.size(); ++index) {
-    blocks_.push_back({log_.end.location + kMetadataCopies + index, header.checksums[index]});
+    blocks_.push_back(
+        {batch.location + header.data_offset_blocks + index, header.checksums[index]});
   }
   if (!apply_complete_groups()) {
     co_await engine_.device.fail(
         ErrorCode::kDamaged,
         fmt::format("log batch {} holds an entry out of sequence", log_.end.batch_number));
   }
-  if (!batch.repair_block.empty()) {
-    std::vector<Buffer> buffers(kMetadataCopies, batch.repair_block);
-    co_await engine_.device.write(log_.end.location, std::move(buffers), /*is_durable=*/true);
+  if (batch.needs_repair) {
+    const Buffer block = Buffer::allocate_zeroed(kBlockBytes);
+    std::byte* end = copy_bytes(batch.encoded_header.span(), block.data());
+    if (batch.encoded_header.size() + log_.last_header.size() <= kBlockBytes)
+      copy_bytes(log_.last_header.span(), end);
+    std::vector<Buffer> buffers(1, block);
+    co_await engine_.device.write(batch.location, std::move(buffers), /*is_durable=*/true);
   }
+  const bool has_one_header_block =
+      header.fields.next_location == batch.location + 1 + header.checksums.size();
+  log_.last_header = has_one_header_block ? batch.encoded_header : Buffer();
   log_.end.location = header.fields.next_location;
   ++log_.end.batch_number;
   const SegmentIndex segment = engine_.geometry.get_segment(log_.end.location);

@@ -8,6 +8,8 @@ struct ReplayedLog {
   LogCursor end;
   // From the superblock's log_start through `end`.
   std::deque<SegmentIndex> segments;
+  // The encoding of the last batch's header, unless that has a second copy.
+  Buffer last_header;
 };
 
 // Applies every complete group from the superblock's log_start on. Tail entries get no data.

@@ -9,6 +9,10 @@ namespace {
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
 constexpr size_t kMaxWrites = 4;
+// A larger header is repeated in a trailer instead of in the next batch's header block.
+constexpr size_t kMaxCarriedHeaderBytes = kKiB;
+// A header, a data block and a trailer.
+constexpr uint64_t kMinBatchSpaceBlocks = 3;
 // Batches are small if they have at most this many blocks on average.
 constexpr uint64_t kSmallBatchBlocks = 16;
 
@@ -23,7 +27,9 @@ LogWriter::LogWriter(Runtime& runtime, Device& device, const Geometry& geometry,
       submit_timer_(runtime.create_timer([this] { submit_batches(); })) {}
 
 void LogWriter::start(const Superblock& superblock, LogCursor end,
-                      std::deque<SegmentIndex> segments) {
+                      std::deque<SegmentIndex> segments, Buffer last_header) {
+  closed_header_bytes_ = last_header.size();
+  submitted_header_ = std::move(last_header);
   log_secret_ = superblock.log_secret;
   session_ = superblock.session;
   cursor_ = end;
@@ -32,14 +38,18 @@ void LogWriter::start(const Superblock& superblock, LogCursor end,
   durable_position_ = confirmed_position_ = end.position;
 }
 
+size_t LogWriter::get_free_bytes(const Batch& batch) {
+  return kBlockBytes - batch.previous_header_bytes - batch.header.get_encoded_bytes();
+}
+
 uint64_t LogWriter::get_free_blocks(const Batch& batch) const {
   return std::min(geometry_.get_remaining_blocks(batch.location) - kMetadataCopies -
                       batch.header.checksums.size(),
-                  batch.header.get_free_bytes() / sizeof(uint32_t));
+                  get_free_bytes(batch) / sizeof(uint32_t));
 }
 
 LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_count) {
-  if (has_open_batch_ && (batches_.back().header.get_free_bytes() < header_bytes ||
+  if (has_open_batch_ && (get_free_bytes(batches_.back()) < header_bytes ||
                           get_free_blocks(batches_.back()) < block_count)) {
     close_batch();
   }
@@ -49,7 +59,8 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_
     batch.header.fields = {.session = session_, .batch_number = cursor_.batch_number};
     batch.position = cursor_.position;
     has_open_batch_ = true;
-    appended_blocks_ += kMetadataCopies;
+    batch.previous_header_bytes = closed_header_bytes_;
+    ++appended_blocks_;
     if (!submit_timer_->is_started()) submit_timer_->start(0s);
   }
   return batches_.back();
@@ -71,7 +82,7 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
     for (uint64_t index = 0; index < count; ++index) {
       const uint32_t checksum =
           compute_block_checksum(bytes.subspan(index * kBlockBytes, kBlockBytes));
-      pointers.push_back({batch.location + kMetadataCopies + checksums.size(), checksum});
+      pointers.push_back({batch.location + 1 + checksums.size(), checksum});
       checksums.push_back(checksum);
     }
   }
@@ -83,20 +94,29 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
 
 LogCursor LogWriter::close_batch() {
   if (!std::exchange(has_open_batch_, false)) return cursor_;
-  BatchHeader& header = batches_.back().header;
-  const uint64_t block_count = kMetadataCopies + header.checksums.size();
+  Batch& batch = batches_.back();
+  BatchHeader& header = batch.header;
+  const uint64_t remaining_blocks = geometry_.get_remaining_blocks(cursor_.location);
+  uint64_t block_count = 1 + header.checksums.size();
+  batch.has_trailer |= header.get_encoded_bytes() > kMaxCarriedHeaderBytes ||
+                       remaining_blocks < block_count + kMinBatchSpaceBlocks;
+  closed_header_bytes_ = batch.has_trailer ? 0 : header.get_encoded_bytes();
+  if (batch.has_trailer) {
+    ++block_count;
+    ++appended_blocks_;
+  }
   const uint64_t small_batch_count =
       std::max(geometry_.get_segment_blocks() / kSmallBatchBlocks, kSmallBatchBlocks);
   if (++segment_batch_count_ == small_batch_count) {
     pool_.set_zeroing_enabled(true);
-    batches_.back().starts_maintenance = true;
+    batch.starts_maintenance = true;
   }
-  if (geometry_.get_remaining_blocks(cursor_.location) - block_count > kMetadataCopies) {
+  if (remaining_blocks >= block_count + kMinBatchSpaceBlocks) {
     cursor_.location += block_count;
   } else {
     pool_.set_zeroing_enabled(std::exchange(segment_batch_count_, 0) >= small_batch_count);
     segments_.push_back(pool_.take_log_segment());
-    batches_.back().starts_maintenance = true;
+    batch.starts_maintenance = true;
     cursor_.location = geometry_.get_first_location(segments_.back());
   }
   header.fields.next_location = cursor_.location;
@@ -120,8 +140,12 @@ void LogWriter::submit_batches() {
 Task<> LogWriter::write_batch(Batch& batch) {
   batch.header.fields.durable_batch_end = durable_batch_end_;
   confirmed_position_ = durable_position_;
-  std::vector<Buffer> buffers(kMetadataCopies, encode_batch_header(batch.header, log_secret_));
+  const Buffer header = encode_batch_header(batch.header, log_secret_, submitted_header_.span());
+  submitted_header_ =
+      batch.has_trailer ? Buffer() : header.slice(0, batch.header.get_encoded_bytes());
+  std::vector<Buffer> buffers(1, header);
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
+  if (batch.has_trailer) buffers.push_back(header);
   co_await device_.write(batch.location, std::move(buffers),
                          /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
 
@@ -154,7 +178,7 @@ std::vector<SegmentIndex> LogWriter::truncate_before(LogCursor start) {
 const std::byte* LogWriter::find_pending_block(Location location) const {
   for (const Batch& batch : batches_) {
     // A lower location wraps around to a large index.
-    const uint64_t index = location - (batch.location + kMetadataCopies);
+    const uint64_t index = location - (batch.location + 1);
     if (index >= batch.header.checksums.size()) continue;
     uint64_t offset_bytes = index * kBlockBytes;
     for (const Buffer& buffer : batch.data) {

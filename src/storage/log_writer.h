@@ -18,11 +18,15 @@ class LogWriter {
   LogWriter(Runtime& runtime, Device& device, const Geometry& geometry, SegmentPool& pool,
             std::function<void()> on_durable);
 
-  // Continues at `end`. `segments` are those from the superblock's log_start through `end`.
-  void start(const Superblock& superblock, LogCursor end, std::deque<SegmentIndex> segments);
+  // Continues at `end`. `segments` are those from the superblock's log_start through `end`, and
+  // last_header is the encoding of the last batch's header if that has no second copy yet.
+  void start(const Superblock& superblock, LogCursor end, std::deque<SegmentIndex> segments,
+             Buffer last_header);
 
   // Returns where the blocks of `data` will be stored.
   BlockPointers append_operation(const Operation& operation, const Buffer& data);
+  // Gives the current batch a trailer, because no batch may follow it for long.
+  void add_trailer() { batches_.back().has_trailer = true; }
   // Ends the current batch, and returns the start of the next one. No group may be incomplete.
   LogCursor close_batch();
   Task<> wait_until_durable(LogCursor end);
@@ -52,10 +56,13 @@ class LogWriter {
     BatchHeader header;
     std::vector<Buffer> data;
     StorePosition position = 0;
+    size_t previous_header_bytes = 0;
+    bool has_trailer = false;
     bool starts_maintenance = false;
     bool is_durable = false;
   };
 
+  static size_t get_free_bytes(const Batch& batch);
   uint64_t get_free_blocks(const Batch& batch) const;
   Batch& get_open_batch(size_t header_bytes, uint64_t block_count);
   void submit_batches();
@@ -71,6 +78,10 @@ class LogWriter {
   LogCursor cursor_;
   std::deque<SegmentIndex> segments_;
   uint64_t segment_batch_count_ = 0;
+  // The header's size in the last closed batch, and its encoding in the last submitted one. Both
+  // are empty if that batch has a trailer.
+  size_t closed_header_bytes_ = 0;
+  Buffer submitted_header_;
   // The batches from durable_batch_end_ on: first the submitted ones, last the open one.
   std::deque<Batch> batches_;
   size_t submitted_count_ = 0;

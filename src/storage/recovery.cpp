@@ -122,7 +122,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   co_await engine.write_superblocks();
 
   restore_segments(engine, log.segments);
-  engine.log.start(superblock, log.end, std::move(log.segments));
+  engine.log.start(superblock, log.end, std::move(log.segments), log.last_header);
   // If this finds no space, then so does the pool, which reports it.
   co_await engine.device.allocate(log.end.location,
                                   engine.geometry.get_remaining_blocks(log.end.location));
@@ -136,6 +136,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
     co_await write_checkpoint(engine, policy);
   }
   engine.device.enable_write_retries();
+  if (!log.last_header.empty()) engine.confirm_log();
 }
 
 }  // namespace buddy::storage

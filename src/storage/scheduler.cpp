@@ -184,13 +184,15 @@ bool Scheduler::has_log_space(uint64_t block_count) {
       std::max<uint64_t>(kMaxBackgroundDepth * urgency * urgency, kMinBackgroundDepth));
 
   const uint64_t max_blocks = geometry.get_max_checkpoint_blocks();
+  // A checkpoint that starts by max_blocks keeps the log below the limit, unless it is overshot.
+  const uint64_t limit_blocks =
+      is_checkpoint_running_ ? 2 * (max_blocks + geometry.get_segment_blocks()) : max_blocks;
   if (std::max(engine_.log.get_length_blocks(), engine_.copies.get_change_count()) >=
-      2 * max_blocks) {
+      limit_blocks) {
     engine_.device.set_background_depth(kMaxBackgroundDepth);
-    return false;
-  }
-  if (get_checkpoint_pressure(max_blocks) <= 1 && (block_count == 0 || pass_pressure <= 1))
+  } else if (get_checkpoint_pressure(max_blocks) <= 1 && (block_count == 0 || pass_pressure <= 1)) {
     return true;
+  }
   if (!pacing_timer_->is_started()) {
     pacing_timer_->start(std::max(kPacingInterval, engine_.device.get_oldest_io_age()));
   }

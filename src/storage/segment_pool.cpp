@@ -73,8 +73,9 @@ SegmentIndex SegmentPool::take_log_segment() {
 }
 
 SegmentIndex SegmentPool::take_checkpoint_segment() {
-  // Large writes gain nothing from zeroing, so the last written segments are left to the log.
-  const bool uses_written = written_.size() > kZeroedSegmentCount || allocated_.empty();
+  // Large writes gain nothing from zeroing, so written segments are left to a log that needs them.
+  const bool uses_written =
+      (written_.size() > kZeroedSegmentCount && !is_zeroing_enabled_) || allocated_.empty();
   const SegmentIndex segment = take_segment(uses_written ? written_ : allocated_);
   start_maintenance();
   return segment;

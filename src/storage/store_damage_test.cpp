@@ -41,7 +41,7 @@ class StoreDamageTest : public StoreTestBase {
   }
 
   // Returns the location of the header of the batch that wrote `block`.
-  Location find_batch(uint64_t block) { return find_data(block, block + 1) - kMetadataCopies; }
+  Location find_batch(uint64_t block) { return find_data(block, block + 1) - 1; }
 
   void corrupt_location(Location location) { get_file().corrupt_byte(location * kBlockBytes + 30); }
 
@@ -77,7 +77,7 @@ TEST_F(StoreDamageTest, TornLastBatchEndsLog) {
 }
 
 TEST_F(StoreDamageTest, DiscardedBatchStaysDiscardedWhenItsDataReappears) {
-  const Location data_location = find_batch(2) + kMetadataCopies;
+  const Location data_location = find_data(2, 3);
   corrupt_location(data_location);
   restart_after_power_loss();
   const StorePosition position = store->get_position();
@@ -111,7 +111,7 @@ TEST_F(StoreDamageTest, RepairDoesNotRevertNewerWrite) {
 }
 
 TEST_F(StoreDamageTest, CleanerPreservesDamage) {
-  const Location location = find_batch(1) + kMetadataCopies;
+  const Location location = find_data(1, 2);
   corrupt_location(location);
   const Buffer damaged = read_location(location);
   while (are_equal(read_location(location).span(), damaged.span())) {
@@ -202,17 +202,54 @@ TEST_F(StoreDamageTest, ProbeFindsFileOverwrittenWithOldContent) {
 }
 
 TEST_F(StoreDamageTest, DamagedBatchHeaderIsRestored) {
-  expect_recovery_from_either_copy(find_batch(1), find_batch(1) + 1);
+  world.run_for(2s);
+  expect_recovery_from_either_copy(find_batch(1), find_batch(2));
+}
+
+TEST_F(StoreDamageTest, LastHeaderOfEarlierSessionGetsSecondCopy) {
+  const StorePosition position = store->get_position();
+  restart_after_power_loss();
+  world.run_for(1ms);
+  corrupt_location(find_batch(2));
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_position(), position);
+}
+
+TEST_F(StoreDamageTest, EveryHeaderOfLongLogHasSecondCopy) {
+  format_store(kTiB);
+  // Small and large headers, and batches that end a segment.
+  for (uint64_t count = 1; count < 32; ++count) {
+    for (uint64_t block = 0; block < count; ++block) write_blocks(kVolume, block, 1);
+    wait_until_durable();
+  }
+  world.run_for(2s);
+  const StorePosition position = store->get_position();
+  const uint64_t log_secret = read_superblock().log_secret;
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  const std::vector<uint64_t> offsets = get_file().find_blocks(
+      [&](ByteSpan block) { return decode_batch_header(block, log_secret).has_value(); });
+  ASSERT_GT(offsets.size(), 32U);
+  for (const uint64_t offset_bytes : offsets) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    get_file().add_bad_sector(offset_bytes);
+    ASSERT_TRUE(open_store()) << offset_bytes;
+    ASSERT_EQ(store->get_position(), position) << offset_bytes;
+  }
 }
 
 TEST_F(StoreDamageTest, LostBatchHeaderFailsOpening) {
-  corrupt_both_copies(find_batch(1));
+  world.run_for(2s);
+  corrupt_location(find_batch(1));
+  corrupt_location(find_batch(2));
   expect_open_failure(ErrorCode::kDamaged, "durable log batch");
 }
 
 TEST_F(StoreDamageTest, LostLastBatchOfEarlierSessionFailsOpening) {
   restart_after_power_loss();
-  corrupt_both_copies(find_batch(2));
+  world.run_for(1ms);
+  // The new session's first batch and its trailer hold the second copies.
+  for (const uint64_t offset : {0, 2, 3}) corrupt_location(find_batch(2) + offset);
   expect_open_failure(ErrorCode::kDamaged, "durable log batch");
 }
 

@@ -1,0 +1,143 @@
+// Sustained load on stores that are full or aged, and whose index exceeds their cache.
+
+#include "storage/testing/store_fixture.h"
+
+namespace buddy::storage {
+namespace {
+
+class StoreLoadTest : public StoreTestBase {
+ protected:
+  static constexpr uint64_t kVolumeCount = 8;
+  static constexpr Duration kLatency = 1ms;
+
+  // Writes every block of the volumes, which together take `fill` of the usable capacity.
+  void fill_store(uint64_t capacity_bytes, double fill) {
+    format_store(capacity_bytes);
+    volume_blocks_ = static_cast<uint64_t>(store->get_space_usage().capacity_bytes * fill) /
+                     kVolumeCount / kBlockBytes / 64 * 64;
+    for (uint64_t volume = 1; volume <= kVolumeCount; ++volume) {
+      store->record_promise(VolumeId{volume}, Epoch{1}, {});
+      for (uint64_t block = 0; block < volume_blocks_; block += 64) {
+        ASSERT_NE(write_blocks(VolumeId{volume}, block, 64), 0U);
+      }
+    }
+  }
+
+  uint64_t get_block_count() const { return kVolumeCount * volume_blocks_; }
+  VolumeId generate_volume() { return VolumeId{1 + random_.generate_below(kVolumeCount)}; }
+  uint64_t generate_block() { return random_.generate_below(volume_blocks_); }
+
+  void write_random_block() { ASSERT_NE(write_blocks(generate_volume(), generate_block(), 1), 0U); }
+
+  // Returns the device blocks written per call of `write`.
+  double measure_amplification(uint64_t count, const std::function<void()>& write) {
+    const uint64_t start_bytes = get_metric("written_bytes_total");
+    for (uint64_t index = 0; index < count && !HasFatalFailure(); ++index) write();
+    return static_cast<double>(get_metric("written_bytes_total") - start_bytes) / kBlockBytes /
+           count;
+  }
+
+  // Returns the longest wait of a mutation, in device operations.
+  uint64_t measure_longest_wait(uint64_t count, const std::function<void()>& mutate) {
+    get_disk().set_conditions({.minimum_latency = kLatency, .maximum_latency = kLatency});
+    Duration longest{};
+    for (uint64_t index = 0; index < count && !HasFatalFailure(); ++index) {
+      const Duration start_time = world.get_time();
+      mutate();
+      longest = std::max(longest, world.get_time() - start_time);
+    }
+    return longest / kLatency;
+  }
+
+  Random& random_ = world.get_random();
+  uint64_t volume_blocks_ = 0;
+};
+
+TEST_F(StoreLoadTest, FullStoreNeitherStallsNorAmplifiesWrites) {
+  options.cache_bytes = 512 * kKiB;
+  fill_store(512 * kMiB, 1);
+  measure_amplification(get_block_count() / 2, [this] { write_random_block(); });
+  EXPECT_LT(measure_amplification(get_block_count() / 4, [this] { write_random_block(); }), 5);
+  // A checkpoint takes about 60 device operations.
+  EXPECT_LT(measure_longest_wait(get_block_count() / 4, [this] { write_random_block(); }), 15);
+}
+
+TEST_F(StoreLoadTest, ScatteredTrimsOfFullStoreStallNoWrite) {
+  options.cache_bytes = 256 * kKiB;
+  options.max_index_page_records = 64;
+  fill_store(256 * kMiB, 0.9);
+  const auto trim_and_write = [&] {
+    commit_entry(generate_volume(), EntryKind::kZero, generate_block(), 1);
+    if (random_.generate_bool(0.02)) write_random_block();
+  };
+  const uint64_t checkpoint_count = get_metric("checkpoints_total");
+  EXPECT_LT(measure_longest_wait(50'000, trim_and_write), 15);
+  // Each checkpoint merges a bounded number of changes.
+  EXPECT_GT(get_metric("checkpoints_total") - checkpoint_count, 50'000U / 1024);
+}
+
+TEST_F(StoreLoadTest, ColdReadOfAgedStoreTakesTwoDeviceReads) {
+  options.cache_bytes = 16 * kKiB;
+  options.max_index_page_records = 64;
+  fill_store(256 * kMiB, 0.5);
+  for (uint64_t index = 0; index < get_block_count() / 4; ++index) write_random_block();
+  restart_after_power_loss();
+  world.run_for(100ms);
+  const uint64_t read_count = get_metric("reads_total");
+  for (int count = 0; count < 1000; ++count) read_blocks(generate_volume(), generate_block(), 1);
+  EXPECT_LT(get_metric("reads_total") - read_count, 2050U);
+}
+
+TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
+  fill_store(8 * kTiB, 128.0 * kMiB / (7.2 * kTiB));
+  uint64_t max_file_bytes = 0;
+  const auto write_alone = [&] {
+    write_random_block();
+    wait_until_durable();
+    if (random_.generate_bool(0.01))
+      max_file_bytes = std::max(max_file_bytes, get_file().get_allocated_bytes());
+  };
+  measure_amplification(get_block_count(), write_alone);
+  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 4.5);
+  EXPECT_LT(max_file_bytes * 1.0 / (get_block_count() * kBlockBytes), 1.55);
+}
+
+class StoreDefragmentationTest : public StoreLoadTest {
+ protected:
+  StoreDefragmentationTest() {
+    fill_store(kGiB, 0.16);
+    for (uint64_t index = 0; index < volume_blocks_; ++index)
+      write_blocks(kVolume, generate_block(), 1);
+    wait_until_durable();
+  }
+
+  // Reads the volume in order, and returns the device reads per 64 blocks.
+  double measure_sequential_reads() {
+    const uint64_t read_count = get_metric("reads_total");
+    for (uint64_t block = 0; block < volume_blocks_; block += 64) {
+      EXPECT_TRUE(read_blocks(kVolume, block, 64).damaged_blocks.empty());
+    }
+    return static_cast<double>(get_metric("reads_total") - read_count) * 64 / volume_blocks_;
+  }
+};
+
+TEST_F(StoreDefragmentationTest, IdleStoreDefragments) {
+  world.run_for(10s);
+  EXPECT_LT(measure_sequential_reads(), 2);
+}
+
+TEST_F(StoreDefragmentationTest, BusyStoreDefragmentsOnlyWhatIsReadSequentially) {
+  const auto write_for_ten_seconds = [this] {
+    for (int count = 0; count < 1000; ++count) {
+      write_blocks(VolumeId{2}, 0, 1);
+      world.run_for(10ms);
+    }
+  };
+  write_for_ten_seconds();
+  EXPECT_GT(measure_sequential_reads(), 32);
+  write_for_ten_seconds();
+  EXPECT_LT(measure_sequential_reads(), 2);
+}
+
+}  // namespace
+}  // namespace buddy::storage
