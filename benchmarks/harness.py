@@ -24,6 +24,11 @@ class BenchmarkError(Exception):
     """A command failed, which includes a failed data verification."""
 
 
+def print_figures(name: str, figures: Figures, *keys: str) -> None:
+    texts = [f"{key}={figures[key]:.{0 if figures[key] >= 100 else 3}f}" for key in keys or figures]
+    print(name, *texts, flush=True)
+
+
 def run_command(*arguments: object) -> str:
     words = [str(argument) for argument in arguments]
     result = subprocess.run(words, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
@@ -83,7 +88,7 @@ def run_disk_fio(path: Path, pattern: str, block_size: str, depth: int, *options
 
 def parse_fio_output(output: str, pattern: str) -> Figures:
     job = json.loads(output[output.index("{"):])["jobs"][0]
-    result = job["read" if "read" in pattern else "write"]
+    result = job[next(name for name in ("read", "write", "trim") if name in pattern)]
     percentiles = result["lat_ns"]["percentile"]
     return {"iops": result["iops"], "mib_s": result["bw_bytes"] / MIB,
             "p50_ms": percentiles["50.000000"] / 1e6, "p99_ms": percentiles["99.000000"] / 1e6,

@@ -11,10 +11,11 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
-from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_command,
+from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_command, print_figures,
                      read_kernel_thread_cpu_seconds, read_process_counter, read_process_cpu_seconds,
                      run_command, run_disk_fio, run_fio, run_in_background, start_ceph,
                      start_cluster, time_command, wait_until)
+from store_measures import StoreBenchmark
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
 RANDOM_READS = ("--pattern", "random", "--write-fraction", 0)
@@ -24,11 +25,6 @@ NBD_REQUEST_METRIC = "buddy_gateway_requests_total"
 
 # The arguments of run_fio after the URI.
 FioJob = tuple[Any, ...]
-
-
-def print_figures(name: str, figures: Figures, *keys: str) -> None:
-    texts = [f"{key}={figures[key]:.{0 if figures[key] >= 100 else 3}f}" for key in keys or figures]
-    print(name, *texts, flush=True)
 
 
 class Benchmark:
@@ -329,16 +325,17 @@ class Benchmark:
                     for key, requests in (("reads_s", RANDOM_READS), ("writes_s", RANDOM_WRITES))})
 
 
-MEASURES: dict[str, Callable[[Benchmark], None]] = {
-    name.removeprefix("measure_"): function for name, function in vars(Benchmark).items()
-    if name.startswith("measure_")}
+MEASURES: dict[str, tuple[type, Callable[[Any], None]]] = {
+    name.removeprefix("measure_"): (owner, function) for owner in (Benchmark, StoreBenchmark)
+    for name, function in vars(owner).items() if name.startswith("measure_")}
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="benchmarks/run", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("measures", nargs="*", metavar="MEASURE", help="\n".join(
-        ["default: all but ceph", *(f"{name}: {code.__doc__}" for name, code in MEASURES.items())]))
+        ["default: all but ceph",
+         *(f"{name}: {code.__doc__}" for name, (_, code) in MEASURES.items())]))
     parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
                         default=Path(__file__).resolve().parents[1] / "build/release/buddy")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
@@ -362,7 +359,8 @@ def main() -> int:
     names = options.measures or [name for name in MEASURES if name != "ceph"]
     for name in ["nbd"] if options.peer_uri else names:
         try:
-            MEASURES[name](Benchmark(options))
+            owner, run_measure = MEASURES[name]
+            run_measure(owner(options))
         except BenchmarkError as error:
             print(f"{name} failed: {error}", file=sys.stderr)
             exit_status = 1
