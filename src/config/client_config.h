@@ -11,7 +11,7 @@
 
 namespace buddy {
 
-// How to reach a cluster: the [cluster] table, which every configuration file but etcd's has.
+// How to reach a cluster: the [cluster] table, which is optional only for etcd.
 struct ClientConfig {
   std::vector<std::string> controller_addresses;
   Credential credential;

@@ -2,6 +2,7 @@
 
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
+#include "control/membership/log_witness.h"
 #include "control/restore/backup_receiver.h"
 #include "control/state/settings.h"
 
@@ -26,6 +27,7 @@ class ControllerProcess final : public Controller {
                  [this](DiskId disk) {
                    if (leader_) leader_->handle_disk_change(disk);
                  }),
+        witness_(log_.get_state(), monitor_),
         queries_(runtime, log_, monitor_) {}
 
   Result<> listen() { return connections_.listen(options_.listen_address); }
@@ -86,6 +88,7 @@ class ControllerProcess final : public Controller {
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
+        witness_.handle_heartbeat(server_message_.heartbeat());
       }
       if (leader_) leader_->handle_server_message(connection, server_message_);
       if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
@@ -97,6 +100,7 @@ class ControllerProcess final : public Controller {
                                  make_error(ErrorCode::kUnauthenticated,
                                             "administrative commands need the cluster key"));
       }
+      if (admin_request.has_get_log_proof()) return send_log_proof(connection, admin_request);
       if (backup_receiver_)
         return backup_receiver_->handle_admin_request(connection, admin_request);
       if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
@@ -106,11 +110,24 @@ class ControllerProcess final : public Controller {
     }
   }
 
+  void send_log_proof(ConnectionId connection, const proto::AdminRequest& request) {
+    const Result<proto::LogProof> proof = witness_.prove_state();
+    if (!proof) {
+      return send_admin_result(connections_, connection, request.request_id(),
+                               tl::unexpected(proof.error()));
+    }
+    proto::AdminReply reply;
+    reply.set_request_id(request.request_id());
+    *reply.mutable_log_proof() = *proof;
+    connections_.send_message(connection, FrameType::kAdminReply, reply);
+  }
+
   Runtime& runtime_;
   const ControllerOptions options_;
   ConnectionTable connections_;
   ReplicatedLog log_;
   HeartbeatMonitor monitor_;
+  LogWitness witness_;
   QueryService queries_;
   std::unique_ptr<Leader> leader_;
   std::optional<BackupReceiver> backup_receiver_;

@@ -3,6 +3,7 @@
 // The daemons' configuration files. docs/configuration.md describes every key.
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,7 @@ struct GatewayConfig : DaemonConfig {
 
 struct EtcdConfig : DaemonConfig {
   EtcdMemberOptions options;
+  std::optional<ClientConfig> cluster;
 };
 
 // These read the keys that a topology file passes through to the daemon unchanged.

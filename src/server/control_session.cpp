@@ -34,6 +34,7 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
                                .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
   const std::string& bytes = store.get_owner_record();
   std::memcpy(static_cast<void*>(&record_), bytes.data(), std::min(bytes.size(), sizeof(record_)));
+  decisive_position_ = get_seen_position();
 }
 
 uint64_t ControlSession::get_session() const {
@@ -62,6 +63,7 @@ void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(store_.get_disk_id()));
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_lacks_leader(!connection_->has_session() || is_awaiting_reply_);
+  if (!connection_->has_session()) *heartbeat.mutable_decisive_position() = decisive_position_;
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
   heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);
@@ -96,10 +98,7 @@ void ControlSession::send_registration() {
   registration.set_stored_incarnation(record_.incarnation);
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
-  proto::LogPosition& position = *registration.mutable_seen_position();
-  position.set_term(record_.term);
-  position.set_index(record_.index);
-  position.set_term_nonce(record_.term_nonce);
+  *registration.mutable_seen_position() = get_seen_position();
   fill_heartbeat(*message.mutable_heartbeat());
   connection_->send_to_leader(FrameType::kServerMessage, message);
 }
@@ -163,12 +162,21 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
     record_.term_nonce = position.term_nonce();
     is_position_saved_ = false;
   }
-  if (is_position_saved_) return;
-  if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   // A log from before a view or a release would misjudge the copies. Those write to the store
   // anyway.
-  const bool changes_copies = !message.views().empty() || !message.releases().empty();
-  if (is_new_term || changes_copies || runtime_.get_time() >= next_save_time_) save_record();
+  const bool is_decisive = is_new_term || !message.views().empty() || !message.releases().empty();
+  if (is_decisive) decisive_position_ = get_seen_position();
+  if (is_position_saved_) return;
+  if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
+  if (is_decisive || runtime_.get_time() >= next_save_time_) save_record();
+}
+
+proto::LogPosition ControlSession::get_seen_position() const {
+  proto::LogPosition position;
+  position.set_term(record_.term);
+  position.set_index(record_.index);
+  position.set_term_nonce(record_.term_nonce);
+  return position;
 }
 
 void ControlSession::save_record() {

@@ -64,6 +64,7 @@ class ControlSession {
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
   void remember_position(const proto::ControllerMessage& message);
+  proto::LogPosition get_seen_position() const;
   void save_record();
 
   Runtime& runtime_;
@@ -77,6 +78,7 @@ class ControlSession {
   bool is_awaiting_reply_ = false;
   uint64_t session_count_ = 0;
   DurableRecord record_;
+  proto::LogPosition decisive_position_;
   bool is_position_saved_ = true;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;

@@ -121,11 +121,9 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
                               const fs::path& config_directory) {
   const Role role = process.role;
   TomlWriter writer;
-  if (role != Role::kEtcd) {
-    add_cluster_table(
-        writer, topology,
-        fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
-  }
+  add_cluster_table(
+      writer, topology,
+      fmt::format("../{}", role == Role::kGateway ? kClientKeyFile : kClusterKeyFile));
   if (role == Role::kGateway) writer.add_string("zone", process.zone);
 
   writer.begin_table(fmt::format("[{}]", get_role_name(role)));

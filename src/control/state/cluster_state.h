@@ -126,6 +126,9 @@ struct Disk {
   bool is_lost = false;
   // May also name copies that have no record.
   proto::DamageReport damage;
+  // The copies here that a restarted member replaced, with the end of that member's log. Such a
+  // copy is not used until its watermark has been checked. See CopyVerifier.
+  std::map<VolumeId, Sequence> watermark_limits;
 
   // Derived from the volumes.
   absl::btree_set<VolumeId> volumes;  // Those with a copy here.
@@ -210,6 +213,10 @@ struct ClusterState {
       }
     }
     return covered_twice;
+  }
+
+  bool is_unverified(const Volume& volume, DiskId disk) const {
+    return !volume.is_member(disk) && disks.find(disk)->watermark_limits.contains(volume.id);
   }
 
   bool has_damaged_member(const Volume& volume) const {

@@ -104,6 +104,12 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   for (const Disk* disk : state.disks_by_index) {
     *entries.emplace_back().mutable_put_disk() = encode_disk(*disk);
     if (disk->is_lost) entries.emplace_back().set_lose_disk(to_integer(disk->id));
+    for (const auto& [volume, limit] : disk->watermark_limits) {
+      proto::WatermarkLimitEntry& entry = *entries.emplace_back().mutable_set_watermark_limit();
+      entry.set_volume(to_integer(volume));
+      entry.set_disk(disk->index);
+      entry.set_limit(limit);
+    }
     if (disk->damage.copies().empty()) continue;
     proto::DamageEntry& damage = *entries.emplace_back().mutable_put_damage();
     damage.set_disk(disk->index);

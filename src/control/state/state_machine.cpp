@@ -132,6 +132,8 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       break;
     case Entry::kPutDamage:
       return put_damage(entry.put_damage());
+    case Entry::kSetWatermarkLimit:
+      return set_watermark_limit(entry.set_watermark_limit());
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -185,6 +187,8 @@ void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& prima
                                         Sequence start_sequence) {
   const DiskId replaced = volume.get_other_member(primary.id);
   erase_lost_copy(volume, buddy.id);
+  primary.watermark_limits.erase(volume.id);
+  buddy.watermark_limits.erase(volume.id);
   const auto lost_copy = std::ranges::find(volume.lost_copies, replaced, &Copy::disk);
   if (lost_copy != volume.lost_copies.end() && !is_bug_seeded("lost_member_keeps_its_coverage")) {
     end_membership(*lost_copy, start_sequence);
@@ -390,6 +394,19 @@ Result<> StateMachine::put_damage(const proto::DamageEntry& entry) {
     if (Volume* volume = begin_change(VolumeId{damage.volume()}, false)) {
       erase_unneeded_lost_copies(*volume);
     }
+  }
+  return {};
+}
+
+Result<> StateMachine::set_watermark_limit(const proto::WatermarkLimitEntry& entry) {
+  Disk* disk = find_disk(entry.disk());
+  if (disk == nullptr) return make_disk_index_error(entry.volume());
+  const VolumeId volume{entry.volume()};
+  if (entry.has_limit()) {
+    disk->watermark_limits[volume] = entry.limit();
+  } else {
+    disk->watermark_limits.erase(volume);
+    begin_change(volume, false);
   }
   return {};
 }

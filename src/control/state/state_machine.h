@@ -65,6 +65,7 @@ class StateMachine {
   void lose_disk(DiskId id);
   void restore_lost_disk(Disk& disk);
   Result<> put_damage(const proto::DamageEntry& entry);
+  Result<> set_watermark_limit(const proto::WatermarkLimitEntry& entry);
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void put_history(const proto::HistoryEntry& entry);

@@ -1,0 +1,23 @@
+# Restarts during an outage
+
+## Problem
+
+A restarted disk may be an old copy, so it waited for the one peer that could expose that. With a zone down,
+a restart of all servers stopped 400 of 600 volumes, and the reboot of a second control host stopped the
+control plane, until the zone returned.
+
+## An etcd member
+
+Member 1 is unreachable, member 2 has rebooted, and member 3 runs. The danger is a record that members 1 and
+2 committed while 3 was cut off, and that 2 has since lost. Member 3 cannot tell that from a plain reboot.
+
+| option | outcome |
+| --- | --- |
+| Start if the log is as long as member 3's | Necessary, but it only dates the disk to the last contact. |
+| Also rely on the servers' stored positions, which stop a leader whose log lacks them | Not a proof. The only witness of a commit may be its new primary, in the absent zone. |
+| Remove the absent member, so that every commit needs members 2 and 3 | A proof. But if member 2 then fails and member 1 returns, nothing has a majority. That is likelier than a rollback. |
+| Require that both members of every volume, or neither, report their position | Taken. Only a member can commit, so this covers every record that took effect. After a failover the absent zone holds no membership, so the condition is usually met. |
+
+A server reports the position only without a session, so no view can still be on its way, and only the last
+one that came with a view, a release or a term: any later one may be an idle record that no standby has read.
+Reboots of both remaining hosts have no proof, since no controller then has a state to compare.
