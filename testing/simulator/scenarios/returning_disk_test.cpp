@@ -95,6 +95,24 @@ TEST_F(ReturningDiskTest, OldImageOfLostDiskDoesNotReturn) {
   expect_convergence();
 }
 
+TEST_F(ReturningDiskTest, ClonedServerDoesNotDisplaceTheOriginalDuringItsAbsence) {
+  start_cluster();
+  SimulatedHost& clone_host = cluster->get_world().add_host("clone");
+  clone_host.get_disk().restore_snapshot(old_buddy->get_host().get_disk().take_snapshot());
+  ServerOptions options = old_buddy->get_loop_options().front();
+  options.address = options.listen_address = "clone:7100";
+  options.fill_address = options.fill_listen_address = "clone:8100";
+  const auto clone = start_server(clone_host, options, [](const Result<>&) {});
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  cluster->run_for(3s);
+
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->run_for(10s);
+  expect_convergence();
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 16);
+}
+
 TEST_F(ReturningDiskTest, DuplicateOnAnotherServerIsRefused) {
   start_cluster();
   const auto return_disk =
