@@ -30,7 +30,7 @@ Result<RecoveredCopy> recover_recorded_copy(Deployment& deployment, VolumeId vol
   if (!copy) return make_violation("{} on {}", copy.error().message, server.get_name());
   if (!*copy) return make_violation("coverage: {} lacks its recorded copy", server.get_name());
   // A fill passes the markers of damaged blocks on to intact disks.
-  if ((*copy)->has_damage &&
+  if ((*copy)->has_damage && !deployment.get_observations().has_read_errors &&
       !deployment.get_observations().expected_errors.contains(ErrorCode::kDamaged)) {
     return make_violation("durability: {} has a damaged block", server.get_name());
   }

@@ -170,11 +170,12 @@ bool Deployment::has_full_redundancy() const {
   for (const DiskId id : observations_.damaged_disks) {
     const Disk* disk = state.disks.find(id);
     if (disk == nullptr || !disk->is_lost) return false;
-    // A lost disk returns if its server still has it.
+    // A lost disk can return until its event loop has opened another.
     const SimulatedServer& server =
         *std::ranges::find(servers_, disk->server->name, &SimulatedServer::get_name);
-    const auto is_same_disk = [id](const auto& entry) { return entry.second == id; };
-    if (!server.is_destroyed() && std::ranges::any_of(server.get_latest_disks(), is_same_disk)) {
+    const auto latest_disks = server.get_latest_disks();
+    const auto latest = latest_disks.find(disk->loop_index);
+    if (!server.is_destroyed() && (latest == latest_disks.end() || latest->second == id)) {
       return false;
     }
   }

@@ -33,6 +33,8 @@ struct Observations {
   // The only server with unreadable data blocks, if any. Its disks are checked like all others, and
   // another server must keep each of those blocks intact.
   std::string bad_sector_server;
+  // A fill may then have sent a marker for an intact block.
+  bool has_read_errors = false;
   // Only then may a damaged block have no intact copy.
   bool is_block_damaged_everywhere = false;
   // Errors that an injected fault justifies, besides the retryable ones.

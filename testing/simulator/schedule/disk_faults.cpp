@@ -36,15 +36,20 @@ FaultRepair fill_disk(const FaultTarget& target) {
   return change_condition(target, &DiskConditions::is_full, true);
 }
 
+void restart_server(SimulatedCluster& cluster, SimulatedServer& server) {
+  cluster.record_fault("restart", server.get_name());
+  server.kill();
+  server.start();
+}
+
 // A store stays failed after an error, so the repair restarts the server.
 FaultRepair fail_disk(const FaultTarget& target) {
+  target.cluster.get_observations().has_read_errors = true;
   const double probability = target.random.generate_bool(0.5) ? 0.1 : 1.0;
   return [clear_errors = change_condition(target, &DiskConditions::error_probability, probability),
           &cluster = target.cluster, &server = target.server] {
     clear_errors();
-    cluster.record_fault("restart", server.get_name());
-    server.kill();
-    server.start();
+    restart_server(cluster, server);
   };
 }
 
@@ -56,6 +61,8 @@ FaultRepair wipe_disk(const FaultTarget& target) {
 
 // The fault's duration becomes the age of the snapshot.
 FaultRepair roll_back_disk(const FaultTarget& target) {
+  // The snapshot could hold another server's store, which only an operator would remove.
+  if (target.cluster.get_observations().is_disk_displaced) return {};
   return [snapshot = target.server.get_host().get_disk().take_snapshot(), &cluster = target.cluster,
           &server = target.server, downtime = target.random.generate_between(0s, 1500ms)] {
     if (!cluster.has_full_redundancy() || server.is_destroyed()) return;
@@ -69,9 +76,9 @@ FaultRepair corrupt_disk(const FaultTarget& target) {
   const size_t block_count = target.random.generate_between(1, 12);
   target.cluster.corrupt_disk(target.server, block_count, target.random.generate_bool(0.6));
   // Without a restart, the server's memory hides most of the damage.
-  if (target.random.generate_bool(0.3)) return {};
-  target.server.kill();
-  return [&server = target.server] { server.start(); };
+  if (target.random.generate_bool(0.7)) target.server.kill();
+  // A running store fails when it finds its superblocks overwritten.
+  return [&cluster = target.cluster, &server = target.server] { restart_server(cluster, server); };
 }
 
 FaultRepair add_bad_sectors(const FaultTarget& target) {
