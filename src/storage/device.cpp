@@ -1,5 +1,7 @@
 #include "storage/device.h"
 
+#include <numeric>
+
 #include "common/log.h"
 
 namespace buddy::storage {
@@ -96,21 +98,31 @@ Task<Result<>> Device::try_read(Location location, Buffer destination) {
 // A block counts as unreadable only if it keeps failing while the device is otherwise reliable, so
 // that a fault of the whole device is not recorded as lost data.
 Task<std::vector<Location>> Device::read_blocks_singly(Location location, Buffer destination) {
-  std::vector<Location> unreadable;
-  for (uint64_t index = 0; index < destination.size() / kBlockBytes; ++index) {
-    const Buffer block = get_block(destination, index);
-    Result<> result;
-    for (int attempt = 1; attempt <= kBlockReadAttempts; ++attempt) {
-      if (attempt == kBlockReadAttempts) co_await check_device_reliable();
-      result = co_await try_read(location + index, block);
-      if (result) break;
+  std::vector<Location> unreadable(destination.size() / kBlockBytes);
+  std::iota(unreadable.begin(), unreadable.end(), location);
+  Error error;
+  // The blocks share each attempt and the check, so a run of bad sectors takes no longer than one.
+  for (int attempt = 1; attempt <= kBlockReadAttempts && !unreadable.empty(); ++attempt) {
+    if (attempt == kBlockReadAttempts) co_await check_device_reliable();
+    const std::vector<Location> blocks = std::exchange(unreadable, {});
+    std::vector<Task<Result<>>> reads;
+    reads.reserve(blocks.size());
+    for (const Location block : blocks) {
+      reads.push_back(try_read(block, get_block(destination, block - location)));
     }
-    if (result) continue;
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      Task<Result<>>& read = reads[index];
+      const Result<> result = co_await read;
+      if (result) continue;
+      unreadable.push_back(blocks[index]);
+      error = result.error();
+    }
+  }
+  for (const Location block : unreadable) {
     log_event(LogLevel::kWarning, "store_block_unreadable", "offset_bytes={} error=\"{}\"",
-              (location + index) * kBlockBytes, result.error().message);
+              block * kBlockBytes, error.message);
     ++counters_.unreadable_block_count;
-    std::memset(block.data(), kUnreadableBlockByte, kBlockBytes);
-    unreadable.push_back(location + index);
+    std::memset(get_block(destination, block - location).data(), kUnreadableBlockByte, kBlockBytes);
   }
   co_return unreadable;
 }
