@@ -95,6 +95,7 @@ void StallChecker::poll() {
   const Duration now = deployment_.get_world().get_time();
   const std::map<Path, Duration> previous_times = std::exchange(conditions_start_times_, {});
   for (const SimulatedClient& client : deployment_.get_clients()) {
+    if (client.is_guest()) continue;  // It also waits for its gateway and its own reconnects.
     for (const auto& [id, attachment] : client.get_attachments()) {
       const Volume* volume = deployment_.get_state().volumes.find(id);
       if (volume == nullptr || !attachment.get_stall_start_time()) continue;

@@ -15,7 +15,40 @@ bool is_possible(const VolumeHistory::SectorState& state, WriteId write) {
 
 }  // namespace
 
+std::shared_ptr<VolumeHistory::ConcurrentRead> VolumeHistory::begin_concurrent_read(
+    uint64_t first_sector, uint64_t sector_count) {
+  auto read = std::make_shared<ConcurrentRead>(ConcurrentRead{.first_sector = first_sector});
+  SectorMap sectors = get_sectors();
+  for (uint64_t sector = first_sector; sector < first_sector + sector_count; ++sector) {
+    const auto& writes = sectors[sector].possible_writes;
+    read->possible_writes.emplace_back(writes.begin(), writes.end());
+  }
+  concurrent_reads_.push_back(read);
+  return read;
+}
+
+Result<> VolumeHistory::check_concurrent_read(const ConcurrentRead& read, const Buffer& data) {
+  for (uint64_t index = 0; index < read.possible_writes.size(); ++index) {
+    const uint64_t sector = read.first_sector + index;
+    const auto write = identify_sector(data.span().subspan(index * kSectorBytes), sector);
+    if (write && read.possible_writes[index].contains(*write)) continue;
+    return make_violation("linearizability: a standby read sector {}, and not write {}", sector,
+                          fmt::join(read.possible_writes[index], " or "));
+  }
+  return {};
+}
+
 uint64_t VolumeHistory::begin_request(const Request& request) {
+  std::erase_if(concurrent_reads_, [&](const std::weak_ptr<ConcurrentRead>& entry) {
+    const auto read = entry.lock();
+    if (read == nullptr) return true;
+    if (request.kind != Kind::kWrite && request.kind != Kind::kZero) return false;
+    uint64_t sector = read->first_sector;
+    for (std::set<WriteId>& writes : read->possible_writes) {
+      if (sector++ - request.first_sector < request.sector_count) writes.insert(request.write);
+    }
+    return false;
+  });
   const bool is_fenced = attach_end_events_.at(request.attachment) < latest_attachment_;
   entries_.push_back({.request = request, .is_fenced = is_fenced});
   return checked_count_ + entries_.size() - 1;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -37,6 +38,18 @@ class VolumeHistory {
   };
   // An absent sector was never written.
   using SectorMap = std::map<uint64_t, SectorState>;
+
+  // A read by a standby, which is not ordered with the holder's requests.
+  struct ConcurrentRead {
+    uint64_t first_sector = 0;
+    // Per sector: what it may have held at the read's submission, and every write submitted since.
+    std::vector<std::set<WriteId>> possible_writes;
+  };
+
+  // The history updates the result for as long as the caller keeps it.
+  std::shared_ptr<ConcurrentRead> begin_concurrent_read(uint64_t first_sector,
+                                                        uint64_t sector_count);
+  static Result<> check_concurrent_read(const ConcurrentRead& read, const Buffer& data);
 
   // These two return the number that the matching finish call takes.
   uint64_t begin_attach() { return ++attach_event_count_; }
@@ -80,6 +93,7 @@ class VolumeHistory {
   SectorMap sectors_;
   uint64_t checked_count_ = 0;
   std::deque<Entry> entries_;
+  std::vector<std::weak_ptr<ConcurrentRead>> concurrent_reads_;
 
   // Beginnings and ends of attaches are numbered together. An attachment is named by its beginning.
   uint64_t attach_event_count_ = 0;

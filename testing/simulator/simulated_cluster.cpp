@@ -250,6 +250,7 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   if (!run_until([this] { return !has_unfinished_attach(); })) {
     get_observations().record_result(make_violation("convergence: an attach never finishes"));
   }
+  stop_guests();
   for (const auto& [name, volume] : std::map(get_state().volume_ids)) {
     // The client learns only from a request that an earlier attach has fenced it.
     Result<> result = execute_io(volume, VolumeHistory::Kind::kRead, 0, 1);
@@ -262,6 +263,22 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   run_for(kWatermarkDelay);
   check_all_copies();
   return get_verdict();
+}
+
+void SimulatedCluster::stop_guests() {
+  const auto is_waiting = [this](const auto& entry) {
+    return !entry.second.submission_times.empty() &&
+           get_state().volumes.find(entry.first) != nullptr;
+  };
+  for (SimulatedClient& client : get_clients()) {
+    if (!client.is_guest()) continue;
+    if (!run_until([&] { return std::ranges::none_of(client.get_attachments(), is_waiting); })) {
+      get_observations().record_result(
+          make_violation("convergence: a request of {} never finishes", client.get_name()));
+    }
+    client.kill();
+  }
+  for (SimulatedGateway& gateway : get_gateways()) gateway.kill();
 }
 
 bool SimulatedCluster::has_unfinished_attach() {

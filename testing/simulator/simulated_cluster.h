@@ -96,6 +96,8 @@ class SimulatedCluster : public Deployment {
   // Calls `damage` for up to `block_count` random blocks of one of the server's stores.
   void damage_blocks(SimulatedServer& server, size_t block_count, bool is_client_data_only,
                      const std::function<void(FileContent&, uint64_t offset_bytes)>& damage);
+  // Requires that every guest's requests finish, and kills the guests and the gateways.
+  void stop_guests();
   void handle_frame(const ObservedFrame& frame);
   void handle_state_change();
   void check_volume(const Volume& volume);

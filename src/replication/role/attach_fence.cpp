@@ -186,7 +186,8 @@ AttachFence::Decision AttachFence::decide_resume(const PendingRequest& request) 
                  : is_holder(request, header.attach_generation + 1)) {
     return ReplyStatus::kOk;
   }
-  return replace_holder(request, header.owner);
+  return replace_holder(request,
+                        is_bug_seeded("takeover_keeps_owner") ? newest_.owner : header.owner);
 }
 
 AttachFence::Decision AttachFence::admit_standby(const PendingRequest& request) {

@@ -62,15 +62,43 @@ Deployment::Deployment(ClusterOptions options)
   for (SimulatedController& controller : controllers_) controller.start();
   for (uint32_t index = 0; index < options_.server_count; ++index) add_server();
 
-  const ClientOptions client_options{.controller_addresses = controller_addresses_,
-                                     .credential = derive_client_credential(kClusterCredential),
-                                     .io_timeout = options_.io_timeout};
+  client_options_ = {.controller_addresses = controller_addresses_,
+                     .credential = derive_client_credential(kClusterCredential),
+                     .io_timeout = options_.io_timeout};
   for (uint32_t index = 0; index < options_.client_count; ++index) {
-    clients_.emplace_back(world_, fmt::format("client-{}", index), client_options, observations_)
+    clients_.emplace_back(world_, fmt::format("client-{}", index), client_options_, observations_)
         .start();
   }
+  add_gateways();
+  administrator_host_ = &world_.add_host("administrator");
   administrator_ = std::make_unique<SimulatedAdministrator>(
-      world_.add_host("administrator"), controller_addresses_, kClusterCredential);
+      *administrator_host_, controller_addresses_, kClusterCredential);
+}
+
+void Deployment::add_gateways() {
+  std::vector<std::string> addresses;
+  for (uint32_t index = 0; index < options_.gateway_count; ++index) {
+    const std::string name = fmt::format("gateway-{}", index);
+    addresses.push_back(fmt::format("{}:{}", name, kNbdPort));
+    gateways_
+        .emplace_back(world_, name,
+                      GatewayOptions{.client = client_options_,
+                                     .listen_addresses = {addresses.back()},
+                                     .is_attach_forced = index == 0 && options_.is_gateway_forced})
+        .start();
+  }
+  for (uint32_t index = 0; index < options_.gateway_count; ++index) {
+    clients_
+        .emplace_back(world_, fmt::format("guest-{}", index),
+                      GuestOptions{.gateway_addresses = addresses, .is_local = index % 2 == 0},
+                      observations_)
+        .start();
+  }
+}
+
+Client& Deployment::get_control_client() {
+  if (!control_client_) control_client_ = create_client(*administrator_host_, client_options_);
+  return *control_client_;
 }
 
 Deployment::~Deployment() {
@@ -81,9 +109,10 @@ Deployment::~Deployment() {
 
 std::vector<SimulatedProcess*> Deployment::list_processes() {
   std::vector<SimulatedProcess*> processes;
-  processes.reserve(controllers_.size() + servers_.size() + clients_.size());
+  processes.reserve(controllers_.size() + servers_.size() + gateways_.size() + clients_.size());
   for (SimulatedProcess& process : controllers_) processes.push_back(&process);
   for (SimulatedProcess& process : servers_) processes.push_back(&process);
+  for (SimulatedProcess& process : gateways_) processes.push_back(&process);
   for (SimulatedProcess& process : clients_) processes.push_back(&process);
   return processes;
 }

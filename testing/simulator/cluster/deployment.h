@@ -30,6 +30,10 @@ struct ClusterOptions {
   Duration io_timeout = 8s;
   uint64_t snapshot_interval_records = 5000;
   proto::ClusterSettings settings;
+  // Each gateway comes with a guest, which uses all gateways. The guests follow the native clients
+  // in get_clients(), and every second one is remote. The first gateway may force its attaches.
+  uint32_t gateway_count = 0;
+  bool is_gateway_forced = false;
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
 };
@@ -56,6 +60,10 @@ class Deployment {
   std::deque<SimulatedController>& get_controllers() { return controllers_; }
   std::deque<SimulatedServer>& get_servers() { return servers_; }
   std::deque<SimulatedClient>& get_clients() { return clients_; }
+  std::deque<SimulatedGateway>& get_gateways() { return gateways_; }
+  // A client on the administrator's host, which never attaches.
+  Client& get_control_client();
+  const ClientOptions& get_client_options() const { return client_options_; }
   std::vector<SimulatedProcess*> list_processes();
   SimulatedAdministrator& get_administrator() { return *administrator_; }
   // Starts it.
@@ -82,6 +90,7 @@ class Deployment {
 
  private:
   void print_log_record(std::string_view event, std::string_view fields);
+  void add_gateways();
   void apply_record(const std::string& record);
 
   ClusterOptions options_;
@@ -94,7 +103,11 @@ class Deployment {
   std::vector<std::string> controller_addresses_;
   std::deque<SimulatedController> controllers_;
   std::deque<SimulatedServer> servers_;
+  ClientOptions client_options_;
+  std::deque<SimulatedGateway> gateways_;
   std::deque<SimulatedClient> clients_;
+  SimulatedHost* administrator_host_ = nullptr;
+  std::unique_ptr<Client> control_client_;
   std::unique_ptr<SimulatedAdministrator> administrator_;
 };
 

@@ -4,6 +4,7 @@
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
 #include "rpc/frame_codec.h"
+#include "simulator/cluster/nbd_guest.h"
 
 namespace buddy {
 namespace {
@@ -56,6 +57,7 @@ FrameMonitor::FrameMonitor(SimulatedNetwork& network) {
 }
 
 void FrameMonitor::handle_bytes(const StreamIdentity& stream, ByteSpan bytes) {
+  if (stream.port == kNbdPort) return;
   // A channel passes a whole frame to its stream before any other channel runs.
   if (!partial_frame_.empty()) {
     partial_frame_.insert(partial_frame_.end(), bytes.begin(), bytes.end());

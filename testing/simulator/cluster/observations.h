@@ -41,6 +41,8 @@ struct Observations {
   std::set<ErrorCode> expected_errors;
   // The volumes whose deletion has been requested, with their names.
   std::map<VolumeId, std::string> deleted_volumes;
+  // The volumes for which a handover has ever been requested.
+  std::set<VolumeId> handover_volumes;
   // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
   bool was_control_plane_wiped = false;
   // When the latest fault began. The stall bound counts from there.

@@ -39,22 +39,35 @@ void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bo
   attachments_[volume].number = number;
   log_event(LogLevel::kInfo, "attach_begun", "client={} volume={} attachment={} is_forced={}",
             get_name(), volume, number, is_forced);
+  const auto finish = [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
+    finish_attach(volume, std::move(handle), callback);
+  };
   client_->attach_volume(
-      name, is_forced,
-      [=, this, callback = std::move(callback)](Result<std::shared_ptr<AttachedVolume>> handle) {
-        log_event(LogLevel::kInfo, "attach_finished", "volume={} attachment={} error={}", volume,
-                  number, handle ? "" : handle.error().message);
-        const Result<> result = handle.map([](const auto&) {});
-        if (handle) {
-          ++observations_.counters["client.attach"];
-          observations_.histories[volume].finish_attach(number);
-          attachments_.at(volume).handle = std::move(*handle);
-        } else {
-          attachments_.erase(volume);
-          record_check(volume, check_error(volume, handle.error()));
-        }
-        if (callback) callback(result);
+      name, is_forced, [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
+        if (!handle || !observations_.handover_volumes.contains(volume))
+          return finish(std::move(handle));
+        attachments_.at(volume).standby_phase = std::make_unique<StandbyPhase>(
+            host_, observations_, volume, std::move(*handle), /*may_abandon=*/!callback, finish);
       });
+}
+
+void SimulatedClient::finish_attach(VolumeId volume, Result<std::shared_ptr<AttachedVolume>> handle,
+                                    const Callback& callback) {
+  Attachment& attachment = attachments_.at(volume);
+  log_event(LogLevel::kInfo, "attach_finished", "volume={} attachment={} error={}", volume,
+            attachment.number, handle ? "" : handle.error().message);
+  const Result<> result = handle.map([](const auto&) {});
+  if (handle) {
+    ++observations_.counters[is_guest() ? "client.guest_attach" : "client.attach"];
+    observations_.histories[volume].finish_attach(attachment.number);
+    attachment.handle = std::move(*handle);
+    attachment.standby_phase.reset();
+  } else {
+    attachments_.erase(volume);
+    const Error& error = handle.error();
+    if (error.code != ErrorCode::kCancelled) record_check(volume, check_error(volume, error));
+  }
+  if (callback) callback(result);
 }
 
 void SimulatedClient::detach_volume(VolumeId volume) {
@@ -87,6 +100,11 @@ void SimulatedClient::drop_attachment(VolumeId volume) {
   for (const auto& [number, submission_time] : node.mapped().submission_times) {
     record_check(volume, observations_.histories[volume].fail_request(number));
   }
+}
+
+void SimulatedClient::create_program() {
+  client_ = is_guest() ? create_nbd_guest(host_, std::get<GuestOptions>(options_))
+                       : create_client(host_, std::get<ClientOptions>(options_));
 }
 
 void SimulatedClient::destroy_program() {
@@ -171,6 +189,8 @@ void SimulatedClient::record_check(VolumeId volume, const Result<>& result) {
 Result<> SimulatedClient::check_error(VolumeId volume, const Error& error) const {
   const bool is_contention =
       error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
+  // A remote guest counts as the broken client of its address, whose volume may have had this name.
+  if (is_guest() && error.message.find("its name used again") != std::string::npos) return {};
   if (is_retryable(error.code) || observations_.expected_errors.contains(error.code) ||
       observations_.deleted_volumes.contains(volume) ||
       (is_contention && observations_.histories[volume].has_competing_attaches())) {

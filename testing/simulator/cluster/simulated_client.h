@@ -4,17 +4,23 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "client/client.h"
+#include "simulator/cluster/nbd_guest.h"
 #include "simulator/cluster/observations.h"
 #include "simulator/cluster/simulated_process.h"
+#include "simulator/cluster/standby_phase.h"
 
 namespace buddy {
 
-// A process with the production client library. It records every request in its volume's history.
+// A process with the production client library, or an NBD guest. It records every request in its
+// volume's history.
 class SimulatedClient final : public SimulatedProcess {
  public:
   using Callback = std::function<void(const Result<>&)>;
+
+  using Options = std::variant<ClientOptions, GuestOptions>;
 
   struct Attachment {
     // The true time since which some request has been waiting for service, if any has.
@@ -22,6 +28,7 @@ class SimulatedClient final : public SimulatedProcess {
 
     uint64_t number = 0;                     // In the volume's history.
     std::shared_ptr<AttachedVolume> handle;  // Null until the attach succeeds.
+    std::unique_ptr<StandbyPhase> standby_phase;
     bool is_detaching = false;
     std::map<uint64_t, Duration> submission_times;  // Of the unfinished requests, by number.
     // When the oldest request last succeeded. Later ones may have been queued behind it.
@@ -30,12 +37,13 @@ class SimulatedClient final : public SimulatedProcess {
     std::optional<Duration> first_timeout_submission_time;
   };
 
-  SimulatedClient(SimulatedWorld& world, std::string name, ClientOptions options,
+  SimulatedClient(SimulatedWorld& world, std::string name, Options options,
                   Observations& observations)
       : SimulatedProcess(world, std::move(name)),
         options_(std::move(options)),
         observations_(observations) {}
 
+  bool is_guest() const { return std::holds_alternative<GuestOptions>(options_); }
   // Includes attaches in progress. A fenced attachment is removed when its last request has failed.
   const std::map<VolumeId, Attachment>& get_attachments() const { return attachments_; }
   // Null unless requests may be submitted.
@@ -58,8 +66,10 @@ class SimulatedClient final : public SimulatedProcess {
     Callback callback;
   };
 
-  void create_program() override { client_ = create_client(host_, options_); }
+  void create_program() override;
   void destroy_program() override;
+  void finish_attach(VolumeId volume, Result<std::shared_ptr<AttachedVolume>> handle,
+                     const Callback& callback);
   void send_request(AttachedVolume& handle, const VolumeHistory::Request& request,
                     PendingRequest pending);
   // `record_success` enters a successful outcome in the history.
@@ -70,7 +80,7 @@ class SimulatedClient final : public SimulatedProcess {
   void record_check(VolumeId volume, const Result<>& result);
   Result<> check_error(VolumeId volume, const Error& error) const;
 
-  ClientOptions options_;
+  Options options_;
   Observations& observations_;
   std::unique_ptr<Client> client_;
   std::map<VolumeId, Attachment> attachments_;

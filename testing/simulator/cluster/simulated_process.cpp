@@ -112,4 +112,14 @@ void SimulatedController::create_program() {
   controller_ = std::move(*controller);
 }
 
+void SimulatedGateway::shut_down() {
+  if (is_responsive()) gateway_->shut_down([this] { kill(); });
+}
+
+void SimulatedGateway::create_program() {
+  auto gateway = start_gateway(host_, options_);
+  if (!gateway) fail_check(__FILE__, __LINE__, gateway.error().message);
+  gateway_ = std::move(*gateway);
+}
+
 }  // namespace buddy

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/controller.h"
+#include "frontend/gateway.h"
 #include "server/server.h"
 #include "simulator/simulated_log.h"
 #include "simulator/simulated_world.h"
@@ -96,6 +97,22 @@ class SimulatedController final : public SimulatedProcess {
   SimulatedLog& log_;
   ControllerOptions options_;
   std::unique_ptr<Controller> controller_;
+};
+
+class SimulatedGateway final : public SimulatedProcess {
+ public:
+  SimulatedGateway(SimulatedWorld& world, std::string name, GatewayOptions options)
+      : SimulatedProcess(world, std::move(name)), options_(std::move(options)) {}
+
+  // SIGTERM.
+  void shut_down();
+
+ private:
+  void create_program() override;
+  void destroy_program() override { gateway_.reset(); }
+
+  GatewayOptions options_;
+  std::unique_ptr<Gateway> gateway_;
 };
 
 }  // namespace buddy

@@ -24,8 +24,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
       step_fault_probability_(random_.select_element(kStepFaultProbabilities)),
       fault_event_(cluster.get_world(), nullptr, [this] { begin_fault(); }) {
   const double enable_probability = random_.select_element(kEnableProbabilities);
+  std::vector groups{list_infrastructure_faults(), list_disk_faults(), list_operations()};
+  if (!cluster.get_gateways().empty()) groups.push_back(list_gateway_faults());
   while (kinds_.empty()) {
-    for (const auto kinds : {list_infrastructure_faults(), list_disk_faults(), list_operations()}) {
+    for (const auto kinds : groups) {
       const uint32_t factor = random_.generate_bool(kEmphasisProbability) ? kEmphasisFactor : 1;
       for (const FaultKind& kind : kinds) {
         if (random_.generate_bool(enable_probability)) {
@@ -76,12 +78,12 @@ void FaultInjector::schedule_fault_at_step() {
   // Before the message arrives, or while its receiver is acting on it.
   const Duration delay = random_.generate_bool(0.5) ? 0s : random_.generate_between(0s, 2ms);
   cluster_.add_step_trigger(step, delay, [this](SimulatedHost& sender, SimulatedHost& receiver) {
+    SimulatedProcess* process = find_process(sender);
+    SimulatedProcess* peer = find_process(receiver);
+    if (process == nullptr || peer == nullptr) return;
     ++cluster_.get_observations().counters["fault.aimed"];
-    if (random_.generate_bool(0.5)) {
-      inject_fault(find_process(sender), find_process(receiver));
-    } else {
-      inject_fault(find_process(receiver), find_process(sender));
-    }
+    if (!random_.generate_bool(0.5)) std::swap(process, peer);
+    inject_fault(*process, *peer);
   });
 }
 
@@ -124,9 +126,11 @@ SimulatedProcess& FaultInjector::select_process() {
   return *random_.select_element(processes);
 }
 
-SimulatedProcess& FaultInjector::find_process(const SimulatedHost& host) {
+// Null for the administrator's host.
+SimulatedProcess* FaultInjector::find_process(const SimulatedHost& host) {
   const std::vector<SimulatedProcess*> processes = cluster_.list_processes();
-  return **std::ranges::find(processes, host.get_name(), &SimulatedProcess::get_name);
+  const auto found = std::ranges::find(processes, host.get_name(), &SimulatedProcess::get_name);
+  return found == processes.end() ? nullptr : *found;
 }
 
 SimulatedServer& FaultInjector::select_server(const SimulatedProcess& preferred) {

@@ -28,7 +28,7 @@ class FaultInjector {
   void repair_fault(uint64_t number);
   void repair_all_faults();
   SimulatedProcess& select_process();
-  SimulatedProcess& find_process(const SimulatedHost& host);
+  SimulatedProcess* find_process(const SimulatedHost& host);
   SimulatedServer& select_server(const SimulatedProcess& preferred);
   Duration generate_duration();
 

@@ -34,6 +34,8 @@ struct FaultKind {
 // Faults of the network, processes, clocks and the control log.
 std::span<const FaultKind> list_infrastructure_faults();
 std::span<const FaultKind> list_disk_faults();
+// For a cluster with gateways.
+std::span<const FaultKind> list_gateway_faults();
 // What administrators and competing clients do.
 std::span<const FaultKind> list_operations();
 

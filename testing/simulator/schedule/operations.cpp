@@ -86,6 +86,32 @@ FaultRepair delete_volume(const FaultTarget& target) {
   return {};
 }
 
+FaultRepair recreate_volume(const FaultTarget& target) {
+  delete_volume(target);
+  return [target] { create_volume(target); };
+}
+
+// Lets the next attach be a standby's, and starts one.
+FaultRepair migrate_volume(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr || !volume->has_started()) return {};
+  target.cluster.get_observations().handover_volumes.insert(volume->id);
+  const std::chrono::seconds timeout(target.random.generate_between(1, 20));
+  target.cluster.get_control_client().control_attachment(
+      volume->name, {AttachmentCommand::Kind::kAllowHandover, timeout},
+      [&cluster = target.cluster,
+       &client = target.random.select_element(target.cluster.get_clients()),
+       id = volume->id](const Result<AttachmentStatus>& status) {
+        const Volume* record = cluster.get_state().volumes.find(id);
+        if (!status || record == nullptr || !client.is_responsive() ||
+            client.get_attachments().contains(id)) {
+          return;
+        }
+        client.attach_volume(id, record->name, /*is_forced=*/false);
+      });
+  return {};
+}
+
 // A client that is attached detaches; any other competes for the volume.
 FaultRepair toggle_attachment(const FaultTarget& target) {
   const Volume* volume = select_volume(target);
@@ -111,6 +137,8 @@ constexpr FaultKind kOperations[] = {
     {"budget_change", 1, change_budget, false},
     {"create", 2, create_volume, false},
     {"resize", 1, resize_volume, false},
+    {"recreate", 2, recreate_volume},
+    {"migrate", 5, migrate_volume},
     {"delete", 1, delete_volume, false},
     {"attach_or_detach", 8, toggle_attachment, false},
 };

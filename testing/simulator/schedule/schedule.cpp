@@ -48,7 +48,9 @@ ClusterOptions generate_options(uint64_t seed) {
           .cache_bytes = select_value(random, {256 * kKiB, kMiB, 64 * kMiB}),
           .io_timeout = select_value<Duration>(random, {2s, 8s, 30min}),
           .snapshot_interval_records = select_value(random, {5UL, 30UL, 5000UL}),
-          .settings = generate_settings(random)};
+          .settings = generate_settings(random),
+          .gateway_count = select_value(random, {0U, 0U, 2U}),
+          .is_gateway_forced = random.generate_bool(0.5)};
 }
 
 void randomize_environment(SimulatedCluster& cluster) {
@@ -73,6 +75,11 @@ Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
         select_value(random, {kMiB, cluster.get_options().capacity_bytes / 16 + 1536}));
     RETURN_IF_ERROR(Result<>(cluster.get_verdict()));
     if (random.generate_bool(0.7)) RETURN_IF_ERROR(workload.prefill_volume(volume));
+    // Guests cannot force their way in, so they need a free volume.
+    SimulatedClient& client = cluster.get_clients().front();
+    if (!cluster.get_gateways().empty() && client.find_usable_attachment(volume) != nullptr) {
+      client.detach_volume(volume);
+    }
   }
   return {};
 }

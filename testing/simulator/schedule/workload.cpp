@@ -38,6 +38,10 @@ Result<> Workload::prefill_volume(VolumeId volume) {
 
 void Workload::submit_requests() {
   for (const auto& [id, volume] : cluster_.get_state().volumes) serve_volume(volume);
+  // A guest does not know that its volume has been deleted.
+  for (const auto& [id, name] : cluster_.get_observations().deleted_volumes) {
+    if (cluster_.get_state().volumes.find(id) == nullptr) submit_burst(id);
+  }
 }
 
 void Workload::submit_periodically() {
@@ -45,18 +49,28 @@ void Workload::submit_periodically() {
   submit_requests();
 }
 
-void Workload::serve_volume(const Volume& volume) {
+bool Workload::submit_burst(VolumeId volume) {
   bool is_held = false;
   for (SimulatedClient& client : cluster_.get_clients()) {
-    is_held |= client.get_attachments().contains(volume.id);
-    const SimulatedClient::Attachment* attachment = client.find_usable_attachment(volume.id);
+    is_held |= client.get_attachments().contains(volume);
+    const SimulatedClient::Attachment* attachment = client.find_usable_attachment(volume);
     if (attachment == nullptr) continue;
     for (uint64_t count = random_.generate_between(0, max_burst_size_);
          count > 0 && attachment->submission_times.size() < kMaxUnfinishedRequests; --count) {
-      submit_request(client, volume.id, attachment->handle->get_info().size_bytes);
+      submit_request(client, volume, attachment->handle->get_info().size_bytes);
     }
   }
-  SimulatedClient& client = random_.select_element(cluster_.get_clients());
+  return is_held;
+}
+
+// Prefers guests, if there are any.
+void Workload::serve_volume(const Volume& volume) {
+  const bool is_held = submit_burst(volume.id);
+  SimulatedClient* selected = &random_.select_element(cluster_.get_clients());
+  while (!selected->is_guest() && !cluster_.get_gateways().empty() && random_.generate_bool(0.8)) {
+    selected = &random_.select_element(cluster_.get_clients());
+  }
+  SimulatedClient& client = *selected;
   if (!is_held && volume.has_started() && client.is_responsive()) {
     client.attach_volume(volume.id, volume.name, /*is_forced=*/random_.generate_bool(0.5));
   }

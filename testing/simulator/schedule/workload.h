@@ -19,6 +19,8 @@ class Workload {
 
  private:
   void submit_periodically();
+  // Returns whether any client has or awaits an attachment.
+  bool submit_burst(VolumeId volume);
   void serve_volume(const Volume& volume);
   void submit_request(SimulatedClient& client, VolumeId volume, uint64_t size_bytes);
   uint64_t get_region_start(uint64_t size_bytes, uint64_t region_index) const;

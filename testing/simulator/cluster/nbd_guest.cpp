@@ -1,0 +1,289 @@
+#include "simulator/cluster/nbd_guest.h"
+
+#include <algorithm>
+#include <list>
+
+#include "checkers/sector_content.h"
+#include "client/completion_queue.h"
+#include "common/check.h"
+#include "common/log.h"
+#include "simulator/cluster/nbd_client_connection.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kReconnectDelay = 1s;
+constexpr Duration kSilenceTimeout = 4s;
+constexpr Duration kOpenTimeout = 30s;
+constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
+constexpr uint64_t kKeepaliveCookie = 0;
+
+[[noreturn]] void fail_unsupported() {
+  fail_check(__FILE__, __LINE__, "NBD does not have this operation");
+}
+
+std::vector<BlockStatus> find_zero_sectors(const Buffer& data) {
+  std::vector<BlockStatus> runs;
+  for (uint64_t offset = 0; offset < data.size(); offset += kSectorBytes) {
+    runs.push_back(
+        {kSectorBytes, std::ranges::all_of(data.span().subspan(offset, kSectorBytes),
+                                           [](std::byte byte) { return byte == std::byte{0}; })});
+  }
+  return runs;
+}
+
+class GuestVolume final : public AttachedVolume {
+ public:
+  GuestVolume(SimulatedHost& host, const GuestOptions& options, const std::string& name,
+              Callback<void> on_opened)
+      : host_(host),
+        address_(
+            options.gateway_addresses[host.generate_random() % options.gateway_addresses.size()]),
+        process_id_(options.is_local ? fmt::format("process-{:x}", host.generate_random()) : ""),
+        export_name_(host.generate_random() % 4 == 0
+                         ? fmt::format("{}+{:x}", name, host.generate_random())
+                         : name),
+        on_opened_(std::move(on_opened)),
+        callbacks_(host, [](std::function<void()>& callback) { callback(); }),
+        reconnect_timer_(host.create_timer([this] { connect(); })),
+        silence_timer_(host.create_timer([this] { handle_silence(); })) {
+    connect();
+  }
+
+  VolumeInfo get_info() const override { return {.size_bytes = size_bytes_, .is_closed = !state_}; }
+
+  void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
+    submit({.command = nbd::kRead, .offset_bytes = offset_bytes, .length_bytes = length_bytes}, {},
+           std::move(callback));
+  }
+
+  void write(uint64_t offset_bytes, Buffer data, Callback<void> callback) override {
+    submit({.command = nbd::kWrite, .offset_bytes = offset_bytes, .length_bytes = data.size()},
+           data, ignore_data(std::move(callback)));
+  }
+
+  void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes,
+                    Callback<void> callback) override {
+    if (length_bytes > kMaxCommandBytes) {
+      // Both halves are submitted at once, so that later requests follow them.
+      const auto first_result = std::make_shared<std::optional<Result<>>>();
+      const auto finish_half = [first_result, callback](const Result<>& result) {
+        if (*first_result) return callback(result ? **first_result : result);
+        *first_result = result;
+      };
+      const uint64_t half_bytes = length_bytes / 2 / kBlockBytes * kBlockBytes;
+      write_zeroes(offset_bytes, half_bytes, finish_half);
+      return write_zeroes(offset_bytes + half_bytes, length_bytes - half_bytes, finish_half);
+    }
+    const bool is_provisioned = length_bytes <= kMiB && host_.generate_random() % 2 == 0;
+    submit({.flags = is_provisioned ? nbd::kNoHole : 0,
+            .command = nbd::kWriteZeroes,
+            .offset_bytes = offset_bytes,
+            .length_bytes = length_bytes},
+           {}, ignore_data(std::move(callback)));
+  }
+
+  void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
+                        Callback<std::vector<BlockStatus>> callback) override {
+    read(offset_bytes, length_bytes,
+         [callback](const Result<Buffer>& data) { callback(data.map(find_zero_sectors)); });
+  }
+
+  void detach(Callback<void> callback) override {
+    submit({.command = nbd::kDisconnect}, {}, ignore_data(std::move(callback)));
+  }
+
+  void provision_zeroes(uint64_t, uint64_t, Callback<void>) override { fail_unsupported(); }
+  void claim_handover(Callback<void>) override { fail_unsupported(); }
+  void set_reconnect_handler(std::function<void()>) override { fail_unsupported(); }
+
+ private:
+  struct Request {
+    // A guest does not overlap requests whose order matters.
+    bool must_follow(const Request& earlier) const {
+      const nbd::RequestHeader& other = earlier.header;
+      return header.command == nbd::kDisconnect ||
+             ((header.command != nbd::kRead || other.command != nbd::kRead) &&
+              header.offset_bytes < other.offset_bytes + other.length_bytes &&
+              other.offset_bytes < header.offset_bytes + header.length_bytes);
+    }
+
+    nbd::RequestHeader header;
+    Buffer data;
+    Callback<Buffer> callback;
+    bool is_sent = false;
+  };
+
+  static Callback<Buffer> ignore_data(Callback<void> callback) {
+    return [callback = std::move(callback)](const Result<Buffer>& result) {
+      callback(result.map([](const Buffer&) {}));
+    };
+  }
+
+  void submit(nbd::RequestHeader header, Buffer data, Callback<Buffer> callback) {
+    header.cookie = ++last_cookie_;
+    requests_.push_back({header, std::move(data), std::move(callback)});
+    if (!state_) return close(state_.error());
+    // As QEMU does, it reconnects only for a request.
+    if (connection_ == nullptr && !reconnect_timer_->is_started()) connect();
+    send_ready_requests();
+  }
+
+  void connect() {
+    host_.set_process_id(process_id_);
+    connection_ = std::make_unique<NbdClientConnection>(
+        host_.connect(address_), export_name_,
+        NbdClientConnection::Handlers{
+            .on_opened = [this](const nbd::ExportDescription& info) { handle_open(info); },
+            .get_data_bytes = [this](uint64_t cookie) { return get_data_bytes(cookie); },
+            .on_reply = [this](const auto& reply, ByteSpan data) { handle_reply(reply, data); },
+            .on_closed = [this](const Error& error) { handle_close(error); }});
+    silence_timer_->start(kOpenTimeout);
+  }
+
+  void handle_open(const nbd::ExportDescription& description) {
+    log_event(LogLevel::kInfo, "guest_connected", "address={} export={} is_reconnect={}", address_,
+              export_name_, on_opened_ == nullptr);
+    silence_timer_->start(kSilenceTimeout);
+    if ((description.flags & nbd::kReadOnly) != 0) {
+      return callbacks_.push([this] {
+        handle_close({ErrorCode::kAttachedElsewhere, "read-only"});
+      });
+    }
+    if (on_opened_) {
+      size_bytes_ = description.size_bytes;
+      callbacks_.push([callback = std::exchange(on_opened_, nullptr)] { callback({}); });
+    }
+    send_ready_requests();
+  }
+
+  void send_ready_requests() {
+    if (connection_ == nullptr || !connection_->is_open()) return;
+    for (auto request = requests_.begin(); request != requests_.end(); ++request) {
+      const auto blocks = [&](const Request& earlier) { return request->must_follow(earlier); };
+      if (request->is_sent || std::any_of(requests_.begin(), request, blocks)) continue;
+      request->is_sent = true;
+      connection_->send_command(request->header, request->data);
+    }
+  }
+
+  std::list<Request>::iterator find_request(uint64_t cookie) {
+    const auto request = std::ranges::find_if(
+        requests_, [&](const Request& candidate) { return candidate.header.cookie == cookie; });
+    CHECK(request != requests_.end() && request->is_sent);
+    return request;
+  }
+
+  uint64_t get_data_bytes(uint64_t cookie) {
+    if (cookie == kKeepaliveCookie) return 0;
+    const nbd::RequestHeader& header = find_request(cookie)->header;
+    return header.command == nbd::kRead ? header.length_bytes.value() : 0;
+  }
+
+  void handle_reply(const nbd::SimpleReply& reply, ByteSpan data) {
+    if (reply.cookie == kKeepaliveCookie) return;
+    silence_timer_->start(kSilenceTimeout);
+    Result<Buffer> result = Buffer::copy_from(data);
+    if (reply.error != nbd::kSuccess) {
+      result = make_error(reply.error == nbd::kNoSpace   ? ErrorCode::kNoSpace
+                          : reply.error == nbd::kIoError ? ErrorCode::kDamaged
+                                                         : ErrorCode::kProtocolViolation,
+                          "NBD error {}", reply.error.value());
+    }
+    finish_request(find_request(reply.cookie), result);
+    send_ready_requests();
+  }
+
+  void handle_silence() {
+    silence_timer_->start(kSilenceTimeout);
+    if (connection_ == nullptr || (connection_->is_open() && requests_.empty())) return;
+    if (process_id_.empty() || !connection_->is_open()) {
+      return handle_close({ErrorCode::kTimeout, "the gateway does not answer"});
+    }
+    // Stands for the close that a local process gets when its gateway's host loses power.
+    connection_->send_command({.command = nbd::kFlush, .cookie = kKeepaliveCookie});
+  }
+
+  void handle_close(const Error& error) {
+    connection_.reset();
+    if (on_opened_) {
+      return callbacks_.push([callback = std::exchange(on_opened_, nullptr), error] {
+        callback(tl::unexpected(error));
+      });
+    }
+    if (error.code == ErrorCode::kAttachedElsewhere &&
+        error.message.find("cannot resume") != std::string::npos) {
+      return close({ErrorCode::kFenced, error.message});
+    }
+    if (requests_.empty()) return;
+    if (requests_.front().header.command == nbd::kDisconnect) return close(error);
+    for (Request& request : requests_) request.is_sent = false;
+    reconnect_timer_->start(add_jitter(host_, kReconnectDelay));
+  }
+
+  void close(const Error& error) {
+    state_ = tl::unexpected(Error(error));
+    while (!requests_.empty()) finish_request(requests_.begin(), tl::unexpected(state_.error()));
+  }
+
+  void finish_request(std::list<Request>::iterator request, const Result<Buffer>& result) {
+    callbacks_.push([callback = std::move(request->callback), result] { callback(result); });
+    requests_.erase(request);
+  }
+
+  SimulatedHost& host_;
+  const std::string address_;
+  const std::string process_id_;
+  const std::string export_name_;
+  Callback<void> on_opened_;  // Null once the first handshake has ended.
+  uint64_t size_bytes_ = 0;
+  Result<> state_;
+  std::list<Request> requests_;
+  uint64_t last_cookie_ = 0;
+  CompletionQueue<std::function<void()>> callbacks_;
+  std::unique_ptr<NbdClientConnection> connection_;
+  std::unique_ptr<Timer> reconnect_timer_;
+  std::unique_ptr<Timer> silence_timer_;
+};
+
+class NbdGuest final : public Client {
+ public:
+  NbdGuest(SimulatedHost& host, GuestOptions options) : host_(host), options_(std::move(options)) {}
+
+  void attach_volume(const std::string& name, bool /*is_forced*/,
+                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
+    const auto entry = opening_volumes_.emplace(opening_volumes_.end());
+    *entry = std::make_shared<GuestVolume>(
+        host_, options_, name,
+        [this, entry, callback = std::move(callback)](const Result<>& result) {
+          const std::shared_ptr<AttachedVolume> volume = std::move(*entry);
+          opening_volumes_.erase(entry);
+          callback(result.map([&] { return volume; }));
+        });
+  }
+
+  void resume_volume(const std::string&, const ResumeToken&,
+                     Callback<std::shared_ptr<AttachedVolume>>) override {
+    fail_unsupported();
+  }
+  void control_attachment(const std::string&, const AttachmentCommand&,
+                          Callback<AttachmentStatus>) override {
+    fail_unsupported();
+  }
+  void look_up_volume(const std::string&, Callback<VolumeInfo>) override { fail_unsupported(); }
+  void list_volumes(Callback<std::vector<std::string>>) override { fail_unsupported(); }
+  void collect_metrics(MetricList&) const override {}
+
+ private:
+  SimulatedHost& host_;
+  const GuestOptions options_;
+  std::list<std::shared_ptr<GuestVolume>> opening_volumes_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options) {
+  return std::make_unique<NbdGuest>(host, std::move(options));
+}
+
+}  // namespace buddy

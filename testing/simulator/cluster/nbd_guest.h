@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "simulator/world/simulated_host.h"
+
+namespace buddy {
+
+inline constexpr auto kNbdPort = "10809";
+
+struct GuestOptions {
+  // Each attach opens its export on one of these.
+  std::vector<std::string> gateway_addresses;
+  // Each attachment is a process that the gateway can identify. Otherwise the gateway sees only the
+  // host, and the guest also abandons a connection that does not answer.
+  bool is_local = true;
+};
+
+// Reaches volumes through a gateway as QEMU does: after a close it reconnects by name and resends
+// its unanswered requests, for as long as the gateway's policy does not refuse it. It ignores
+// `is_forced`, and an export that is read-only counts as attached elsewhere.
+std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options);
+
+}  // namespace buddy

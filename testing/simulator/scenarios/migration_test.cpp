@@ -1,0 +1,166 @@
+// Guests behind gateways: reconnects that must succeed, and handovers.
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+class MigrationTest : public ScenarioTest {
+ protected:
+  using Handle = std::shared_ptr<AttachedVolume>;
+
+  static constexpr uint64_t kSector = 2 * kPrefilledBytes / kSectorBytes;
+
+  void SetUp() override {
+    ClusterOptions options = make_options(900, /*server_count=*/6);
+    options.gateway_count = 2;
+    options.is_gateway_forced = true;
+    options.io_timeout = 30min;
+    start_cluster(options);
+    get_client().detach_volume(volume);
+    cluster->run_for(1s);
+  }
+
+  template <typename Value>
+  Result<Value> wait_for(const std::function<void(Client::Callback<Value>)>& begin) {
+    const auto outcome = std::make_shared<std::optional<Result<Value>>>();
+    begin([outcome](Result<Value> result) { *outcome = std::move(result); });
+    EXPECT_TRUE(cluster->run_until([&] { return outcome->has_value(); }));
+    return outcome->value_or(make_error(ErrorCode::kTimeout, "no answer"));
+  }
+
+  // A new guest. Its requests are outside the volume's history, so the tests check its data.
+  Result<Handle> open_export(size_t gateway_index) {
+    SimulatedHost& host = cluster->get_world().add_host(fmt::format("vm-{}", guests.size()));
+    const std::string address = fmt::format("gateway-{}:{}", gateway_index, kNbdPort);
+    Client& guest = *guests.emplace_back(create_nbd_guest(host, {.gateway_addresses = {address}}));
+    return wait_for<Handle>([&](auto callback) {
+      guest.attach_volume(cluster->get_volume(volume).name, false, std::move(callback));
+    });
+  }
+
+  Result<AttachmentStatus> send_command(const AttachmentCommand& command) {
+    return wait_for<AttachmentStatus>([&](auto callback) {
+      cluster->get_control_client().control_attachment(cluster->get_volume(volume).name, command,
+                                                       std::move(callback));
+    });
+  }
+
+  void allow_handover(std::chrono::seconds timeout = 10min) {
+    EXPECT_TRUE(send_command({AttachmentCommand::Kind::kAllowHandover, timeout}));
+  }
+
+  Result<> write_sector(const Handle& handle, char value) {
+    const Buffer data = generate_sectors(static_cast<WriteId>(value), kSector, 1);
+    return wait_for<void>(
+        [&](auto callback) { handle->write(kSector * kSectorBytes, data, callback); });
+  }
+
+  // Returns the value that was written, or '!'.
+  char read_sector(const Handle& handle) {
+    const auto data = wait_for<Buffer>(
+        [&](auto callback) { handle->read(kSector * kSectorBytes, kSectorBytes, callback); });
+    const auto write = data ? identify_sector(data->span(), kSector) : std::nullopt;
+    return write ? static_cast<char>(*write) : '!';
+  }
+
+  void expect_fenced(const Handle& handle) {
+    const Result<> result = write_sector(handle, 'x');
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kFenced);
+  }
+
+  void restart_gateway(size_t index) {
+    cluster->get_gateways()[index].lose_power();
+    cluster->get_gateways()[index].start();
+  }
+
+  void fail_primary() {
+    SimulatedServer& primary = get_primary();
+    cluster->isolate_process(primary);
+    EXPECT_TRUE(cluster->run_until([&] { return !is_member(primary); }));
+  }
+
+  std::vector<std::unique_ptr<Client>> guests;
+};
+
+TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
+  const Handle guest = open_export(1).value();
+  restart_gateway(1);
+  EXPECT_TRUE(write_sector(guest, 'a'));
+  cluster->get_gateways()[1].shut_down();
+  fail_primary();
+  restart_gateway(1);
+  EXPECT_EQ(read_sector(guest), 'a');
+}
+
+TEST_F(MigrationTest, FirstWriteTakesOverWithoutTheControlPlaneOrANewEpoch) {
+  const Handle source = open_export(1).value();
+  allow_handover();
+  const Handle destination = open_export(0).value();
+  EXPECT_TRUE(write_sector(source, 'a'));
+  EXPECT_EQ(read_sector(destination), 'a');
+  for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+  const Epoch epoch = get_epoch();
+  EXPECT_TRUE(write_sector(destination, 'b'));
+  EXPECT_EQ(get_epoch(), epoch);
+  for (SimulatedController& controller : cluster->get_controllers()) controller.start();
+  expect_fenced(source);
+  restart_gateway(0);
+  EXPECT_EQ(read_sector(destination), 'b');
+}
+
+TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
+  const Handle source = open_export(0).value();
+  allow_handover();
+  fail_primary();
+  const Handle destination = open_export(1).value();
+  get_network().heal_partitions();
+  ASSERT_TRUE(wait_until_synchronized());
+  restart_gateway(0);
+  restart_gateway(1);
+  EXPECT_EQ(read_sector(destination), 0);
+  EXPECT_TRUE(write_sector(source, 'a'));
+  cluster->isolate_process(get_primary());
+  EXPECT_TRUE(write_sector(destination, 'b'));
+  expect_fenced(source);
+}
+
+TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndUsesThePermit) {
+  const Handle source = open_export(0).value();
+  allow_handover();
+  EXPECT_EQ(read_sector(open_export(1).value()), 0);
+  cluster->run_for(1s);
+  EXPECT_TRUE(write_sector(source, 'a'));
+  EXPECT_FALSE(open_export(1));
+  EXPECT_TRUE(send_command({})->standbys.empty());
+}
+
+TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
+  const Handle source = open_export(0).value();
+  allow_handover(5s);
+  cluster->run_for(6s);
+  fail_primary();
+  EXPECT_FALSE(open_export(1));
+  EXPECT_TRUE(write_sector(source, 'a'));
+}
+
+TEST_F(MigrationTest, DestinationThatHasNotWrittenHoldsTheVolumeAndMigratesAgain) {
+  Handle source = open_export(0).value();
+  allow_handover();
+  const Handle first = open_export(1).value();
+  source.reset();
+  fail_primary();
+  cluster->run_for(10s);
+  EXPECT_EQ(cluster->attach_volume(volume, 1, /*is_forced=*/false).error().code,
+            ErrorCode::kAttachedElsewhere);
+  allow_handover();
+  const Handle second = open_export(0).value();
+  EXPECT_TRUE(write_sector(first, 'a'));
+  EXPECT_EQ(read_sector(second), 'a');
+  EXPECT_TRUE(write_sector(second, 'b'));
+  expect_fenced(first);
+}
+
+}  // namespace
+}  // namespace buddy

@@ -1,0 +1,59 @@
+#include "simulator/schedule/faults.h"
+
+namespace buddy {
+namespace {
+
+// Applies `stop` to a gateway, and starts it again at the repair.
+template <void (*stop)(SimulatedGateway&)>
+FaultRepair interrupt_gateway(const FaultTarget& target) {
+  SimulatedGateway& gateway = target.random.select_element(target.cluster.get_gateways());
+  stop(gateway);
+  return [&gateway] {
+    gateway.kill();
+    gateway.start();
+  };
+}
+
+void shut_down_gateway(SimulatedGateway& gateway) {
+  gateway.shut_down();
+}
+
+void kill_gateway(SimulatedGateway& gateway) {
+  gateway.kill();
+}
+
+void cut_gateway_power(SimulatedGateway& gateway) {
+  gateway.lose_power();
+}
+
+FaultRepair pause_gateway(const FaultTarget& target) {
+  SimulatedHost& host = target.random.select_element(target.cluster.get_gateways()).get_host();
+  host.pause();
+  return [&host] { host.resume(); };
+}
+
+FaultRepair request_reconnect(const FaultTarget& target) {
+  const auto& volumes = target.cluster.get_state().volumes;
+  if (volumes.size() == 0) return {};
+  target.cluster.get_control_client().control_attachment(
+      target.random.select_element(volumes).second.name,
+      {AttachmentCommand::Kind::kRequestReconnect}, [](const Result<AttachmentStatus>&) {});
+  return {};
+}
+
+// None of them can stall a native client.
+constexpr FaultKind kFaults[] = {
+    {"gateway_stop", 2, interrupt_gateway<shut_down_gateway>, false},
+    {"gateway_kill", 3, interrupt_gateway<kill_gateway>, false},
+    {"gateway_power_loss", 2, interrupt_gateway<cut_gateway_power>, false},
+    {"gateway_pause", 3, pause_gateway, false},
+    {"reconnect_request", 1, request_reconnect, false},
+};
+
+}  // namespace
+
+std::span<const FaultKind> list_gateway_faults() {
+  return kFaults;
+}
+
+}  // namespace buddy
