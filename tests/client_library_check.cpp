@@ -70,6 +70,42 @@ TEST(ClientLibraryTest, ReportsErrorCodes) {
   EXPECT_THROW(Client("/nonexistent.toml"), Error);
 }
 
+TEST(ClientLibraryTest, CreatesResizesAndDeletes) {
+  Client client(config_path);
+  client.create_volume("new", 4096);
+  EXPECT_EQ(get_error_code([&] { client.create_volume("new", 4096); }), ErrorCode::kAlreadyExists);
+  for (const char* name : {"", "a b", "\xff"}) {
+    EXPECT_EQ(get_error_code([&] { client.create_volume(name, 4096); }),
+              ErrorCode::kInvalidArgument);
+  }
+  EXPECT_EQ(get_error_code([&] { client.resize_volume("absent", 4096); }), ErrorCode::kNotFound);
+  client.resize_volume("new", 8192);
+  Volume volume = client.attach_volume("new");
+  EXPECT_EQ(volume.get_size_bytes(), 8192);
+  EXPECT_EQ(get_error_code([&] { client.delete_volume("new"); }), ErrorCode::kAttachedElsewhere);
+  volume.write_zeroes(0, 8192);
+  client.delete_volume("new", DeleteMode::kForced);
+  client.create_volume("new", 4096);
+  client.delete_volume("new");
+  EXPECT_EQ(client.list_volumes(), std::vector<std::string>{"disk"});
+}
+
+TEST(ClientLibraryTest, HandsVolumeOverAtTheFirstWrite) {
+  Client client(config_path);
+  Volume source = client.attach_volume("disk");
+  EXPECT_EQ(get_error_code([&] { client.allow_handover("disk", std::chrono::seconds(-1)); }),
+            ErrorCode::kInvalidArgument);
+  client.allow_handover("disk");
+  Volume destination = Client(config_path).attach_volume("disk");
+  const std::vector data(2, std::byte{9});
+  std::vector<std::byte> result(data.size());
+  source.write(0, data);
+  destination.read(0, result);
+  EXPECT_EQ(result, data);
+  destination.write_zeroes(0, 1);
+  EXPECT_EQ(get_error_code([&] { source.write(0, data); }), ErrorCode::kFenced);
+}
+
 TEST(ClientLibraryTest, CallbackCannotBlockButMayDestroyVolumeAndClient) {
   auto volume = std::make_unique<Volume>(Client(config_path).attach_volume("disk"));
   std::promise<void> submitted;

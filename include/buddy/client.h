@@ -42,6 +42,7 @@ enum class ErrorCode {
   // Another client has taken the volume.
   kFenced,
   kOther,
+  kAlreadyExists,
 };
 
 class Error : public std::runtime_error {
@@ -63,6 +64,12 @@ enum class AttachMode {
   // Fails with kAttachedElsewhere while another live client is attached.
   kExclusive,
   // Fences that client.
+  kForced,
+};
+
+enum class DeleteMode {
+  // Fails with kAttachedElsewhere if a client has the volume attached.
+  kDetachedOnly,
   kForced,
 };
 
@@ -120,6 +127,18 @@ class Client {
   // Does not attach.
   uint64_t look_up_size_bytes(const std::string& name);
   std::vector<std::string> list_volumes();
+  // Lets one more client attach within `timeout`, for a live migration. It may read beside the
+  // holder, which keeps writing until that client's first write fences it.
+  void allow_handover(const std::string& name,
+                      std::chrono::seconds timeout = std::chrono::minutes(10));
+
+  // These need the cluster key. After kTimeout, the change may still take effect.
+
+  // Returns when the volume can be attached. `size_bytes` is a multiple of 512.
+  void create_volume(const std::string& name, uint64_t size_bytes);
+  // A volume cannot shrink.
+  void resize_volume(const std::string& name, uint64_t size_bytes);
+  void delete_volume(const std::string& name, DeleteMode mode = DeleteMode::kDetachedOnly);
 
  private:
   std::shared_ptr<ClientThread> thread_;

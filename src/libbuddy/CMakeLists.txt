@@ -16,7 +16,7 @@ set_target_properties(
 target_compile_features(buddy_public PUBLIC cxx_std_20)
 target_include_directories(buddy_public PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(buddy_public PRIVATE buddy_config)
+target_link_libraries(buddy_public PRIVATE buddy_admin)
 target_link_options(buddy_public PRIVATE LINKER:--as-needed LINKER:--version-script=${export_map})
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Buddy)

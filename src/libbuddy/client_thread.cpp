@@ -23,6 +23,8 @@ ErrorCode convert_error_code(buddy::ErrorCode code) {
       return ErrorCode::kAttachedElsewhere;
     case buddy::ErrorCode::kFenced:
       return ErrorCode::kFenced;
+    case buddy::ErrorCode::kAlreadyExists:
+      return ErrorCode::kAlreadyExists;
     default:
       return is_retryable(code) ? ErrorCode::kTimeout : ErrorCode::kOther;
   }
@@ -41,10 +43,11 @@ Error convert_error(const buddy::Error& error) {
   return {convert_error_code(error.code), error.message};
 }
 
-ClientThread::ClientThread(ClientOptions options) {
+ClientThread::ClientThread(std::filesystem::path config_path, ClientOptions options)
+    : config_path_(std::move(config_path)), options_(std::move(options)) {
   std::promise<Result<>> started;
   std::future<Result<>> future = started.get_future();
-  thread_ = std::thread(&ClientThread::run_loop, this, std::move(options), std::move(started));
+  thread_ = std::thread(&ClientThread::run_loop, this, options_, std::move(started));
   if (const Result<> result = future.get(); !result) {
     thread_.join();
     throw convert_error(result.error());
@@ -61,6 +64,17 @@ ClientThread::~ClientThread() {
   } else {
     thread_.join();
   }
+}
+
+void ClientThread::check_blocking_allowed() const {
+  if (is_current_thread()) {
+    throw Error(ErrorCode::kFailedPrecondition, "a callback must not call a blocking method");
+  }
+}
+
+std::unique_ptr<AdminClient> ClientThread::connect_admin_client() const {
+  check_blocking_allowed();
+  return get_value_or_throw(AdminClient::connect(config_path_, options_.io_timeout));
 }
 
 void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> started) {

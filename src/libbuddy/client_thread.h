@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "admin/admin_client.h"
 #include "buddy/client.h"
 #include "client/client.h"
 #include "runtime/io_uring_runtime.h"
@@ -22,15 +23,21 @@ Value get_value_or_throw(Result<Value> result) {
 class ClientThread {
  public:
   // Throws Error.
-  explicit ClientThread(ClientOptions options);
+  ClientThread(std::filesystem::path config_path, ClientOptions options);
   ClientThread(const ClientThread&) = delete;
   ClientThread& operator=(const ClientThread&) = delete;
   // May run on the loop's thread.
   ~ClientThread();
 
   bool is_current_thread() const { return thread_.get_id() == std::this_thread::get_id(); }
-  // Only for the loop's thread.
+  // These two are only for the loop's thread.
+  Runtime& get_loop() const { return *loop_; }
   buddy::Client& get_client() const { return *client_; }
+
+  const ClientOptions& get_options() const { return options_; }
+
+  // For requests on the calling thread, so that they do not delay the volumes'. Throws Error.
+  std::unique_ptr<AdminClient> connect_admin_client() const;
 
   // Functions that one thread posts run in order.
   void post(std::function<void()> function) const { loop_->post(std::move(function)); }
@@ -38,9 +45,7 @@ class ClientThread {
   // Runs `start` on the loop with a callback, and waits for the callback's result. Throws Error.
   template <typename Value, typename Starter>
   Value call_and_wait(Starter start) const {
-    if (is_current_thread()) {
-      throw Error(ErrorCode::kFailedPrecondition, "a callback must not call a blocking method");
-    }
+    check_blocking_allowed();
     const auto promise = std::make_shared<std::promise<Result<Value>>>();
     std::future<Result<Value>> future = promise->get_future();
     post([promise, start = std::move(start)]() mutable {
@@ -50,9 +55,12 @@ class ClientThread {
   }
 
  private:
+  void check_blocking_allowed() const;
   // Does not use `this` after it has reported to `started`.
   void run_loop(ClientOptions options, std::promise<Result<>> started);
 
+  const std::filesystem::path config_path_;
+  const ClientOptions options_;
   EventLoop* loop_ = nullptr;
   buddy::Client* client_ = nullptr;
   // Keeps the thread from destroying the loop while the destructor is still inside stop().

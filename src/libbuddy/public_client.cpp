@@ -26,6 +26,15 @@ ClientOptions load_options(const std::string& config_path, std::chrono::millisec
   return options;
 }
 
+// Protobuf cannot carry a name that is not UTF-8. The controller checks the rest.
+const std::string& check_name(const std::string& name) {
+  if (std::ranges::all_of(name, [](char letter) { return letter >= ' ' && letter <= '~'; })) {
+    return name;
+  }
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("invalid name {:?}: expected printable ASCII characters", name));
+}
+
 }  // namespace
 
 // Posted functions use `volume` through a raw pointer: the destructor posts its release after them.
@@ -123,7 +132,8 @@ void Volume::write_zeroes_async(uint64_t offset_bytes, uint64_t length_bytes, Ca
 }
 
 Client::Client(const std::string& config_path, std::chrono::milliseconds io_timeout)
-    : thread_(std::make_shared<ClientThread>(load_options(config_path, io_timeout))) {}
+    : thread_(std::make_shared<ClientThread>(std::filesystem::absolute(config_path),
+                                             load_options(config_path, io_timeout))) {}
 
 Volume Client::attach_volume(const std::string& name, AttachMode mode) {
   auto volume = thread_->call_and_wait<std::shared_ptr<AttachedVolume>>([&](auto callback) {
@@ -142,6 +152,41 @@ uint64_t Client::look_up_size_bytes(const std::string& name) {
 std::vector<std::string> Client::list_volumes() {
   return thread_->call_and_wait<std::vector<std::string>>(
       [&](auto callback) { thread_->get_client().list_volumes(std::move(callback)); });
+}
+
+void Client::allow_handover(const std::string& name, std::chrono::seconds timeout) {
+  // This client may be the holder, and has only one session per volume.
+  std::unique_ptr<buddy::Client> client;
+  const auto allow = [&](auto callback) {
+    client = create_client(thread_->get_loop(), thread_->get_options());
+    client->control_attachment(name, {AttachmentCommand::Kind::kAllowHandover, timeout},
+                               [&client, callback](Result<AttachmentStatus> status) {
+                                 client.reset();
+                                 callback(std::move(status));
+                               });
+  };
+  thread_->call_and_wait<AttachmentStatus>(allow);
+}
+
+void Client::create_volume(const std::string& name, uint64_t size_bytes) {
+  proto::AdminRequest request;
+  proto::VolumeSpecification& volume = *request.mutable_create_volumes()->add_volumes();
+  volume.set_name(check_name(name));
+  volume.set_size_bytes(size_bytes);
+  volume.set_preferred_zone(thread_->get_options().zone);
+  get_value_or_throw(thread_->connect_admin_client()->call(request));
+}
+
+void Client::resize_volume(const std::string& name, uint64_t size_bytes) {
+  proto::AdminRequest request;
+  request.mutable_resize_volume()->set_name(check_name(name));
+  request.mutable_resize_volume()->set_size_bytes(size_bytes);
+  get_value_or_throw(thread_->connect_admin_client()->call(request));
+}
+
+void Client::delete_volume(const std::string& name, DeleteMode mode) {
+  get_value_or_throw(thread_->connect_admin_client()->delete_volume(check_name(name),
+                                                                    mode == DeleteMode::kForced));
 }
 
 }  // namespace buddy::api
