@@ -4,6 +4,9 @@ import contextlib
 import json
 import subprocess
 
+# How long QEMU retries before a test concludes that it is refused.
+REFUSAL_SECONDS = 2
+
 
 def run_tool(*arguments, **options):
     """Returns the standard output of a program that must succeed."""
@@ -33,3 +36,37 @@ def get_reconnecting_options(socket, volume_name):
     """Returns QEMU's block options for an export that it reconnects to."""
     return (f"driver=nbd,server.type=unix,server.path={socket},export={volume_name},"
             "reconnect-delay=120,discard=unmap")
+
+
+class QemuIo:
+    """An interactive qemu-io, which reconnects and resends as a guest's QEMU does."""
+
+    def __init__(self, process):
+        self.process = process
+        self.read_output()
+
+    def read_output(self):
+        output = ""
+        while not output.endswith("qemu-io> "):
+            letter = self.process.stdout.read(1)
+            assert letter, f"qemu-io has exited: {output}"
+            output += letter
+        return output
+
+    def send(self, command):
+        print(command, file=self.process.stdin, flush=True)
+
+    def run(self, command):
+        self.send(command)
+        return self.read_output()
+
+    def write(self, byte):
+        return "wrote 4096/4096" in self.run(f"write -P {byte} 0 4k")
+
+
+@contextlib.contextmanager
+def start_qemu(gateway, reconnect_seconds=REFUSAL_SECONDS):
+    with start_tool("qemu-io", "--image-opts", gateway.get_qemu_options("disk", reconnect_seconds),
+                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                    stderr=subprocess.STDOUT) as process:
+        yield QemuIo(process)

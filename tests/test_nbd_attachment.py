@@ -1,6 +1,5 @@
 """Who may write a volume, as a reconnecting QEMU client sees it."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -10,45 +9,9 @@ import pytest
 
 from gateways import Gateway
 from harness import KIB, MIB, connect_uri, wait_until
-from nbd_tools import get_map, run_tool, start_tool
+from nbd_tools import get_map, run_tool, start_qemu
 
 TRANSPORTS = ["unix", "tcp"]
-# How long QEMU retries before a test concludes that it is refused.
-REFUSAL_SECONDS = 2
-
-
-class QemuIo:
-    """An interactive qemu-io, which reconnects and resends as a guest's QEMU does."""
-
-    def __init__(self, process):
-        self.process = process
-        self.read_output()
-
-    def read_output(self):
-        output = ""
-        while not output.endswith("qemu-io> "):
-            letter = self.process.stdout.read(1)
-            assert letter, f"qemu-io has exited: {output}"
-            output += letter
-        return output
-
-    def send(self, command):
-        print(command, file=self.process.stdin, flush=True)
-
-    def run(self, command):
-        self.send(command)
-        return self.read_output()
-
-    def write(self, byte):
-        return "wrote 4096/4096" in self.run(f"write -P {byte} 0 4k")
-
-
-@contextlib.contextmanager
-def start_qemu(gateway, reconnect_seconds=REFUSAL_SECONDS):
-    with start_tool("qemu-io", "--image-opts", gateway.get_qemu_options("disk", reconnect_seconds),
-                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                    stderr=subprocess.STDOUT) as process:
-        yield QemuIo(process)
 
 
 def try_write(cluster, byte):

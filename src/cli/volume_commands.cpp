@@ -1,4 +1,4 @@
-// buddy volume create, list, show, resize, limit, confirm and delete.
+// buddy volume create, list, show, resize, allow-handover, limit, confirm and delete.
 
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -46,17 +46,26 @@ void print_copies(const proto::VolumeDescription& volume) {
 // `attachment` is empty if it is unknown.
 void add_attachment_json(const std::optional<AttachmentStatus>& attachment,
                          nlohmann::ordered_json& volume) {
-  volume["is_attached"] = volume["holder"] = nullptr;
+  for (const char* key : {"is_attached", "holder", "standbys", "handover_seconds"}) {
+    volume[key] = nullptr;
+  }
   if (!attachment) return;
   const std::string holder = describe_holder(*attachment);
   volume["is_attached"] = !holder.empty();
   if (!holder.empty()) volume["holder"] = holder;
+  volume["standbys"] = attachment->standbys;
+  volume["handover_seconds"] = attachment->handover_timeout.count();
 }
 
 std::vector<TableRow> format_attachment(const std::optional<AttachmentStatus>& attachment) {
   if (!attachment) return {{"Attached to:", "unknown"}};
   const std::string holder = describe_holder(*attachment);
-  return {{"Attached to:", holder.empty() ? "nothing" : holder}};
+  std::vector<TableRow> rows = {{"Attached to:", holder.empty() ? "nothing" : holder}};
+  for (const std::string& standby : attachment->standbys) rows.push_back({"Standby:", standby});
+  if (attachment->handover_timeout > 0s) {
+    rows.push_back({"Handover:", "allowed for " + format_duration(attachment->handover_timeout)});
+  }
+  return rows;
 }
 
 void print_volume(const proto::VolumeDescription& volume,
@@ -260,16 +269,53 @@ class ResizeCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
     options.add_size("--size", size_bytes_, "New size, at least the current one").set_required();
+    options.add_flag("--reconnect", should_reconnect_,
+                     "Close the volume's NBD connections, so that a client that reconnects, such "
+                     "as QEMU with reconnect-delay, learns the size");
   }
 
   Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_resize_volume()->set_name(name_);
     request.mutable_resize_volume()->set_size_bytes(size_bytes_);
-    return call_and_print(request);
+    RETURN_IF_ERROR(call_and_print(request));
+    if (!should_reconnect_) return {};
+    const auto status =
+        get_client().control_attachment(name_, {AttachmentCommand::Kind::kRequestReconnect});
+    if (status) return {};
+    return make_error(
+        status.error().code,
+        "the volume is resized, but its clients were not told; repeat the command: {}",
+        status.error().message);
   }
 
   uint64_t size_bytes_ = 0;
+  bool should_reconnect_ = false;
+};
+
+class AllowHandoverCommand : public VolumeCommand {
+  void declare_options(OptionList& options) override {
+    VolumeCommand::declare_options(options);
+    options.add_duration("--timeout", timeout_, "How long the next client has to open the volume");
+  }
+
+  Result<> execute() override {
+    const auto timeout = std::chrono::ceil<std::chrono::seconds>(timeout_);
+    const auto status =
+        get_client().control_attachment(name_, {AttachmentCommand::Kind::kAllowHandover, timeout});
+    RETURN_IF_ERROR(status);
+    if (!is_json()) {
+      fmt::print("One more client may open {} within {}. Its first write takes the volume over.\n",
+                 name_, format_duration(timeout));
+      return {};
+    }
+    nlohmann::ordered_json json = {{"name", name_}};
+    add_attachment_json(*status, json);
+    print_json(json);
+    return {};
+  }
+
+  Duration timeout_ = 10min;
 };
 
 class LimitCommand : public VolumeCommand {
@@ -329,6 +375,8 @@ const CommandRegistration<CreateCommand> kCreate("volume create", "Create thin v
 const CommandRegistration<ListCommand> kList("volume list", "List the volumes");
 const CommandRegistration<ShowCommand> kShow("volume show", "Show a volume's state and copies");
 const CommandRegistration<ResizeCommand> kResize("volume resize", "Grow a volume");
+const CommandRegistration<AllowHandoverCommand> kAllowHandover(
+    "volume allow-handover", "Let one more client open a volume, for a live migration");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
 const CommandRegistration<ConfirmCommand> kConfirm(
     "volume confirm", "Explain or override why a restored volume is unconfirmed");

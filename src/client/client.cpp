@@ -125,6 +125,12 @@ class NativeClient final : public Client {
     context_.directory.look_up(
         name, [this, command, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
+          if (command.kind == AttachmentCommand::Kind::kAllowHandover &&
+              (command.timeout < 1s || command.timeout > kMaxHandoverTimeout)) {
+            return callback(make_error(ErrorCode::kInvalidArgument,
+                                       "the handover timeout is {} s, expected 1 s to {} h",
+                                       command.timeout.count(), kMaxHandoverTimeout / 1h));
+          }
           start_session<AttachmentStatus>(
               *route, {}, make_control_request(command, route->size_bytes()),
               [callback](Result<AttachmentStatus> status, std::shared_ptr<AttachedVolume> volume) {

@@ -1,5 +1,6 @@
 """Boots Linux from a volume, and runs a file-system workload through outages. See docs/nbd.md."""
 
+import contextlib
 import itertools
 import re
 import subprocess
@@ -7,8 +8,10 @@ import time
 
 import pytest
 
-from harness import MIB, wait_until
+from gateways import Gateway, try_connect
+from harness import GIB, MIB, wait_until
 from nbd_tools import get_reconnecting_options, run_tool, start_tool
+from qemu_monitor import QemuMonitor
 
 OUTAGE_SECONDS = 20
 ROOT_PARTITION_OFFSET = 64 * MIB
@@ -116,19 +119,90 @@ def guest_cluster(create_cluster, image_directory):
     return cluster
 
 
-def test_qemu_survives_zone_outages_and_gateway_restarts(guest_cluster, scratch_directory):
-    disk_options = get_reconnecting_options(guest_cluster.socket, "guest")
-    console_path = scratch_directory / "console.log"
+@contextlib.contextmanager
+def start_guest(socket, directory, name, *arguments):
+    """Yields the guest and its monitor."""
+    console_path = directory / f"{name}.log"
+    monitor_path = directory / f"{name}.qmp"
     with console_path.open("w") as console, start_tool(
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-display", "none", "-nic", "none",
-            "-monitor", "none", "-serial", "stdio", "-no-reboot",
-            "-blockdev", f"{disk_options},node-name=disk",
-            "-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report",
+            "-qmp", f"unix:{monitor_path},server=on,wait=off", "-serial", "stdio", "-no-reboot",
+            "-blockdev", f"{get_reconnecting_options(socket, 'guest')},node-name=disk",
+            "-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report", *arguments,
             stdin=subprocess.PIPE, stdout=console) as qemu:
-        guest = Guest(qemu, console_path)
+        yield Guest(qemu, console_path), QemuMonitor(monitor_path)
+
+
+def test_qemu_survives_zone_outages_and_gateway_restarts(guest_cluster, scratch_directory):
+    with start_guest(guest_cluster.socket, scratch_directory, "guest") as (guest, _):
         inject_zone_outages(guest_cluster, guest)
         restart_gateway(guest_cluster, guest)
         guest.stop_workload()
+    check_file_system(guest_cluster, scratch_directory)
+
+
+def test_second_guest_does_not_start_and_first_sees_a_resize(guest_cluster, scratch_directory):
+    with start_guest(guest_cluster.socket, scratch_directory, "guest") as (guest, monitor):
+        guest.wait_for_progress("boot")
+        second = subprocess.run(guest.process.args, capture_output=True, text=True, timeout=60)
+        assert "read-only" in second.stderr or "Permission denied" in second.stderr, second.stderr
+
+        guest_cluster.run("volume", "resize", "guest", "--size", "2G", "--reconnect")
+        monitor.execute("human-monitor-command", **{"command-line": 'qemu-io disk "read 0 512"'})
+        monitor.execute("block_resize", **{"node-name": "disk", "size": 2 * GIB})
+        wait_until(lambda: f"of {2 * GIB // 512} sectors" in guest.read_console(),
+                   "the guest sees the new size")
+        wait_until(lambda: guest.count_rounds() >= 50, "the guest has written 100 files", 300)
+        guest.stop_workload()
+    check_file_system(guest_cluster, scratch_directory)
+
+
+def test_live_migration_under_load(guest_cluster, scratch_directory):
+    """Between two gateways: without a fault, abandoned, and while the primary's zone is down."""
+    with Gateway(guest_cluster) as gateway, contextlib.ExitStack() as guests:
+        sockets = itertools.cycle([gateway.address, guest_cluster.socket])
+        numbers = itertools.count()
+
+        def start_migration(source_monitor, socket):
+            name = f"destination-{next(numbers)}"
+            uri = f"unix:{scratch_directory / name}.migration"
+            guest_cluster.run("volume", "allow-handover", "guest")
+            started = guests.enter_context(
+                start_guest(socket, scratch_directory, name, "-incoming", uri))
+            source_monitor.execute("migrate", uri=uri)
+            return started
+
+        def wait_for_migration(source_monitor, status):
+            wait_until(lambda: source_monitor.execute("query-migrate")["status"] == status,
+                       f"the migration has {status}", 300)
+
+        guest, monitor = guests.enter_context(
+            start_guest(guest_cluster.socket, scratch_directory, "source"))
+        guest.wait_for_progress("boot")
+        for outage in (None, guest_cluster.pause, guest_cluster.kill):
+            socket = next(sockets)
+            monitor.execute("migrate-set-parameters", **{"max-bandwidth": MIB})
+            abandoned, _ = start_migration(monitor, socket)
+            abandoned.process.kill()
+            wait_for_migration(monitor, "failed")
+            guest.wait_for_progress("abandoned migration")
+
+            zone = list_primary_zone(guest_cluster)
+            destination = start_migration(monitor, socket)
+            monitor.execute("migrate-set-parameters", **{"max-bandwidth": GIB})
+            if outage:
+                outage(*zone)
+            wait_for_migration(monitor, "completed")
+            print("QEMU's downtime in ms:", monitor.execute("query-migrate")["downtime"])
+            guest.process.terminate()
+            guest, monitor = destination
+            guest.wait_for_progress(f"migration, outage: {outage and outage.__name__}")
+            if outage:
+                (guest_cluster.resume if outage == guest_cluster.pause else guest_cluster.start)(
+                    *zone)
+                guest_cluster.wait_until_healthy()
+        guest.stop_workload()
+    wait_until(lambda: try_connect(guest_cluster.socket, "guest"), "the volume is free")
     check_file_system(guest_cluster, scratch_directory)
 
 

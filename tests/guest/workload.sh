@@ -34,7 +34,7 @@ while [ ! -e /tmp/stop ]; do
   verify_files "$first.sha256" "$second.sha256"
   [ $((round % 10)) -ne 0 ] || fstrim /
   round=$((round + 1))
-  echo "finished round $round"
+  echo "finished round $round on a disk of $(($(blockdev --getsize64 /dev/vda) / 512)) sectors"
 done
 
 verify_files ./*.sha256
