@@ -27,7 +27,7 @@ ClientOptions load_options(const std::string& config_path, std::chrono::millisec
 }
 
 // Protobuf cannot carry a name that is not UTF-8. The controller checks the rest.
-const std::string& check_name(const std::string& name) {
+std::string check_name(const std::string& name) {
   if (std::ranges::all_of(name, [](char letter) { return letter >= ' ' && letter <= '~'; })) {
     return name;
   }

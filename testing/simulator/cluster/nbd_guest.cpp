@@ -256,7 +256,7 @@ class NbdGuest final : public Client {
     *entry = std::make_shared<GuestVolume>(
         host_, options_, name,
         [this, entry, callback = std::move(callback)](const Result<>& result) {
-          const std::shared_ptr<AttachedVolume> volume = std::move(*entry);
+          std::shared_ptr<AttachedVolume> volume = std::move(*entry);
           opening_volumes_.erase(entry);
           callback(result.map([&] { return volume; }));
         });
