@@ -1,9 +1,9 @@
 #include "control/controller.h"
 
+#include "control/admin/backup_receiver.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/membership/log_witness.h"
-#include "control/restore/backup_receiver.h"
 #include "control/state/settings.h"
 
 namespace buddy {
@@ -36,14 +36,14 @@ class ControllerProcess final : public Controller {
   const ClusterState& get_state() const override { return log_.get_state(); }
 
   proto::AdminReply query(const proto::AdminRequest& request) override {
-    return queries_.execute(request);
+    return (leader_ ? leader_->get_queries() : queries_).execute(request);
   }
 
   void collect_metrics(MetricList& metrics) override {
     collect_process_metrics(log_, connections_, metrics);
     collect_log_member_metrics(options_.get_log_members(), metrics);
     if (!leader_) return;
-    collect_status_metrics(queries_.get_status(), metrics);
+    collect_status_metrics(leader_->get_queries().get_status(), metrics);
     leader_->collect_metrics(metrics);
   }
 
@@ -54,7 +54,7 @@ class ControllerProcess final : public Controller {
     if (log_.is_leader() && get_state().cluster_id == 0) {
       backup_receiver_.emplace(log_, connections_, queries_);
     } else if (log_.is_leader()) {
-      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, queries_);
+      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_);
     }
     monitor_.set_leadership(log_.is_leader());
     connections_.set_leadership(log_.is_leader(), get_state().term);

@@ -1,38 +1,17 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 
 #include "common/metrics.h"
 #include "common/result.h"
+#include "control/controller_options.h"
 #include "control/log/durable_log.h"
-#include "control/log/log_member.h"
 #include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
-#include "rpc/credentials.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
-
-struct ControllerOptions {
-  std::string name;
-  // The position among the controllers, from 0. Lower ones take over first.
-  uint32_t index = 0;
-  // For servers, clients and administrators.
-  std::string listen_address;
-  Credential credential;
-  // A small file with the highest log position that this controller has seen.
-  std::string position_path;
-
-  // Overrides the default settings when this controller creates the cluster on an empty log.
-  proto::ClusterSettings initial_settings;
-  // On an empty log, waits for a backup instead of creating a cluster.
-  bool is_restore_mode = false;
-  // The leader writes a snapshot after this many records.
-  uint64_t snapshot_interval_records = 5000;
-  std::function<std::vector<LogMember>()> get_log_members = [] { return std::vector<LogMember>(); };
-};
 
 // One member of the control plane. Destroying it is equivalent to a crash.
 class Controller {

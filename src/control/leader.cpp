@@ -1,8 +1,8 @@
 #include "control/leader.h"
 
 #include "common/log.h"
-#include "control/recovery/budget_allocator.h"
 #include "control/state/prefetch.h"
+#include "control/state/settings.h"
 
 namespace buddy {
 namespace {
@@ -16,9 +16,8 @@ constexpr uint64_t kMinLoggedRequestCount = 1000;
 }  // namespace
 
 Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-               ConnectionTable& connections, QueryService& queries)
+               ConnectionTable& connections)
     : context_(runtime, log, monitor, connections),
-      queries_(queries),
       sessions_(context_),
       placement_(context_),
       registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
@@ -29,21 +28,16 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       confirmer_(context_, sessions_, creator_),
       lineages_(context_, placement_),
       change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
-      admin_(context_, change_writer_, creator_, lineages_, queries),
       traffic_(runtime.get_time()),
-      planner_(create_recovery_planner(copies_)),
-      query_sources_{context_, traffic_, *planner_},
+      planner_(copies_.get_planner()),
+      query_sources_{context_, traffic_, planner_},
+      queries_(runtime, log, monitor, &query_sources_),
+      admin_(context_, change_writer_, creator_, lineages_, queries_),
       settings_timer_(runtime.create_timer([this] {
         for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
       })),
       progress_timer_(runtime.create_timer([this] { record_progress(); })) {
-  copies_.set_planner(*planner_);
-  queries_.set_leader_sources(&query_sources_);
   progress_timer_->start(kProgressInterval);
-}
-
-Leader::~Leader() {
-  queries_.set_leader_sources(nullptr);
 }
 
 void Leader::handle_server_message(ConnectionId connection, const proto::ServerMessage& message) {
@@ -85,7 +79,7 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     sessions_.announce_address(context_.get_disk(disk));
     routes_.announce_address(context_.get_disk(disk));
   }
-  for (const DiskId disk : changes.disks) planner_->on_disk_changed(disk);
+  for (const DiskId disk : changes.disks) planner_.on_disk_changed(disk);
   for (size_t index = 0; index < changes.volumes.size(); ++index) {
     prefetch_group(index, changes.volumes.size(), [&](size_t next_index) {
       prefetch_object(context_.state.volumes.find(changes.volumes[next_index].id));
@@ -94,7 +88,7 @@ void Leader::handle_state_changes(const StateChanges& changes) {
     handle_volume_change(changes.volumes[index]);
   }
   lineages_.handle_state_change();
-  if (changes.are_settings_changed) planner_->on_settings_changed();
+  if (changes.are_settings_changed) planner_.on_settings_changed();
   // A primary should learn of its epoch before its clients do.
   sessions_.flush_outboxes();
 }
@@ -120,11 +114,11 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
   }
   if (change.is_route_changed) routes_.push_route(change.id, volume);
   creator_.handle_volume_change(change.id, volume);
-  planner_->on_volume_changed(change.id);
+  planner_.on_volume_changed(change.id);
 }
 
 void Leader::handle_disk_change(DiskId disk) {
-  if (context_.state.disks.find(disk) != nullptr) planner_->on_disk_changed(disk);
+  if (context_.state.disks.find(disk) != nullptr) planner_.on_disk_changed(disk);
 }
 
 void Leader::handle_session_change(const Disk& disk) {
@@ -132,7 +126,7 @@ void Leader::handle_session_change(const Disk& disk) {
   sent_settings_.resize(context_.state.disks.size());
   sent_settings_[disk.index].clear();
   send_settings(disk);
-  planner_->on_disk_changed(disk.id);
+  planner_.on_disk_changed(disk.id);
 }
 
 void Leader::schedule_settings_update() {

@@ -15,8 +15,9 @@ namespace buddy {
 class Leader {
  public:
   Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-         ConnectionTable& connections, QueryService& queries);
-  ~Leader();
+         ConnectionTable& connections);
+
+  QueryService& get_queries() { return queries_; }
 
   void handle_server_message(ConnectionId connection, const proto::ServerMessage& message);
   void handle_route_request(ConnectionId connection, const proto::RouteRequest& request);
@@ -24,7 +25,7 @@ class Leader {
   void handle_closed_connection(ConnectionId connection);
   void handle_state_changes(const StateChanges& changes);
   void handle_disk_change(DiskId disk);
-  void collect_metrics(MetricList& metrics) const { planner_->collect_metrics(metrics); }
+  void collect_metrics(MetricList& metrics) const { planner_.collect_metrics(metrics); }
 
  private:
   void handle_session_change(const Disk& disk);
@@ -38,7 +39,6 @@ class Leader {
   void record_progress();
 
   LeaderContext context_;
-  QueryService& queries_;
   ServerSessions sessions_;
   Placement placement_;
   Registrar registrar_;
@@ -50,10 +50,11 @@ class Leader {
   VolumeConfirmer confirmer_;
   LineageService lineages_;
   ChangeWriter change_writer_;
-  AdminService admin_;
   FleetStatistics traffic_;
-  std::unique_ptr<RecoveryPlanner> planner_;
+  RecoveryPlanner& planner_;
   QueryService::LeaderSources query_sources_;
+  QueryService queries_;
+  AdminService admin_;
 
   std::vector<std::string> sent_settings_;  // Serialized, by Disk::index.
   uint64_t previous_request_count_ = 0;

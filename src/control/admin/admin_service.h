@@ -11,10 +11,10 @@
 #include <memory>
 #include <set>
 
+#include "control/admin/backup_sender.h"
 #include "control/admin/change_writer.h"
 #include "control/admin/query_service.h"
-#include "control/admin/volume_creator.h"
-#include "control/restore/backup_sender.h"
+#include "control/placement/volume_creator.h"
 
 namespace buddy {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/admin/volume_creator.h"
 #include "control/lineage/lineage_service.h"
 #include "control/membership/registrar.h"
+#include "control/placement/volume_creator.h"
 #include "control/restore/volume_confirmer.h"
 
 namespace buddy {

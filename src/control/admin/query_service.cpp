@@ -77,8 +77,8 @@ Result<const ServerRecord*> find_server(const ClusterState& state, const std::st
 }
 
 QueryService::QueryService(Runtime& runtime, const ReplicatedLog& log,
-                           const HeartbeatMonitor& monitor)
-    : runtime_(runtime), log_(log), state_(log.get_state()), monitor_(monitor) {}
+                           const HeartbeatMonitor& monitor, const LeaderSources* leader)
+    : runtime_(runtime), log_(log), state_(log.get_state()), monitor_(monitor), leader_(leader) {}
 
 proto::AdminReply QueryService::execute(const proto::AdminRequest& request) {
   proto::AdminReply reply;

@@ -5,6 +5,7 @@
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
 #include "control/membership/fleet_statistics.h"
+#include "control/recovery/recovery_planner.h"
 
 namespace buddy {
 
@@ -23,10 +24,9 @@ class QueryService {
     RecoveryPlanner& planner;
   };
 
-  QueryService(Runtime& runtime, const ReplicatedLog& log, const HeartbeatMonitor& monitor);
-
-  // Null on a standby.
-  void set_leader_sources(const LeaderSources* sources) { leader_ = sources; }
+  // `leader` is null on a standby.
+  QueryService(Runtime& runtime, const ReplicatedLog& log, const HeartbeatMonitor& monitor,
+               const LeaderSources* leader = nullptr);
 
   // Fails for a request that changes the state.
   proto::AdminReply execute(const proto::AdminRequest& request);
@@ -49,7 +49,7 @@ class QueryService {
   const ReplicatedLog& log_;
   const ClusterState& state_;
   const HeartbeatMonitor& monitor_;
-  const LeaderSources* leader_ = nullptr;
+  const LeaderSources* leader_;
   // The volume counts and reasons, which take a scan of all volumes.
   proto::ClusterStatus volume_summary_;
   MonotonicTime summary_expiry_time_{};

@@ -2,7 +2,6 @@
 
 #include "common/check.h"
 #include "common/log.h"
-#include "control/recovery/recovery_planner.h"
 #include "rpc/timing.h"
 
 namespace buddy {

@@ -12,7 +12,8 @@
 #include <memory>
 #include <optional>
 
-#include "control/controller.h"
+#include "control/controller_options.h"
+#include "control/log/durable_log.h"
 #include "control/log/position_file.h"
 #include "control/log/record_queue.h"
 #include "control/log/takeover_policy.h"

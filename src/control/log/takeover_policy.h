@@ -12,6 +12,8 @@ namespace buddy {
 inline constexpr Duration kLivenessInterval = 100ms;
 // The pause between a standby's reads.
 inline constexpr Duration kLogPollInterval = 50ms;
+// A deposed leader sends no rate lease later than this after its successor's planner has started.
+inline constexpr Duration kLeadershipTimeout = 1s;
 
 // What the servers' heartbeats and the log tell a standby.
 struct HeartbeatSummary {

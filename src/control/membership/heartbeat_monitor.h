@@ -7,7 +7,7 @@
 #include <boost/unordered/unordered_map.hpp>
 
 #include "control/connection_table.h"
-#include "control/recovery/recovery_planner.h"
+#include "control/membership/disk_status.h"
 #include "control/state/state_machine.h"
 
 namespace buddy {

@@ -1,6 +1,6 @@
 #include "control/membership/server_sessions.h"
 
-#include "control/restore/view_codec.h"
+#include "control/state/view_codec.h"
 
 namespace buddy {
 namespace {

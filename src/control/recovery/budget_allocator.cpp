@@ -31,17 +31,6 @@ constexpr uint64_t kLargeChangeFactor = 2;
 
 }  // namespace
 
-Budgets get_budgets(const proto::ClusterSettings& settings) {
-  if (settings.recovery_policy() == proto::POLICY_UNBUDGETED_FULL_COPY) {
-    return {kUnlimitedRate, kUnlimitedRate, kUnlimitedRate};
-  }
-  if (settings.budget_scope() == proto::SCOPE_SERVER_ONLY) {
-    return {settings.server_bytes_per_second(), kUnlimitedRate, kUnlimitedRate};
-  }
-  return {settings.server_bytes_per_second(), settings.rack_bytes_per_second(),
-          settings.zone_bytes_per_second()};
-}
-
 BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time,
                                  Transport transport)
     : links_(links),

@@ -17,18 +17,13 @@
 #include "common/identifiers.h"
 #include "common/units.h"
 #include "control/recovery/budget_links.h"
+#include "control/state/settings.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {
 
 inline constexpr Duration kRateLeaseDuration = 2s;
-inline constexpr uint64_t kUnlimitedRate = uint64_t{1} << 60;
-
-// Bytes per second in each direction, indexed by LinkScope.
-using Budgets = std::array<uint64_t, 3>;
-
-Budgets get_budgets(const proto::ClusterSettings& settings);
 
 struct FlowId {
   DiskId source{};

@@ -22,8 +22,7 @@ class CopyOperations final : public RecoveryContext {
   CopyOperations(LeaderContext& context, ServerSessions& sessions, Placement& placement,
                  Reconfigurator& reconfigurator, const RouteService& routes);
 
-  // Call it before any other method.
-  void set_planner(RecoveryPlanner& planner) { planner_ = &planner; }
+  RecoveryPlanner& get_planner() const { return *planner_; }
 
   // Handles the fill results, the fill reports and the copy reports of `message`.
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
@@ -87,7 +86,6 @@ class CopyOperations final : public RecoveryContext {
   Placement& placement_;
   Reconfigurator& reconfigurator_;
   const RouteService& routes_;
-  RecoveryPlanner* planner_ = nullptr;
 
   std::map<FillKey, Fill> fills_;
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;
@@ -98,6 +96,8 @@ class CopyOperations final : public RecoveryContext {
   std::set<CopyKey> unrecorded_copies_;
   std::unique_ptr<Timer> event_timer_;
   std::unique_ptr<Timer> recheck_timer_;
+  // Last, because it calls this object from its constructor.
+  std::unique_ptr<RecoveryPlanner> planner_ = create_recovery_planner(*this);
 };
 
 }  // namespace buddy

@@ -9,7 +9,7 @@ namespace buddy {
 enum class FillPriority : uint8_t {
   kUnavailable,
   // Data with one surviving copy, or a volume with too many retained copies.
-  kExposed,
+  kUnderReplicated,
   kReplay,
   kFullCopy,
   kDrain,

@@ -25,7 +25,7 @@ constexpr size_t kSearchedDisksPerPlan = 32;
 // admitted. A small one gains more from sharing its control messages with a batch.
 constexpr uint64_t kMinEarlyReturnBytes = kMiB;
 
-bool is_early_return(const VolumePlan& plan) {
+bool can_rejoin_before_admission(const VolumePlan& plan) {
   return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kReplay &&
          plan.estimated_bytes >= kMinEarlyReturnBytes;
 }
@@ -85,9 +85,9 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_retur
     schedule_retry(id, task.backoff_end_time);
   } else if (!task.fill) {
     const FillRequest request{{plan.source, plan.target}, plan.priority, plan.estimated_bytes};
-    if (queue_.submit(id, request) || (may_return_early && is_early_return(plan))) {
+    if (queue_.submit(id, request) || (may_return_early && can_rejoin_before_admission(plan))) {
       take_step(*volume, task, plan, now);
-    } else if (is_early_return(plan)) {
+    } else if (can_rejoin_before_admission(plan)) {
       early_returns_.push(plan.candidate, id, plan.estimated_bytes);
     }
   }

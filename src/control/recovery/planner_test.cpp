@@ -180,7 +180,7 @@ TEST_F(PlannerTest, LostDiskIsNotAwaited) {
   replace_buddy();
   lose_disk(kB);
   run_for();
-  expect_fill(kA, kC, {0, 900}, FillPriority::kExposed);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kUnderReplicated);
 }
 
 TEST_F(PlannerTest, ReplayReplacesAHalfFinishedFullCopy) {
@@ -218,7 +218,7 @@ TEST_F(PlannerTest, FullCopyWaitsForSpaceAndThenUsesAnotherServer) {
   run_for(2s);
   commit_directive(kA, kE, 1500);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC, kE));
-  finish_fill(kA, kE, {0, 1500}, FillPriority::kExposed);
+  finish_fill(kA, kE, {0, 1500}, FillPriority::kUnderReplicated);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kE));
 }
 
@@ -268,7 +268,7 @@ TEST_F(PlannerTest, WritesWithOneSurvivingCopyDoNotAwaitTheOldBuddy) {
   lose_disk(kC);
   reconfigure(volume_, kA, kD, 1200);
   run_for();
-  finish_fill(kA, kD, {900, 1200}, FillPriority::kExposed);
+  finish_fill(kA, kD, {900, 1200}, FillPriority::kUnderReplicated);
   EXPECT_TRUE(is_at_rest());
 }
 
@@ -276,7 +276,7 @@ TEST_F(PlannerTest, PartialCopiesAreMergedWhenTooManyAreRetained) {
   replace_buddy();
   for (uint64_t disk = 4; disk <= 6; ++disk) reconfigure(volume_, kA, DiskId{disk}, 300 * disk);
   run_for();
-  finish_fill(kA, DiskId{6}, {900, 1800}, FillPriority::kExposed);
+  finish_fill(kA, DiskId{6}, {900, 1800}, FillPriority::kUnderReplicated);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB, DiskId{6}));
 }
 
@@ -286,7 +286,7 @@ TEST_F(PlannerTest, ReplayIsUrgentWhenTooManyCopiesAreRetained) {
   set_reachable(kB, true);
   reconfigure(volume_, kA, kB, 2000);
   run_for(6s);
-  expect_fill(kA, kB, {900, 2000}, FillPriority::kExposed);
+  expect_fill(kA, kB, {900, 2000}, FillPriority::kUnderReplicated);
 }
 
 TEST_F(PlannerTest, FailedStalledAndForgottenFillsAreOrderedAgain) {
@@ -300,7 +300,7 @@ TEST_F(PlannerTest, FailedStalledAndForgottenFillsAreOrderedAgain) {
   EXPECT_GT(fills.at(volume_.id).first, second_number);
   start_term();
   run_for();
-  expect_fill(kA, kC, {0, 900}, FillPriority::kExposed);
+  expect_fill(kA, kC, {0, 900}, FillPriority::kUnderReplicated);
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
 }
 

@@ -225,7 +225,7 @@ class VolumePlanner {
 
   FillPriority get_repair_priority(DiskId target) const {
     if (has_too_many_copies() || !get_single_copy_ranges(target).empty()) {
-      return FillPriority::kExposed;
+      return FillPriority::kUnderReplicated;
     }
     const Copy* copy = volume_.find_copy(target);
     return copy != nullptr && has_base_data(*copy) ? FillPriority::kReplay
@@ -288,7 +288,7 @@ class VolumePlanner {
     }
     if (ranges.empty()) return make_wait(WaitReason::kAbsentCopy, awaited);
     VolumePlan plan =
-        plan_fill(buddy, ranges, is_urgent ? FillPriority::kExposed : FillPriority::kDrain);
+        plan_fill(buddy, ranges, is_urgent ? FillPriority::kUnderReplicated : FillPriority::kDrain);
     plan.estimated_bytes = sizes_.estimate_changed_bytes(volume_, ranges);
     return plan;
   }

@@ -1,6 +1,6 @@
 #include "control/restore/reported_volume.h"
 
-#include "control/restore/view_codec.h"
+#include "control/state/view_codec.h"
 
 namespace buddy {
 

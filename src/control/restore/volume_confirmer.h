@@ -6,8 +6,8 @@
 
 #include <map>
 
-#include "control/admin/volume_creator.h"
 #include "control/membership/server_sessions.h"
+#include "control/placement/volume_creator.h"
 #include "control/restore/reported_volume.h"
 
 namespace buddy {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "common/result.h"
 #include "rpc/admin.pb.h"
 
@@ -11,5 +13,12 @@ proto::ClusterSettings make_default_settings();
 // Returns `current` with the present fields of `changes`, or an error if the result is invalid.
 Result<proto::ClusterSettings> merge_settings(proto::ClusterSettings current,
                                               const proto::ClusterSettings& changes);
+
+inline constexpr uint64_t kUnlimitedRate = uint64_t{1} << 60;
+
+// Bytes per second in each direction, for a server, a rack and a zone.
+using Budgets = std::array<uint64_t, 3>;
+
+Budgets get_budgets(const proto::ClusterSettings& settings);
 
 }  // namespace buddy

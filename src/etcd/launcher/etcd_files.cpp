@@ -175,20 +175,21 @@ std::set<fs::path> list_segments(const fs::path& directory) {
 Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
                                            WriteAheadLogReader& reader) {
   using Ending = WriteAheadLogReader::Ending;
-  bool is_undisturbed = false;
+  bool is_last_segment_unmodified = false;
   for (const fs::path& path : segments) {
     const Buffer segment = read_file_or_empty(path);
     const Ending ending = reader.read_segment(segment.span());
     if (ending == Ending::kDamaged || (ending != Ending::kClean && path != *segments.rbegin())) {
       return make_error(ErrorCode::kDamaged, "{} has an invalid record", path.string());
     }
-    is_undisturbed = ending == Ending::kClean && segment.size() >= kPreallocatedSegmentBytes &&
-                     was_last_changed_by_write(path);
+    is_last_segment_unmodified = ending == Ending::kClean &&
+                                 segment.size() >= kPreallocatedSegmentBytes &&
+                                 was_last_changed_by_write(path);
   }
   if (reader.get_position().index == 0) {
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
-  return WriteAheadLogSummary{reader.get_position(), is_undisturbed};
+  return WriteAheadLogSummary{reader.get_position(), is_last_segment_unmodified};
 }
 
 // The structures of bbolt.

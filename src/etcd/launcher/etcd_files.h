@@ -12,7 +12,7 @@ namespace buddy {
 struct WriteAheadLogSummary {
   RaftPosition position;
   // The log ends as a killed etcd leaves it, and nothing else has touched its last file.
-  bool is_undisturbed = false;
+  bool is_last_segment_unmodified = false;
 };
 
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.

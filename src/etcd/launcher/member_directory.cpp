@@ -60,7 +60,8 @@ MemberReport MemberDirectory::inspect() const {
   if (log && database) {
     const Result<std::string> recorded = read_private_file(get_fingerprint_path());
     const Result<std::string> actual = compute_fingerprint();
-    const bool is_proven = log->is_undisturbed && recorded && actual && *recorded == *actual;
+    const bool is_proven =
+        log->is_last_segment_unmodified && recorded && actual && *recorded == *actual;
     return {.state = is_proven ? MemberState::kProven : MemberState::kUnproven,
             .position = log->position};
   }

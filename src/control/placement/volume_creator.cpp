@@ -1,4 +1,4 @@
-#include "control/admin/volume_creator.h"
+#include "control/placement/volume_creator.h"
 
 #include "common/log.h"
 #include "common/quantities.h"

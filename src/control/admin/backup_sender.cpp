@@ -1,4 +1,4 @@
-#include "control/restore/backup_sender.h"
+#include "control/admin/backup_sender.h"
 
 #include "control/admin/query_service.h"
 

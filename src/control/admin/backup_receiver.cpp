@@ -1,4 +1,4 @@
-#include "control/restore/backup_receiver.h"
+#include "control/admin/backup_receiver.h"
 
 #include "common/log.h"
 #include "rpc/range_codec.h"

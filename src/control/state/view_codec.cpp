@@ -1,4 +1,4 @@
-#include "control/restore/view_codec.h"
+#include "control/state/view_codec.h"
 
 #include "rpc/range_codec.h"
 

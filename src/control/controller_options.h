@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "control/log/log_member.h"
+#include "rpc/admin.pb.h"
+#include "rpc/credentials.h"
+
+namespace buddy {
+
+struct ControllerOptions {
+  std::string name;
+  // The position among the controllers, from 0. The first creates the cluster.
+  uint32_t index = 0;
+  // For servers, clients and administrators.
+  std::string listen_address;
+  Credential credential;
+  // A small file with the highest log position that this controller has seen.
+  std::string position_path;
+
+  // Overrides the default settings when this controller creates the cluster on an empty log.
+  proto::ClusterSettings initial_settings;
+  // On an empty log, waits for a backup instead of creating a cluster.
+  bool is_restore_mode = false;
+  // The leader writes a snapshot after this many records.
+  uint64_t snapshot_interval_records = 5000;
+  std::function<std::vector<LogMember>()> get_log_members = [] { return std::vector<LogMember>(); };
+};
+
+}  // namespace buddy

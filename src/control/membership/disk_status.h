@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "common/units.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// What heartbeats say about a disk. Standbys track it too, so it is valid from a term's start.
+struct DiskStatus {
+  // Heard within kFailureTimeout, over a connection that is still open, and not lost.
+  bool is_reachable = false;
+  // When is_reachable last changed, or this process first learned of the disk.
+  MonotonicTime change_time{};
+  // When it last became unreachable, at most 8 times, in that order. MonotonicTime::min() stands
+  // for a loss that does not count as flapping.
+  std::vector<MonotonicTime> loss_times;
+  proto::ServerCondition condition = proto::CONDITION_HEALTHY;
+  bool is_lagging = false;
+  // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
+  MonotonicTime probation_end = MonotonicTime::min();
+  uint64_t used_bytes = 0;
+  uint64_t rate_lease_number = 0;
+  // Registered with this leader. Fill orders, directives and leases need that.
+  bool has_session = false;
+};
+
+}  // namespace buddy
