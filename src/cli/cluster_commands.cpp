@@ -8,6 +8,7 @@
 #include "cli/cluster/readiness.h"
 #include "command_line/command.h"
 #include "command_line/output.h"
+#include "common/quantities.h"
 
 namespace buddy {
 namespace {
@@ -103,8 +104,17 @@ class UpCommand : public ClusterCommand {
                  "edit {}/topology.toml instead\n",
                  directory_);
     }
-    return LocalCluster::open_or_create(directory_, topology_)
-        .and_then([&](const LocalCluster& cluster) { return run_on(cluster, global); });
+    RETURN_IF_ERROR(
+        LocalCluster::open_or_create(directory_, topology_)
+            .and_then([&](const LocalCluster& cluster) { return run_on(cluster, global); }));
+    const uint64_t disk_bytes = std::filesystem::space(directory_).capacity;
+    if (capacity_bytes_ > disk_bytes) {
+      fmt::print(stderr,
+                 "warning: --capacity {} exceeds the {} of the file system of {}, which will fill "
+                 "up first\n",
+                 format_size(*capacity_bytes_), format_size(disk_bytes), directory_);
+    }
+    return {};
   }
 
   Result<> run_on(const LocalCluster& cluster, const GlobalOptions& global) override {

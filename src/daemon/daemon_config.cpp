@@ -6,6 +6,7 @@
 #include <map>
 
 #include "admin/cluster_settings.h"
+#include "common/log.h"
 #include "common/quantities.h"
 #include "runtime/file_system.h"
 #include "runtime/socket_address.h"
@@ -87,6 +88,36 @@ std::filesystem::path get_store_path(const ServerConfig& config, uint32_t loop_i
   return std::filesystem::path(config.data_directory) / fmt::format("loop-{}.store", loop_index);
 }
 
+// Returns the capacity of all loops together.
+Result<uint64_t> select_capacity(const ServerConfig& config) {
+  const uint64_t file_system_bytes = std::filesystem::space(config.data_directory).capacity;
+  const uint64_t file_bytes = find_max_file_bytes(config.data_directory);
+  const uint64_t capacity_bytes = config.capacity_bytes != 0
+                                      ? config.capacity_bytes
+                                      : file_system_bytes / 100 * kDefaultCapacityPercent;
+  std::string problem;
+  if (capacity_bytes > file_system_bytes) {
+    problem = fmt::format("capacity {} exceeds the {} of the file system of {}: lower it",
+                          format_size(capacity_bytes), format_size(file_system_bytes),
+                          config.data_directory);
+  } else if (capacity_bytes / config.loop_count > file_bytes) {
+    problem = fmt::format(
+        "capacity {} needs files above the limit of {} in {}: lower it, or set loops to at least "
+        "{}",
+        format_size(capacity_bytes), format_size(file_bytes), config.data_directory,
+        divide_rounding_up(capacity_bytes, std::max(file_bytes, kMiB)));
+  }
+  if (problem.empty()) return capacity_bytes;
+  if (config.capacity_bytes != 0 && !config.is_overcommit_allowed) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", problem);
+  }
+  const uint64_t used_bytes =
+      config.capacity_bytes != 0 ? capacity_bytes : file_bytes * config.loop_count;
+  log_event(LogLevel::kWarning, "capacity_unavailable", "capacity_bytes={} reason=\"{}\"",
+            used_bytes, problem);
+  return used_bytes;
+}
+
 // `read_keys` receives the root table and the role's table.
 template <typename Config, typename ReadKeys>
 Result<Config> load_config(const std::filesystem::path& path, const std::string& role,
@@ -111,6 +142,7 @@ void read_tuning(ConfigTable& table, ServerConfig& config) {
   read_log_level(table, config.log_level);
   table.read_count("loops", config.loop_count, 1, kMaxLoopCount);
   table.read_size("capacity", config.capacity_bytes);
+  table.read("allow_overcommit", config.is_overcommit_allowed);
   read_size_at_least(table, "cache", config.cache_bytes, kMinCacheBytes);
   if (table.contains("capacity") &&
       config.capacity_bytes < kMinLoopCapacityBytes * config.loop_count) {
@@ -264,10 +296,8 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                       config.loop_count, get_store_path(config, index).string(), index + 1,
                       config.name);
   }
-  const uint64_t capacity_bytes =
-      config.capacity_bytes != 0
-          ? config.capacity_bytes
-          : std::filesystem::space(config.data_directory).capacity / 100 * kDefaultCapacityPercent;
+  const Result<uint64_t> capacity_bytes = select_capacity(config);
+  RETURN_IF_ERROR(capacity_bytes);
   const HostAndPort address = split_address(config.address);
 
   std::vector<ServerOptions> loops;
@@ -286,7 +316,7 @@ Result<std::vector<ServerOptions>> prepare_server_loops(const ServerConfig& conf
                      .credential = config.cluster.credential,
                      .store_path = get_store_path(config, index),
                      .mount_point = find_mount_point(config.data_directory),
-                     .capacity_bytes = capacity_bytes / config.loop_count / kMiB * kMiB,
+                     .capacity_bytes = *capacity_bytes / config.loop_count / kMiB * kMiB,
                      .cache_bytes = config.cache_bytes});
   }
   return loops;

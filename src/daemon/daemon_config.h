@@ -38,6 +38,7 @@ struct ServerConfig : DaemonConfig {
   std::string data_directory;
   uint32_t loop_count = 1;
   uint64_t capacity_bytes = 0;  // Of all loops together. 0 selects the default.
+  bool is_overcommit_allowed = false;
   uint64_t cache_bytes = ServerOptions{}.cache_bytes;  // Of each loop.
 };
 

@@ -1,5 +1,7 @@
 #include "daemon/daemon_config.h"
 
+#include <sys/resource.h>
+
 #include <fmt/ranges.h>
 #include <boost/algorithm/string/replace.hpp>
 
@@ -53,6 +55,28 @@ TEST_F(DaemonConfigTest, ListensOnlyOnALiteralAddress) {
   const auto loops = load_edited("store1", "[::1]").and_then(prepare_server_loops);
   ASSERT_TRUE(loops) << get_error_message(loops);
   EXPECT_EQ(loops->front().listen_address, "[::1]:7100");
+}
+
+TEST_F(DaemonConfigTest, RefusesACapacityAboveTheFileSystem) {
+  EXPECT_THAT(get_error_message(load_edited("10G", "1000T").and_then(prepare_server_loops)),
+              testing::HasSubstr("capacity 1000 TiB exceeds"));
+  const auto loops =
+      load_edited(R"("10G")", "\"1000T\"\nallow_overcommit = true").and_then(prepare_server_loops);
+  ASSERT_TRUE(loops) << get_error_message(loops);
+  EXPECT_EQ(loops->front().capacity_bytes, 500 * kTiB);
+}
+
+TEST_F(DaemonConfigTest, KeepsTheCapacityWithinTheLargestFile) {
+  rlimit original{};
+  getrlimit(RLIMIT_FSIZE, &original);
+  const rlimit lowered{kGiB, original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &lowered), 0);
+  const auto configured = load_edited("", "").and_then(prepare_server_loops);
+  const auto defaulted = load_edited(R"(capacity = "10G")", "").and_then(prepare_server_loops);
+  setrlimit(RLIMIT_FSIZE, &original);
+  EXPECT_THAT(get_error_message(configured), testing::HasSubstr("set loops to at least 10"));
+  ASSERT_TRUE(defaulted) << get_error_message(defaulted);
+  EXPECT_EQ(defaulted->front().capacity_bytes, kGiB);
 }
 
 TEST_F(DaemonConfigTest, RefusesToOrphanAStore) {

@@ -1,6 +1,7 @@
 #include "runtime/file_system.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -87,6 +88,19 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
   RETURN_IF_ERROR(write_file(temporary_path, content, O_TRUNC, is_durable));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   return is_durable ? sync_parent_directory(path) : Result<>();
+}
+
+uint64_t find_max_file_bytes(const std::string& directory) {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const FileDescriptor file(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!file.is_open()) return limit.rlim_cur;
+  // Seeking fails beyond the largest size.
+  off_t size_bytes = 0;
+  for (off_t bit = off_t{1} << 62; bit > 0; bit /= 2) {
+    if (lseek(file.get(), size_bytes + bit, SEEK_SET) >= 0) size_bytes += bit;
+  }
+  return std::min<uint64_t>(size_bytes, limit.rlim_cur);
 }
 
 Result<std::string> read_file(const std::string& path) {

@@ -374,6 +374,12 @@ uint64_t CopyTable::count_index_pages() const {
   return count;
 }
 
+uint64_t CopyTable::count_shards() const {
+  uint64_t count = 0;
+  for (const auto& [volume, copy] : copies_) count += copy.state.exists ? copy.shards->size() : 0;
+  return count;
+}
+
 uint64_t CopyTable::count_unmerged_blocks() const {
   uint64_t count = 0;
   for (const auto& [volume, copy] : copies_) {

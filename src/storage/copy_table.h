@@ -86,6 +86,7 @@ class CopyTable {
   uint64_t get_change_count() const { return change_count_; }
   uint64_t get_deleted_blocks() const { return deleted_blocks_; }
   uint64_t count_index_pages() const;
+  uint64_t count_shards() const;
   // An upper bound of the blocks that count as live although a later run has replaced them.
   uint64_t count_unmerged_blocks() const;
 

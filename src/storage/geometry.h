@@ -51,7 +51,10 @@ class Geometry {
         std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4),
         index_blocks_ * 5 / 4);
   }
-  void set_index_blocks(uint64_t block_count) { index_blocks_ = block_count; }
+  void set_index_size(uint64_t block_count, uint64_t shard_count) {
+    index_blocks_ = block_count;
+    shard_count_ = shard_count;
+  }
   // The cleaner runs below this much free space, which must admit the largest mutation.
   uint64_t get_low_free_blocks() const {
     const uint64_t mutation_blocks = std::min(5 * kMiB / kBlockBytes, get_overhead_blocks() / 2);
@@ -67,7 +70,8 @@ class Geometry {
     return std::max(blocks, get_floor_blocks());
   }
   uint64_t get_checkpoint_blocks(uint64_t live_blocks) const {
-    return std::clamp(live_blocks / 16, get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(std::max(live_blocks / 16, shard_count_ * kMinBlocksPerShard),
+                      get_floor_blocks(), get_max_checkpoint_blocks());
   }
 
   // Bounds the pages of dropped runs that one checkpoint reads.
@@ -109,6 +113,8 @@ class Geometry {
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
   static constexpr uint64_t kMaxSegmentCount = 8 << 20;
   static constexpr uint64_t kMaxShardCount = 4096;
+  // Of log per checkpoint, which may have to write a page for each shard.
+  static constexpr uint64_t kMinBlocksPerShard = 12;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
   uint64_t get_overhead_blocks() const {
@@ -120,6 +126,7 @@ class Geometry {
   uint64_t cache_bytes_ = 0;
   uint64_t max_page_records_ = 0;
   uint64_t index_blocks_ = 0;
+  uint64_t shard_count_ = 0;
 };
 
 }  // namespace buddy::storage

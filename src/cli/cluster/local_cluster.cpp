@@ -32,10 +32,20 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
   return lock;
 }
 
+// The servers share one disk, on which their sparse stores may add up to more than its size.
+Result<Topology> load_local_topology(const fs::path& path) {
+  auto topology = load_topology(path);
+  RETURN_IF_ERROR(topology);
+  for (ProcessSpecification& process : topology->processes) {
+    if (process.role == Role::kServer) process.tuning.emplace("allow_overcommit", "true");
+  }
+  return topology;
+}
+
 // Stores `text` as the topology file only if it is valid.
 Result<Topology> validate_topology(const fs::path& path, const std::string& text) {
   RETURN_IF_ERROR(replace_file(path, text, /*is_durable=*/true));
-  auto topology = load_topology(path);
+  auto topology = load_local_topology(path);
   if (!topology) fs::remove(path);
   return topology;
 }
@@ -58,7 +68,7 @@ Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
                       "up`)",
                       directory.string(), kTopologyFile);
   }
-  auto topology = load_topology(directory / kTopologyFile);
+  auto topology = load_local_topology(directory / kTopologyFile);
   RETURN_IF_ERROR(topology);
   return LocalCluster(fs::canonical(directory), std::move(*topology));
 }
