@@ -2,9 +2,11 @@
 //
 //   store_benchmark --path /var/tmp/store --volume-size 2GiB --seconds 10
 //   store_benchmark --path /var/tmp/store --volume-size 512KiB --seconds 30 --lone-writes 500
+//   store_benchmark --path /var/tmp/store --volume-size 1TiB --seconds 30 --dense-index
 
 #include <sys/resource.h>
 
+#include <bit>
 #include <filesystem>
 #include <random>
 
@@ -28,6 +30,8 @@ struct Workload {
   bool is_random = false;
   uint64_t block_count = 1;
   uint64_t queue_depth = 1;
+  // Starts requests at this interval, and counts their latency from the intended time.
+  Duration interval{};
 };
 
 // Open-loop 4 KiB writes to random blocks of the volumes from kProbeVolume on.
@@ -57,10 +61,13 @@ double get_milliseconds(const LatencyHistogram& histogram, double quantile) {
 // intended time.
 class Benchmark {
  public:
-  Benchmark(EventLoop& loop, StoreOptions options, uint64_t volume_bytes)
+  Benchmark(EventLoop& loop, StoreOptions options, uint64_t volume_bytes,
+            bool is_data_sparse = false)
       : loop_(loop),
         options_(std::move(options)),
-        versions_(volume_bytes / kBlockBytes),
+        volume_blocks_(volume_bytes / kBlockBytes),
+        versions_(is_data_sparse ? 0 : volume_blocks_),
+        rate_timer_(loop.create_timer([this] { start_requests(); })),
         probe_timer_(loop.create_timer([this] { write_probes(); })) {
     std::ranges::generate(pattern_.span(), [this] { return static_cast<std::byte>(random_()); });
     std::memcpy(pattern_.data() + kMiB, pattern_.data(), kMiB);
@@ -101,7 +108,8 @@ class Benchmark {
     remaining_count_ = max_block_count / workload.block_count;
     const CpuTime start_cpu = get_cpu_time();
     const double start_written_bytes = get_metric("written_bytes_total");
-    const MonotonicTime start_time = next_probe_time_ = loop_.get_time();
+    const double start_read_bytes = get_metric("read_bytes_total");
+    const MonotonicTime start_time = next_request_time_ = next_probe_time_ = loop_.get_time();
     end_time_ = start_time + duration;
     if (workload.queue_depth > 1) probe_timer_->start(0s);
     start_requests();
@@ -114,12 +122,13 @@ class Benchmark {
     fmt::print(
         "{:<24} {:>7.0f}/s {:>5.0f} MiB/s  p50 {:.2f} p99 {:5.2f} ms  probe p99 {:5.2f} max "
         "{:6.1f} ms  "
-        "CPU user {:5.1f} system {:5.1f} us  written {:.2f}x  file {:.0f} MiB\n",
+        "CPU user {:5.1f} system {:5.1f} us  read {:.2f}x written {:.2f}x  file {:.0f} MiB\n",
         workload.name, count / seconds, bytes / kMiB / seconds, get_milliseconds(latencies_, 0.5),
         get_milliseconds(latencies_, 0.99), get_milliseconds(probe_latencies_, 0.99),
         get_milliseconds(probe_latencies_, 1),
         (cpu.user_seconds - start_cpu.user_seconds) / count * 1e6,
         (cpu.system_seconds - start_cpu.system_seconds) / count * 1e6,
+        (get_metric("read_bytes_total") - start_read_bytes) / bytes,
         (get_metric("written_bytes_total") - start_written_bytes) / bytes,
         get_metric("file_bytes") / kMiB);
     std::fflush(stdout);
@@ -157,6 +166,37 @@ class Benchmark {
     std::fflush(stdout);
   }
 
+  // Gives every block of the main volume an index entry, as a damage marker, which needs no data.
+  void fill_index() {
+    first_sequence_ = Sequence{1} << 30;
+    store_->accept_prepare(kMainVolume, {.epoch = Epoch{2}, .start_sequence = first_sequence_ - 1});
+    uint64_t next_block = 0;
+    std::unique_ptr<Timer> timer = loop_.create_timer([&] {
+      if (next_block >= volume_blocks_) return loop_.stop();
+      timer->start(100us);
+      if (!store_->can_write(0) || store_->get_durable_position() < store_->get_position()) return;
+      std::vector<Extent> extents;
+      for (; extents.size() < 256 && next_block < volume_blocks_; next_block += 64) {
+        extents.push_back(
+            {ExtentKind::kDamaged, next_block, 64, 1 + random_() % (first_sequence_ - 1)});
+      }
+      store_->write_extents(kMainVolume, Epoch{2}, std::move(extents), {});
+    });
+    timer->start(0s);
+    loop_.run();
+  }
+
+  // Lets background work run until it has not finished a checkpoint for two seconds.
+  void wait_until_idle() {
+    const std::unique_ptr<Timer> timer = loop_.create_timer([this] { loop_.stop(); });
+    double count = 0;
+    do {
+      count = get_metric("checkpoints_total");
+      timer->start(2s);
+      loop_.run();
+    } while (count != get_metric("checkpoints_total"));
+  }
+
   // Writes up to 1 MiB at the start of each of the probe's volumes.
   void prefill_probe_volumes(const Probe& probe) {
     for (uint64_t index = 0; index < probe.volume_count; ++index) {
@@ -181,20 +221,31 @@ class Benchmark {
     return pattern_.slice((block + version % 251) % 256 * kBlockBytes, block_count * kBlockBytes);
   }
 
+  // A permutation of the volume's blocks, whose count is a power of two.
+  uint64_t get_sparse_block(uint64_t index) const {
+    for (int round = 0; round < 3; ++round) {
+      index = index * 0x9e3779b97f4a7c15 % volume_blocks_;
+      index ^= index >> 9;
+    }
+    return index;
+  }
+
   void append_write(VolumeId volume, uint64_t block, uint64_t block_count, MonotonicTime time) {
     const Sequence sequence = store_->find_copy(volume)->get_last_sequence() + 1;
     store_->append_entry(volume, {sequence, EntryKind::kWrite, block, block_count,
                                   get_data(block, sequence, block_count)});
-    if (volume == kMainVolume) std::fill_n(&versions_[block], block_count, sequence % 251);
+    if (volume == kMainVolume && !versions_.empty())
+      std::fill_n(&versions_[block], block_count, sequence % 251);
     pending_writes_.push_back({store_->get_position(), volume, sequence, time});
   }
 
-  void start_read(uint64_t block, MonotonicTime start_time) {
+  void start_read(uint64_t block, Sequence sparse_version, MonotonicTime start_time) {
     store_->read_blocks(
         kMainVolume, block, workload_.block_count, [=, this](const ReadResult& result) {
           CHECK(result.damaged_blocks.empty());
           for (uint64_t index = 0; index < workload_.block_count; ++index) {
-            const Buffer expected = get_data(block + index, versions_[block + index], 1);
+            const Buffer expected = get_data(
+                block + index, versions_.empty() ? sparse_version : versions_[block + index], 1);
             CHECK(std::memcmp(result.data.data() + index * kBlockBytes, expected.data(),
                               kBlockBytes) == 0);
           }
@@ -209,19 +260,30 @@ class Benchmark {
     if (now >= end_time_) remaining_count_ = 0;
     const uint64_t block_count = workload_.block_count;
     for (; remaining_count_ > 0 && running_count_ < workload_.queue_depth; --remaining_count_) {
+      if (next_request_time_ > now) {
+        rate_timer_->start(next_request_time_ - now);
+        break;
+      }
       if (!workload_.is_read && !store_->can_write(block_count * kBlockBytes)) break;
-      const uint64_t index = workload_.is_random ? random_() : next_index_++;
-      const uint64_t block = index % (versions_.size() / block_count) * block_count;
+      const MonotonicTime start_time = workload_.interval > 0s ? next_request_time_ : now;
+      next_request_time_ += workload_.interval;
+      uint64_t index = workload_.is_random ? random_() : next_index_++;
+      uint64_t block = index % (volume_blocks_ / block_count) * block_count;
+      if (versions_.empty()) {
+        index = workload_.is_read ? index % sparse_write_count_ : sparse_write_count_++;
+        block = get_sparse_block(index);
+      }
       ++running_count_;
       if (workload_.is_read) {
-        start_read(block, now);
+        start_read(block, first_sequence_ + index, start_time);
       } else {
-        append_write(kMainVolume, block, block_count, now);
+        append_write(kMainVolume, block, block_count, start_time);
       }
     }
     if (remaining_count_ > 0 || running_count_ > 0) return;
     if (workload_.queue_depth == 0 && now < end_time_) return;
     probe_timer_->stop();
+    rate_timer_->stop();
     if (pending_writes_.empty()) loop_.stop();
   }
 
@@ -254,7 +316,13 @@ class Benchmark {
   std::mt19937_64 random_{1};
   // Unaligned, like data from the network. The second half repeats the first.
   Buffer pattern_ = Buffer::allocate(2 * kMiB);
+  uint64_t volume_blocks_;
+  // Empty if the data is sparse. Write n then goes to get_sparse_block(n), at first_sequence_ + n.
   std::vector<uint8_t> versions_;
+  uint64_t sparse_write_count_ = 0;
+  Sequence first_sequence_ = 1;
+  std::unique_ptr<Timer> rate_timer_;
+  MonotonicTime next_request_time_;
   std::unique_ptr<Store> store_;
   Workload workload_;
   Probe probe_;
@@ -268,6 +336,12 @@ class Benchmark {
   MonotonicTime next_probe_time_;
   LatencyHistogram probe_latencies_;
 };
+
+void restart_store(Benchmark& benchmark) {
+  const double log_bytes = benchmark.get_metric("log_bytes");
+  fmt::print("restart with {:.0f} MiB of log: {:.3f} s\n", log_bytes / kMiB,
+             to_seconds(benchmark.open_store()));
+}
 
 void run_workloads(EventLoop& loop, const StoreOptions& options, uint64_t volume_bytes,
                    Duration duration) {
@@ -283,18 +357,30 @@ void run_workloads(EventLoop& loop, const StoreOptions& options, uint64_t volume
   benchmark.run_workload({"warm-up", false, true, 1, 128}, 1h,
                          volume_blocks / 2 + 4 * kGiB / kBlockBytes);
   benchmark.run_workload(random_write, duration, ~uint64_t{0});
-  const double log_bytes = benchmark.get_metric("log_bytes");
-  fmt::print("restart with {:.0f} MiB of log: {:.3f} s\n", log_bytes / kMiB,
-             to_seconds(benchmark.open_store()));
+  restart_store(benchmark);
   for (const Workload& workload : {Workload{"4 KiB read, depth 1", true, true, 1, 1},
                                    Workload{"4 KiB read, depth 128", true, true, 1, 128},
                                    Workload{"fragmented 256 KiB read", true, false, 64, 16},
                                    Workload{"256 KiB write, depth 16", false, false, 64, 16}}) {
     benchmark.run_workload(workload, duration, ~uint64_t{0});
   }
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  fmt::print("peak memory: {} MiB\n", usage.ru_maxrss / 1024);
+}
+
+// The index is that of a full volume, but only the blocks that the workloads write have data.
+void run_dense_index(EventLoop& loop, const StoreOptions& options, uint64_t volume_bytes,
+                     Duration duration) {
+  Benchmark benchmark(loop, options, volume_bytes, /*is_data_sparse=*/true);
+  benchmark.fill_index();
+  benchmark.wait_until_idle();
+  fmt::print("index: {:.0f} MiB\n", benchmark.get_metric("live_bytes") / kMiB);
+  // Enough writes to merge the whole index about once.
+  benchmark.run_workload({"4 KiB write, depth 128", false, true, 1, 128}, 1h,
+                         volume_bytes / kBlockBytes / 28);
+  benchmark.run_workload({"4 KiB write, 4,000/s", false, true, 1, 100'000, 250us}, duration,
+                         ~uint64_t{0});
+  restart_store(benchmark);
+  benchmark.wait_until_idle();
+  benchmark.run_workload({"4 KiB read, depth 128", true, true, 1, 128}, 5s, ~uint64_t{0});
 }
 
 // The first period lets the file grow to its steady size.
@@ -321,19 +407,28 @@ int main(int argc, char** argv) {
       ->check(CLI::NonexistentPath);
   app.add_option("--volume-size", volume_bytes)
       ->transform(CLI::AsSizeValue(false))
-      ->check(CLI::Range(256 * kKiB, kTiB));
+      ->check(CLI::Range(256 * kKiB, kMaxVolumeBytes));
   app.add_option("--seconds", seconds, "The duration of each workload");
   app.add_option("--lone-writes", lone_write_rate,
                  "Only write 4 KiB this many times a second, over 150 volumes")
       ->check(CLI::PositiveNumber);
+  bool is_index_dense = false;
+  app.add_flag("--dense-index", is_index_dense,
+               "Fill only the index of the volume, whose size is rounded down to a power of two. "
+               "The file grows to a twentieth of that size");
   CLI11_PARSE(app, argc, argv);
   const auto loop = create_event_loop();
   if (!loop) fail_check(__FILE__, __LINE__, loop.error().message);
-  if (lone_write_rate > 0) {
+  if (is_index_dense) {
+    run_dense_index(**loop, options, std::bit_floor(volume_bytes), from_seconds(seconds));
+  } else if (lone_write_rate > 0) {
     run_lone_writes(**loop, options, volume_bytes, lone_write_rate, from_seconds(seconds));
   } else {
     run_workloads(**loop, options, divide_rounding_up(volume_bytes, kMiB) * kMiB,
                   from_seconds(seconds));
   }
   std::filesystem::remove(options.path);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("peak memory: {} MiB\n", usage.ru_maxrss / 1024);
 }

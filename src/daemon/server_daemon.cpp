@@ -114,10 +114,10 @@ void collect_all_metrics(std::list<ServerLoop>& loops,
 }  // namespace
 
 Result<> run_server(const ServerConfig& config) {
-  auto loop_options = prepare_server_loops(config);
-  RETURN_IF_ERROR(loop_options);
   auto main_loop = create_daemon_loop(config);
   RETURN_IF_ERROR(main_loop);
+  auto loop_options = prepare_server_loops(config);
+  RETURN_IF_ERROR(loop_options);
 
   std::list<ServerLoop> loops;
   bool is_stopping = false;
