@@ -373,9 +373,9 @@ void run_dense_index(EventLoop& loop, const StoreOptions& options, uint64_t volu
   benchmark.fill_index();
   benchmark.wait_until_idle();
   fmt::print("index: {:.0f} MiB\n", benchmark.get_metric("live_bytes") / kMiB);
-  // Enough writes to merge the whole index about once.
+  // Up to a volume of 256 GiB, these writes merge the whole index about once.
   benchmark.run_workload({"4 KiB write, depth 128", false, true, 1, 128}, 1h,
-                         volume_bytes / kBlockBytes / 28);
+                         std::min(volume_bytes / 28, 10 * kGiB) / kBlockBytes);
   benchmark.run_workload({"4 KiB write, 4,000/s", false, true, 1, 100'000, 250us}, duration,
                          ~uint64_t{0});
   restart_store(benchmark);
@@ -415,7 +415,7 @@ int main(int argc, char** argv) {
   bool is_index_dense = false;
   app.add_flag("--dense-index", is_index_dense,
                "Fill only the index of the volume, whose size is rounded down to a power of two. "
-               "The file grows to a twentieth of that size");
+               "The file takes up to 14 GiB and 0.5% of that size");
   CLI11_PARSE(app, argc, argv);
   const auto loop = create_event_loop();
   if (!loop) fail_check(__FILE__, __LINE__, loop.error().message);

@@ -114,7 +114,7 @@ class Geometry {
   static constexpr uint64_t kMaxSegmentCount = 8 << 20;
   static constexpr uint64_t kMaxShardCount = 4096;
   // Of log per checkpoint, which may have to write a page for each shard.
-  static constexpr uint64_t kMinBlocksPerShard = 12;
+  static constexpr uint64_t kMinBlocksPerShard = 8;
 
   uint64_t get_floor_blocks() const { return 2 * segment_blocks_; }
   uint64_t get_overhead_blocks() const {
