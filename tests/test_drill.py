@@ -3,9 +3,12 @@
 import json
 import subprocess
 
+import pytest
+
 from harness import BUDDY, KIB, REPOSITORY, run_buddy, wait_until
 
 SHORT_SCENARIO = REPOSITORY / "scenarios/short.toml"
+QUICK_HEAL_SCENARIO = REPOSITORY / "scenarios/heal/quick.toml"
 
 
 def test_bench_uses_temporary_volumes_by_default(cluster):
@@ -30,10 +33,13 @@ def test_bench_detects_data_changed_by_another_client(cluster):
     assert "sector 8: expected" in result.stdout
 
 
-def test_short_drill_keeps_every_promise(scratch_directory):
+@pytest.mark.parametrize(
+    "scenario", [SHORT_SCENARIO, QUICK_HEAL_SCENARIO], ids=["low_budgets", "default_budgets"]
+)
+def test_short_drill_keeps_every_promise(scratch_directory, scenario):
     output_directory = scratch_directory / "output"
     run_buddy(
-        "drill", SHORT_SCENARIO, "--output", output_directory, "--work-directory", scratch_directory
+        "drill", scenario, "--output", output_directory, "--work-directory", scratch_directory
     )
     report = json.loads((output_directory / "report.json").read_text())
     values = {verdict["key"]: verdict["value"] for verdict in report["verdicts"]}

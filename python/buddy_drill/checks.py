@@ -11,6 +11,7 @@ import numpy as np
 
 from .commands import Document, DrillError, get_buddy_path
 from .measurements import (
+    DETECTION_SECONDS,
     GRID_SECONDS,
     GROUPS,
     SCOPES,
@@ -32,8 +33,6 @@ HEAL_TIME_FACTOR = 1.25
 # The write p99 is calm if it is within either of these.
 MAX_P99_RATIO = 1.2
 P99_TARGET_MS = 5
-# A suspicion this soon after the heal may still be due to the fault.
-DETECTION_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -200,12 +199,16 @@ def measure_latency(measurements: Measurements) -> Iterator[Figure]:
             yield Figure("write_p99_ratio", title, p99 / baseline, "x", notes, threshold / baseline)
 
 
-def measure_suspicions(measurements: Measurements) -> Iterator[Figure]:
+def measure_congestion(measurements: Measurements) -> Iterator[Figure]:
     run = measurements.run
     if run.suspicion_times is not None:
         start = 0 if run.heal_time is None else run.heal_time + DETECTION_SECONDS
         count = sum(time > start for time in run.suspicion_times)
         yield Figure("false_suspicions", "False suspicions after the heal", count)
+    if run.dropped_packets is not None:
+        yield Figure("dropped_packets", "Queue overflows after the last event", run.dropped_packets)
+    if (unmarked_count := run.unmarked_fill_packets) is not None:
+        yield Figure("unmarked_fill_packets", "Fill packets without low priority", unmarked_count)
 
 
 def measure_budget(measurements: Measurements) -> Iterator[Figure]:
@@ -278,7 +281,7 @@ def evaluate_run(measurements: Measurements, scenario: Scenario) -> list[Verdict
         measure_failover,
         measure_budget,
         measure_latency,
-        measure_suspicions,
+        measure_congestion,
         measure_recovery,
     )
     figures = [figure for measure in measures for figure in measure(measurements)]

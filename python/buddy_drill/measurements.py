@@ -17,6 +17,8 @@ GROUPS = ("unaffected", "affected")
 GRID_SECONDS = 0.5
 # A lowered budget takes effect when the leases of the old one expire.
 BUDGET_CHANGE_SECONDS = 3
+# A suspicion or a dropped packet this soon after the heal may still be due to the fault.
+DETECTION_SECONDS = 2
 BENCH_FORMAT_VERSION = 1
 REFERENCE_DIRECTORY = "reference"
 
@@ -212,6 +214,8 @@ class RunDescription:
     exempt_periods: list[Document] = field(default_factory=list)
     crashed_processes: list[str] | None = None
     suspicion_times: list[float] | None = None
+    dropped_packets: int | None = None
+    unmarked_fill_packets: int | None = None
 
 
 class Measurements:

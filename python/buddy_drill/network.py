@@ -5,6 +5,7 @@ which drops, shapes and counts it. The router has no link to anything else.
 """
 
 import itertools
+import json
 import re
 from collections import Counter
 from collections.abc import Iterable
@@ -148,6 +149,18 @@ def add_shared_link(number: int, subnet: str, priority: int) -> str:
     return ingress
 
 
+def count_dropped_packets() -> int:
+    """Returns how many packets have overflowed the queues of the router's shaped links."""
+    queues = json.loads(run_program(["tc", "-statistics", "-json", "qdisc", "show"]))
+    return sum(queue["drops"] for queue in queues if queue["kind"] == "tbf")
+
+
+def count_unmarked_fill_packets() -> int:
+    """Returns the packets with fill data that FillCounters has seen without a low-priority DSCP."""
+    listing = json.loads(run_program(["nft", "--json", "list counter ip fill unmarked"]))
+    return int(listing["nftables"][-1]["counter"]["packets"])
+
+
 class Partition:
     """Silently drops the packets between `hosts` and all other hosts, until it is healed."""
 
@@ -183,11 +196,13 @@ class FillCounters:
             set outbound {{ type ipv4_addr; {set_options}; }}
             set inbound {{ type ipv4_addr; {set_options}; }}
             set racks {{ type ipv4_addr . ipv4_addr; {set_options}; }}
+            counter unmarked {{ }}
             chain forward {{
                 type filter hook forward priority 10
                 tcp dport != {{ {", ".join(map(str, fill_ports))} }} accept
                 meta l4proto != tcp accept
                 oifname != "h*" accept
+                ip length > 1024 ip dscp != 1 counter name unmarked
                 update @outbound {{ ip saddr }}
                 update @inbound {{ ip daddr }}
                 update @racks {{ ip saddr & 255.255.255.0 . ip daddr & 255.255.255.0 }}

@@ -17,7 +17,7 @@ from .commands import DrillError, get_buddy_path, run_program
 from .disks import ThrottledDisks, mount_tmpfs
 from .faults import FaultInjector, Step, get_outage_period, plan_steps
 from .local_cluster import OUTSIDE_CLIENT, LocalCluster
-from .measurements import read_samples
+from .measurements import DETECTION_SECONDS, read_samples
 from .samplers import LinkSampler, is_healthy, read_status, record_samples
 from .scenario import DisksTable, Scenario
 from .stall_conditions import ExemptPeriod, Placement, find_affected_volumes, find_exempt_periods
@@ -119,7 +119,10 @@ class DrillRunner:
             injector.run_steps(
                 [step for step in steps if not (self._is_reference and step.event.is_fault())]
             )
+            time.sleep(DETECTION_SECONDS)
+            initial_drop_count = network.count_dropped_packets()
             time.sleep(max(start_time + scenario.load.duration - time.time(), 0))
+            drop_count = network.count_dropped_packets() - initial_drop_count
             with announce_phase("Verifying every volume"):
                 for bench in benches:
                     bench.communicate()
@@ -138,6 +141,8 @@ class DrillRunner:
             "exempt_volumes": sorted({name for period in periods for name in period.volumes}),
             "exempt_periods": [vars(period) for period in periods],
             "suspicion_times": [item - start_time for item in self._cluster.list_suspicion_times()],
+            "dropped_packets": drop_count,
+            "unmarked_fill_packets": network.count_unmarked_fill_packets(),
             "crashed_processes": self._cluster.find_crashed_names(),
         }
         (self._output_directory / "run.json").write_text(json.dumps(description))

@@ -23,6 +23,8 @@ DEFAULT_GOALS: Thresholds = {
     "stall_p99_seconds": 1.5,
     "failover_seconds": False,
     "false_suspicions": 0,
+    "dropped_packets": False,
+    "unmarked_fill_packets": False,
     "write_p99_ms": 5,
     "write_p99_ratio": 1.2,
     "heal_seconds": True,

@@ -68,6 +68,10 @@ class StreamChannel final : public Channel {
     if (stream_) stream_->set_send_deadline(deadline);
   }
 
+  void set_low_priority() override {
+    if (stream_) stream_->set_low_priority();
+  }
+
   void set_receive_paused(bool is_paused) override {
     is_receive_paused_ = is_paused;
     if (is_ready()) stream_->set_receive_paused(is_paused);

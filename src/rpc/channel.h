@@ -71,6 +71,8 @@ class Channel {
   virtual size_t get_unsent_bytes() const = 0;
   // See Stream::set_send_deadline. It covers the handshake too.
   virtual void set_send_deadline(MonotonicTime deadline) = 0;
+  // See Stream::set_low_priority.
+  virtual void set_low_priority() = 0;
   virtual void set_receive_paused(bool is_paused) = 0;
 };
 

@@ -66,6 +66,9 @@ class Stream {
   // Bytes that are still unsent after `deadline` are discarded, and the stream closes with
   // kTimeout.
   virtual void set_send_deadline(MonotonicTime deadline) = 0;
+  // Marks the packets that this end sends with the DSCP Lower Effort (RFC 8622). Call it before
+  // returning to the event loop that connected the stream.
+  virtual void set_low_priority() {}
   // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.

@@ -27,6 +27,8 @@ constexpr size_t kMinDirectReceiveBytes = 64 * kKiB;
 constexpr int kSingleReceiveCount = 4;
 // Received with the end of a destination, so that the next message's header needs no extra receive.
 constexpr size_t kLookaheadBytes = 512;
+// DSCP 1, above the two bits of congestion notification.
+constexpr int kLowerEffortTrafficClass = 1 << 2;
 
 void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
@@ -89,6 +91,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void set_send_deadline(MonotonicTime deadline) { send_deadline_ = deadline; }
 
+  void set_low_priority() { is_low_priority_ = true; }
+
   void set_receive_paused(bool is_paused) {
     if (is_paused == is_receive_paused_) return;
     is_receive_paused_ = is_paused;
@@ -137,6 +141,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     state_ = State::kConnected;
     disable_pacing_within_host(socket_.get());
+    if (is_low_priority_) {
+      set_socket_option(socket_.get(), IPPROTO_IP, IP_TOS, kLowerEffortTrafficClass);
+      set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_TCLASS, kLowerEffortTrafficClass);
+    }
     start_receiving();
     start_sending();
   }
@@ -255,6 +263,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   LoopContext& context_;
   const std::string peer_name_;
   State state_ = State::kConnecting;
+  bool is_low_priority_ = false;
   FileDescriptor socket_;
   Stream::Handlers handlers_;
   std::unique_ptr<Timer> failure_timer_;
@@ -294,6 +303,7 @@ class SocketStream final : public Stream {
   void set_send_deadline(MonotonicTime deadline) override {
     connection_->set_send_deadline(deadline);
   }
+  void set_low_priority() override { connection_->set_low_priority(); }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
   bool has_peer_shut_down() const override { return connection_->has_peer_shut_down(); }

@@ -146,6 +146,7 @@ void FillFlow::advance_fills() {
     Connection::Handler& handler = *this;
     connection_ = std::make_unique<Connection>(
         runtime_, context_.addresses.get(target_).fill_address(), context_.credential, handler);
+    connection_->get_channel().set_low_priority();
   }
   // A slow connect, a closed window or a pause must not delay bytes beyond the lease.
   connection_->get_channel().set_send_deadline(pacer_.get_expiry());

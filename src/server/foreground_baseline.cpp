@@ -1,6 +1,7 @@
 #include "server/foreground_baseline.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -10,8 +11,8 @@ namespace {
 // The write p99 may rise to 5 ms or by 20%. The median gets less, since a queue raises the tail by
 // more: a share of the headroom below kP99Target, or of the p99 itself if that allows more.
 constexpr Duration kP99Target = 4500us;
-constexpr double kHeadroomShare = 0.25;
-constexpr double kP99Share = 0.12;
+constexpr double kHeadroomShare = 0.2;
+constexpr double kP99Share = 0.1;
 
 // Re-copy always gets this share of the foreground's write rate. It lengthens a queue little even
 // at 70% use, and it replays an outage in about 25 times its duration.
@@ -22,6 +23,8 @@ constexpr uint64_t kStarvationFactor = 2;
 
 constexpr uint64_t kMinGroupSampleCount = 50;
 constexpr size_t kGroupCount = 240;
+// Most groups are too short to contain the events that set the p99 of a longer period.
+constexpr double kP99Quantile = 0.8;
 // Only one starved group in this many counts, so that a boot storm does not become the baseline.
 constexpr uint64_t kStarvedGroupStride = 3;
 
@@ -30,14 +33,15 @@ Duration compute_allowed_delay(Duration p99) {
       std::max(kHeadroomShare * to_seconds(kP99Target - p99), kP99Share * to_seconds(p99)));
 }
 
-// Returns the new median of `history`, which neither a stall nor a burst moves.
-Duration append_to_history(std::deque<Duration>& history, Duration value) {
+// Returns the new `quantile` of `history`, which neither a stall nor a burst moves.
+Duration append_to_history(std::deque<Duration>& history, Duration value, double quantile) {
   if (history.size() == kGroupCount) history.pop_front();
   history.push_back(value);
   std::vector<Duration> values(history.begin(), history.end());
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  const auto element =
+      values.begin() + std::lround(quantile * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, element);
+  return *element;
 }
 
 }  // namespace
@@ -65,8 +69,9 @@ void ForegroundBaseline::learn_delays(const LatencyHistogram& delays, bool is_st
   if (unfinished_group_.get_count() < kMinGroupSampleCount) return;
   const LatencyHistogram group = std::exchange(unfinished_group_, {});
   if (is_starved && starved_group_count_++ % kStarvedGroupStride != 0) return;
-  limits_.base_delay = append_to_history(medians_, group.get_quantile(0.5));
-  limits_.allowed_delay = compute_allowed_delay(append_to_history(p99s_, group.get_quantile(0.99)));
+  limits_.base_delay = append_to_history(medians_, group.get_quantile(0.5), 0.5);
+  limits_.allowed_delay =
+      compute_allowed_delay(append_to_history(p99s_, group.get_quantile(0.99), kP99Quantile));
 }
 
 }  // namespace buddy

@@ -20,9 +20,9 @@ class ForegroundBaselineTest : public testing::Test {
 TEST_F(ForegroundBaselineTest, AllowsTheHeadroomBelowTheTargetOrAShareOfTheP99) {
   observe_seconds(10, 1ms);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
-  EXPECT_NEAR(get_allowed_ms(), 0.87, 0.02);
+  EXPECT_NEAR(get_allowed_ms(), 0.7, 0.02);
   observe_seconds(11, 40ms);
-  EXPECT_NEAR(get_allowed_ms(), 4.8, 0.3);
+  EXPECT_NEAR(get_allowed_ms(), 4, 0.3);
 }
 
 TEST_F(ForegroundBaselineTest, IgnoresOutagesFillsAndShortBursts) {
