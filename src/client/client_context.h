@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "client/route_directory.h"
 #include "client/server_link.h"
+#include "common/contention_detector.h"
 
 namespace buddy {
 
@@ -41,6 +42,9 @@ struct ClientContext {
   RouteDirectory directory;
   std::map<DiskId, ServerLink> links;
   ClientCounters counters;
+  ContentionDetector contention;
+  // The sum of what the volumes have charged to their windows.
+  uint64_t charged_bytes = 0;
   uint64_t last_number = 0;
 };
 

@@ -58,21 +58,20 @@ TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   EXPECT_LE(attempt_count, 55);
 }
 
-TEST_F(ClientFailoverTest, ProbesWithoutDataAfterCongestion) {
-  first_attempt.reply({.status = ReplyStatus::kUnavailable, .is_congested = 1});
-  const ReceivedRequest refused_probe = take_request(primary);
-  EXPECT_EQ(refused_probe.operation, Operation::kBlockStatus);
-  refused_probe.reply({.status = ReplyStatus::kNotPrimary, .is_congested = 1});
-  const ReceivedRequest served_probe = take_request(primary, 20ms);
-  EXPECT_EQ(served_probe.operation, Operation::kBlockStatus);
-  served_probe.reply({.is_congested = 1});
-
-  const ReceivedRequest retry = take_request(primary);
-  EXPECT_EQ(retry.operation, Operation::kWrite);
-  EXPECT_TRUE(write.is_pending());
+TEST_F(ClientFailoverTest, ResendsOneBlockFirstAfterChannelLoss) {
+  for (uint64_t block = 100; block < 108; ++block) {
+    volume->write(block * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), {});
+  }
+  deliver_messages();
+  primary.requests.clear();
+  network.reset_connections(client_host, &primary_host);
+  const ReceivedRequest retry = take_request(primary, 1s);
+  EXPECT_EQ(retry.offset_bytes, first_attempt.offset_bytes);
+  world.run_for(100ms);
+  EXPECT_TRUE(primary.requests.empty());
   retry.reply();
   deliver_messages();
-  EXPECT_TRUE(write.has_succeeded());
+  EXPECT_EQ(primary.requests.size(), 8U);
 }
 
 TEST_F(ClientFailoverTest, RefreshesRouteWhileRefused) {

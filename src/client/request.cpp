@@ -91,7 +91,7 @@ bool RequestPart::store_reply_payload(Buffer payload) const {
   return true;
 }
 
-RequestPart split_next_part(RequestList::iterator request) {
+RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes) {
   const uint64_t offset_bytes = request->offset_bytes + request->split_bytes;
   const uint64_t remaining_bytes = request->length_bytes - request->split_bytes;
   const uint64_t misalignment_bytes = offset_bytes % kBlockBytes;
@@ -103,8 +103,8 @@ RequestPart split_next_part(RequestList::iterator request) {
     part.length_bytes = round_down_to_block(misalignment_bytes + remaining_bytes + kBlockBytes - 1);
   } else if (request->operation != Operation::kZero) {
     // Cuts at block boundaries, so that the server never merges a block twice.
-    part.length_bytes = remaining_bytes <= kMaxRequestBytes ? remaining_bytes
-                                                            : kMaxRequestBytes - misalignment_bytes;
+    part.length_bytes =
+        remaining_bytes <= max_bytes ? remaining_bytes : max_bytes - misalignment_bytes;
   } else if (misalignment_bytes != 0 || remaining_bytes < kBlockBytes) {
     part.operation = Operation::kWrite;
     part.length_bytes = std::min(remaining_bytes, kBlockBytes - misalignment_bytes);

@@ -57,9 +57,8 @@ struct RequestPart {
   uint64_t request_id = 0;
   uint64_t connection_number = 0;
   uint32_t refusal_count = 0;  // In this epoch.
-  // After congestion, a refused write sends no data until a status request for its first block has
-  // succeeded or the epoch has changed.
-  bool is_probe = false;
+  MonotonicTime send_time{};
+  uint64_t charged_bytes = 0;  // To the congestion window.
 
   // The data bytes that travel in either direction.
   uint64_t get_transfer_bytes() const;
@@ -68,8 +67,9 @@ struct RequestPart {
   [[nodiscard]] bool store_reply_payload(Buffer payload) const;
 };
 
-// Removes the next part from the front of what remains of `request`.
-RequestPart split_next_part(RequestList::iterator request);
+// Removes the next part from the front of what remains of `request`. It transfers at most
+// `max_bytes`, a multiple of kBlockBytes.
+RequestPart split_next_part(RequestList::iterator request, uint64_t max_bytes);
 
 // Passes the request's error or result to its callback.
 void run_callback(VolumeRequest& request);

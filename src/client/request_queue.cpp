@@ -28,15 +28,17 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
     if (later->blocker_count == 0 || !are_conflicting(*request, *later)) continue;
     if (--later->blocker_count > 0) continue;
     --blocked_count_;
-    ready_.push_back(later);
+    // A request that has waited for an overlap does not wait again behind newer ones.
+    const auto get_deadline = [](RequestList::iterator entry) { return entry->deadline; };
+    ready_.insert(std::ranges::lower_bound(ready_, later->deadline, {}, get_deadline), later);
   }
   destination.splice(destination.end(), admitted_, request);
   admit_waiting_requests();
 }
 
-RequestPart RequestQueue::take_ready_part() {
+RequestPart RequestQueue::take_ready_part(uint64_t max_bytes) {
   const auto request = ready_.front();
-  RequestPart part = split_next_part(request);
+  RequestPart part = split_next_part(request, max_bytes);
   if (request->split_bytes == request->length_bytes) ready_.erase(ready_.begin());
   return part;
 }

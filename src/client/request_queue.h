@@ -21,7 +21,7 @@ class RequestQueue {
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }
-  RequestPart take_ready_part();
+  RequestPart take_ready_part(uint64_t max_bytes);
 
  private:
   void admit_waiting_requests();
@@ -29,7 +29,7 @@ class RequestQueue {
   // At most kMaxRequestsInFlight, which bounds the cost of the conflict checks.
   RequestList admitted_;
   RequestList waiting_;
-  std::vector<RequestList::iterator> ready_;
+  std::vector<RequestList::iterator> ready_;  // Oldest first.
   size_t blocked_count_ = 0;
 };
 

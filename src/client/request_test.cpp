@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/client_fixture.h"
+#include "client/congestion_window.h"
 
 namespace buddy::test {
 namespace {
@@ -113,54 +114,46 @@ TEST_F(ClientRequestTest, LimitsRequestsInFlight) {
   EXPECT_EQ(list_received_ranges().size(), kMaxRequestsInFlight);
 }
 
-TEST_F(ClientRequestTest, LimitsBytesInFlight) {
-  volume->read(0, 4 * kMaxBytesInFlight, {});
-  EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
+TEST_F(ClientRequestTest, DoublesBytesInFlightUpToLimit) {
+  volume->read(0, 8 * kMaxBytesInFlight, {});
+  const Buffer data = Buffer::allocate_zeroed(kMaxRequestBytes);
+  for (const size_t part_count : {2, 4, 8, 16, 32, 32}) {
+    ASSERT_TRUE(world.run_until([&] { return primary.requests.size() >= part_count; }, 10ms));
+    deliver_messages();
+    ASSERT_EQ(primary.requests.size(), part_count);
+    for (const ReceivedRequest& request : std::exchange(primary.requests, {}))
+      request.reply({}, data);
+  }
 }
 
-TEST_F(ClientRequestTest, LimitsBytesInFlightFurtherWhileServerIsContended) {
+TEST_F(ClientRequestTest, SplitsAsSharedDiskAdvises) {
   volume->read(0, 1, {});
-  take_request(primary).reply({.is_contended = 1}, Buffer::allocate_zeroed(1));
+  take_request(primary).reply({.advice = {1, 128 * kKiB}}, Buffer::allocate_zeroed(1));
   deliver_messages();
-  volume->read(0, 4 * kMaxBytesInFlight, {});
-  EXPECT_EQ(list_received_ranges().size(), kMaxContendedBytesInFlight / kMaxRequestBytes);
-  take_request(primary).reply({}, Buffer::allocate_zeroed(kMaxRequestBytes));
-  EXPECT_EQ(list_received_ranges().size(), kMaxBytesInFlight / kMaxRequestBytes);
+  volume->read(0, kMaxBytesInFlight, {});
+  EXPECT_THAT(list_received_ranges(),
+              ElementsAre(FieldsAre(Operation::kRead, 0, 128 * kKiB),
+                          FieldsAre(Operation::kRead, 128 * kKiB, 128 * kKiB)));
+}
+
+TEST_F(ClientRequestTest, HeldRequestsLeaveWindow) {
+  volume->read(0, CongestionWindow::kMinUncontendedBytes, {});
+  volume->read(kGiB, 1, {});
+  EXPECT_EQ(list_received_ranges().size(), 2U);
+  world.run_for(1200ms);
+  EXPECT_EQ(list_received_ranges().size(), 3U);
 }
 
 // Seed 150001946.
-TEST_F(ClientRequestTest, SendsOldestWriteFirstWhileServerIsCongested) {
-  for (size_t window_size = kMaxRequestsInFlight; window_size > 1; window_size /= 2) {
-    volume->write(0, Buffer::allocate_zeroed(1), {});
-    take_request(primary).reply({.is_congested = 1});
+TEST_F(ClientRequestTest, SendsOldestRequestFirstWhileWindowIsFull) {
+  const Buffer data = Buffer::allocate_zeroed(kMaxRequestBytes);
+  for (const uint64_t index : {0, 0, 1, 2, 3}) {
+    volume->write(index * kMaxRequestBytes, data, {});
     deliver_messages();
   }
-  for (const uint64_t offset_bytes : {0, 0, 1, 2, 3}) {
-    volume->write(offset_bytes, Buffer::allocate_zeroed(1), {});
-    deliver_messages();
-  }
-  for (int count = 0; count < 2; ++count) take_request(primary).reply({.is_congested = 1});
-  EXPECT_THAT(list_received_ranges(), ElementsAre(FieldsAre(Operation::kWrite, 0, 1)));
-}
-
-TEST_F(ClientRequestTest, LimitsOnlyWritesInFlightWhileServerIsCongested) {
-  const auto submit_write = [&](uint64_t index) {
-    volume->write(index, Buffer::allocate_zeroed(1), {});
-  };
-  for (size_t window_size = kMaxRequestsInFlight; window_size > 1; window_size /= 2) {
-    submit_write(window_size);
-    take_request(primary).reply({.is_congested = 1});
-    deliver_messages();
-  }
-  for (uint64_t index = 0; index < 8; ++index) submit_write(index);
-  volume->read(100, 1, {});
-  EXPECT_THAT(list_received_ranges(),
-              ElementsAre(FieldsAre(Operation::kWrite, 0, 1), FieldsAre(Operation::kRead, 100, 1)));
-
   take_request(primary).reply();
-  EXPECT_THAT(list_received_ranges(),
-              ElementsAre(FieldsAre(Operation::kRead, 100, 1), FieldsAre(Operation::kWrite, 1, 1),
-                          FieldsAre(Operation::kWrite, 2, 1)));
+  EXPECT_EQ(take_request(primary).offset_bytes, kMaxRequestBytes);
+  EXPECT_EQ(take_request(primary).offset_bytes, 0U);
 }
 
 TEST_F(ClientRequestTest, EnforcesOperationLimit) {

@@ -4,6 +4,7 @@
 
 #include "client/client_timing.h"
 #include "client/reply_error.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
+// An attempt without data also takes a share of the window.
+constexpr uint64_t kMinChargedBytes = 1 * kKiB;
+// An attempt that the server holds, as for a repair, must not block the volume's other requests.
+constexpr Duration kMaxChargeDuration = 1s;
 
 bool is_final(ReplyStatus status) {
   return status >= ReplyStatus::kAttachedElsewhere;
@@ -102,6 +107,9 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
     }
   }
   if (!route_ || queue_.is_empty()) return false;
+  for (RequestPart& part : parts_) {
+    if (now > part.send_time + kMaxChargeDuration) release_charge(part);
+  }
   start_ready_parts();
 
   // A primary that is cut off from the controllers may not know that it is deposed, that its
@@ -128,16 +136,13 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (is_primary && reply.epoch > route_->get_epoch()) {
     abandon_all_attempts();
     route_->follow_primary(reply.epoch, link.get_disk());
-    return resend_in_new_epoch();
+    resend_in_new_epoch();
+    return start_ready_parts();
   }
   if (is_handover_reply) return;
-  max_bytes_in_flight_ = reply.is_contended != 0 ? kMaxContendedBytesInFlight : kMaxBytesInFlight;
-  if (part->operation == Operation::kWrite) {
-    const bool is_refusal = reply.status != ReplyStatus::kOk && !is_final(reply.status);
-    write_window_.handle_reply(reply.is_congested != 0, is_refusal);
-  }
 
   if (reply.status == ReplyStatus::kOk) {
+    record_delays(*part, reply);
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
@@ -149,8 +154,11 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
 
 void VolumeSession::handle_link_change(ServerLink& link) {
   if (!route_ || &link != route_->get_primary()) return;
-  if (link.is_ready()) return send_unsent_parts();
-  write_window_.handle_channel_loss();
+  if (link.is_ready()) {
+    send_unsent_parts();
+    return start_ready_parts();
+  }
+  if (!parts_.empty()) window_.handle_loss();
   abandon_all_attempts();
 }
 
@@ -177,24 +185,22 @@ Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
 }
 
 void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
-  request.deadline = compute_deadline(context_.runtime.get_time(), timeout);
+  const MonotonicTime now = context_.runtime.get_time();
+  request.deadline = compute_deadline(now, timeout);
+  context_.contention.record_activity(volume_, now);
+  window_.validate_size(now);
   queue_.push(std::move(request));
   if (!is_linked()) active_list_.push_back(*this);
   start_ready_parts();
 }
 
 void VolumeSession::start_ready_parts() {
-  if (is_write_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
+  if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + kMaxRequestBytes <= max_bytes_in_flight_ && !is_throttled()) {
-    // Oldest first, so that a request that waited for an overlap does not wait again for the
-    // window.
-    const RequestPart ready_part = queue_.take_ready_part();
-    auto position = parts_.end();
-    while (position != parts_.begin() &&
-           std::prev(position)->request->deadline > ready_part.request->deadline)
-      --position;
-    RequestPart& part = *parts_.insert(position, ready_part);
+         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight && check_window() &&
+         !is_throttled()) {
+    RequestPart& part = parts_.emplace_back(
+        queue_.take_ready_part(window_.get_part_bytes(context_.charged_bytes - charged_bytes_)));
     bytes_in_flight_ += part.get_transfer_bytes();
     if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
       const MonotonicTime now = context_.runtime.get_time();
@@ -204,6 +210,20 @@ void VolumeSession::start_ready_parts() {
     }
     send_part(part);
   }
+}
+
+// Whether another attempt may be sent now.
+bool VolumeSession::check_window() {
+  const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
+  if (primary == nullptr || !primary->is_ready()) return false;
+  if (is_bug_seeded("window_is_ignored")) return true;
+  const MonotonicTime now = context_.runtime.get_time();
+  if (charged_bytes_ < window_.get_size_bytes(context_.charged_bytes - charged_bytes_)) {
+    if (now >= window_.get_next_send_time()) return true;
+    throttle_timer_->start(window_.get_next_send_time() - now);
+  }
+  window_.record_limit(now);
+  return false;
 }
 
 bool VolumeSession::is_throttled() {
@@ -219,10 +239,11 @@ void VolumeSession::send_part(RequestPart& part) {
   if (!route_) return;
   ServerLink* primary = route_->get_primary();
   if (primary == nullptr || !primary->is_ready()) return;
-  if (part.operation == Operation::kWrite && !write_window_.try_start_attempt()) {
-    is_write_deferred_ = true;
-    return;
-  }
+  part.send_time = context_.runtime.get_time();
+  part.charged_bytes = std::max(part.get_transfer_bytes(), kMinChargedBytes);
+  charged_bytes_ += part.charged_bytes;
+  context_.charged_bytes += part.charged_bytes;
+  window_.record_attempt(part.send_time, part.charged_bytes, charged_bytes_);
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
   ClientRequest header{.request_id = part.request_id,
@@ -233,26 +254,22 @@ void VolumeSession::send_part(RequestPart& part) {
                        .length_bytes = part.length_bytes + part.request->argument,
                        .operation = part.operation};
   attach_.authorize_request(header);
-  if (part.is_probe) {
-    header.operation = Operation::kBlockStatus;
-    header.offset_bytes -= header.offset_bytes % kBlockBytes;
-    header.length_bytes = kBlockBytes;
-  }
-  primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
+  primary->send_request(header, part.get_payload(), *this);
 }
 
 void VolumeSession::send_unsent_parts() {
-  is_write_deferred_ = false;
+  is_resend_deferred_ = false;
   for (RequestPart& part : parts_) {
-    if (part.request_id == 0) send_part(part);
+    if (part.request_id != 0) continue;
+    is_resend_deferred_ = !check_window();
+    if (is_resend_deferred_) return;
+    send_part(part);
   }
 }
 
 void VolumeSession::resend_in_new_epoch() {
-  for (RequestPart& part : parts_) {
-    part.is_probe = false;
-    part.refusal_count = 0;
-  }
+  for (RequestPart& part : parts_) part.refusal_count = 0;
+  window_.handle_path_change();
   send_unsent_parts();
   // The log does not record which client a standby is.
   if (attach_.is_standby() && queue_.is_empty()) {
@@ -261,7 +278,6 @@ void VolumeSession::resend_in_new_epoch() {
 }
 
 void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
-  if (std::exchange(part->is_probe, false)) return send_part(*part);
   // A primary that has missed a resize serves some parts and refuses others. The backoff must then
   // still grow, because its limit starts a handover.
   part->refusal_count = 0;
@@ -301,7 +317,6 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   if (reply.status == ReplyStatus::kSuperseded && part.connection_number < connection_number_) {
     return send_part(part);
   }
-  part.is_probe = part.operation == Operation::kWrite && write_window_.is_reduced();
   schedule_retry();
 }
 
@@ -320,9 +335,28 @@ void VolumeSession::schedule_retry() {
   retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
 }
 
+void VolumeSession::record_delays(const RequestPart& part, const ClientReply& reply) {
+  const MonotonicTime now = context_.runtime.get_time();
+  DiskAdvice advice = reply.advice;
+  if (context_.contention.is_contended(volume_, now)) advice.is_contended = 1;
+  window_.handle_sample({.size_bytes = std::max(part.get_transfer_bytes(), kMinChargedBytes),
+                         .send_time = part.send_time,
+                         .reply_time = now,
+                         .server_time = reply.server_time,
+                         .buddy_round_trip = part.request->is_modification()
+                                                 ? std::optional(reply.buddy_round_trip)
+                                                 : std::nullopt,
+                         .advice = advice});
+}
+
+void VolumeSession::release_charge(RequestPart& part) {
+  charged_bytes_ -= part.charged_bytes;
+  context_.charged_bytes -= std::exchange(part.charged_bytes, 0);
+}
+
 void VolumeSession::finish_attempt(RequestPart& part) {
   part.request_id = 0;
-  if (part.operation == Operation::kWrite) write_window_.finish_attempt();
+  release_charge(part);
 }
 
 void VolumeSession::abandon_attempt(RequestPart& part) {

@@ -1,28 +1,37 @@
 #include "replication/disk_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
+
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
 
-// Added to the bytes of every operation, so that small ones are not free.
-constexpr uint64_t kOperationCost = 4 * kKiB;
+// Added to the bytes of an operation. A read is a device operation, whereas writes share one.
+constexpr uint64_t kReadCost = 28 * kKiB;
+constexpr uint64_t kWriteCost = 1 * kKiB;
 // What an idle flow may use without waiting.
-constexpr uint64_t kBurstCost = 96 * kKiB;
+constexpr uint64_t kBurstCost = 128 * kKiB;
 
 // With less than this running, the disk counts as unloaded.
-constexpr uint64_t kMinRunningCost = 32 * kKiB;
-constexpr uint64_t kMinUncontendedCost = 1 * kMiB;
+constexpr uint64_t kMinRunningCost = 128 * kKiB;
+constexpr uint64_t kMinUncontendedCost = 2 * kMiB;
 constexpr uint64_t kMaxRunningCost = 16 * kMiB;
+
+// An operation cannot be interrupted, so a shared disk asks for several per limit.
+constexpr uint64_t kPartsPerLimit = 4;
+// Shorter parts would cost a disk that is limited by its operations too much throughput.
+constexpr uint64_t kMinPartBytes = 128 * kKiB;
 
 // The delay that the disk's own queue may add, beyond a quarter of its unloaded latency.
 constexpr Duration kContendedQueueDelay = 300us;
 constexpr Duration kUncontendedQueueDelay = 20ms;
 
-// A drain idles the disk for about one operation's latency.
+// A drain idles the disk for about two operations' latency.
 constexpr Duration kMinDrainInterval = 100ms;
-constexpr int kLatenciesPerDrain = 30;
+constexpr int kLatenciesPerDrain = 50;
 
 }  // namespace
 
@@ -30,7 +39,7 @@ void DiskScheduler::UnloadedLatency::add_sample(Duration latency) {
   samples_[sample_count_++ % samples_.size()] = latency;
   auto sorted = samples_;
   std::ranges::sort(sorted, std::ranges::greater());
-  estimate_ = sorted[sample_count_ == 1 ? 0 : 1];
+  estimate_ = sorted[(std::min(sample_count_, sorted.size()) - 1) / 2];
 }
 
 DiskScheduler::DiskScheduler(Runtime& runtime)
@@ -43,6 +52,13 @@ void DiskScheduler::handle_store_progress() {
   if (refused_flows_.empty()) return;
   while (!refused_flows_.empty()) refused_flows_.begin()->second->enter_queue(waiting_flows_);
   resume_timer_->start(Duration::zero());
+}
+
+DiskAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
+  if (!contention_.is_contended(volume, now)) return {};
+  return {.is_contended = 1,
+          .max_part_bytes = static_cast<uint32_t>(
+              std::max(std::bit_floor(max_running_cost_ / kPartsPerLimit), kMinPartBytes))};
 }
 
 bool DiskScheduler::has_capacity() const {
@@ -65,9 +81,10 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
   UnloadedLatency& unloaded = unloaded_latencies_[static_cast<size_t>(operation.direction)];
   if (operation.is_disk_unloaded) {
     unloaded.add_sample(latency);
-    drain_interval_ = std::max(kMinDrainInterval, kLatenciesPerDrain * latency);
+    is_draining_ = false;
+    next_drain_time_ = now + std::max(kMinDrainInterval, kLatenciesPerDrain * latency);
   }
-  const bool is_shared = is_contended(operation.volume, now);
+  const bool is_shared = contention_.is_contended(operation.volume, now);
   const Duration target =
       unloaded.get_estimate() * 5 / 4 + (is_shared ? kContendedQueueDelay : kUncontendedQueueDelay);
   if (latency <= target) {
@@ -80,8 +97,7 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
     max_running_cost_ = std::max(max_running_cost_ - decrease, kMinRunningCost);
   }
   if (!is_shared) max_running_cost_ = std::max(max_running_cost_, kMinUncontendedCost);
-  if (is_shared && !operation.is_disk_unloaded && now > unloaded_time_ + drain_interval_)
-    is_draining_ = true;
+  if (is_shared && !operation.is_disk_unloaded && now > next_drain_time_) is_draining_ = true;
 }
 
 void DiskScheduler::resume_flows() {
@@ -108,11 +124,11 @@ DiskScheduler::Flow::Flow(DiskScheduler& scheduler, VolumeId volume, Direction d
       on_ready_(std::move(on_ready)) {}
 
 bool DiskScheduler::Flow::check_turn(uint64_t size_bytes) {
+  if (is_bug_seeded("disk_serves_in_arrival_order")) return true;
   // A flow that waits keeps its position.
-  if (queue_ == &scheduler_.waiting_flows_ && next_cost_ == size_bytes + kOperationCost)
-    return false;
+  if (queue_ == &scheduler_.waiting_flows_ && next_cost_ == get_cost(size_bytes)) return false;
   leave_queue();
-  next_cost_ = size_bytes + kOperationCost;
+  next_cost_ = get_cost(size_bytes);
   virtual_time_ = std::max(virtual_time_, scheduler_.virtual_time_ - kBurstCost);
   const FlowQueue& waiting = scheduler_.waiting_flows_;
   const bool is_first = waiting.empty() || virtual_time_ <= waiting.begin()->first;
@@ -122,20 +138,23 @@ bool DiskScheduler::Flow::check_turn(uint64_t size_bytes) {
 }
 
 DiskScheduler::Permit DiskScheduler::Flow::start_operation(uint64_t size_bytes) {
+  // After a long operation, a throttled device delays the next one although nothing is running.
+  const bool is_idle = scheduler_.running_cost_ < kMinRunningCost;
+  const bool was_idle = std::exchange(scheduler_.was_idle_, is_idle);
   const Permit::Operation operation{.volume = volume_,
                                     .direction = direction_,
-                                    .cost = size_bytes + kOperationCost,
+                                    .cost = get_cost(size_bytes),
                                     .start_time = scheduler_.runtime_.get_time(),
-                                    .is_disk_unloaded = scheduler_.running_cost_ < kMinRunningCost};
-  if (operation.is_disk_unloaded) {
-    scheduler_.is_draining_ = false;
-    scheduler_.unloaded_time_ = operation.start_time;
-  }
+                                    .is_disk_unloaded = is_idle && was_idle};
   scheduler_.contention_.record_activity(volume_, operation.start_time);
   scheduler_.running_cost_ += operation.cost;
   scheduler_.virtual_time_ = std::max(scheduler_.virtual_time_, virtual_time_);
   virtual_time_ += operation.cost;
   return {scheduler_, operation};
+}
+
+uint64_t DiskScheduler::Flow::get_cost(uint64_t size_bytes) const {
+  return size_bytes + (direction_ == Direction::kRead ? kReadCost : kWriteCost);
 }
 
 void DiskScheduler::Flow::enter_queue(FlowQueue& queue) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/contention_detector.h"
+#include "rpc/disk_advice.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -36,17 +37,14 @@ class DiskScheduler {
 
   // Call it when the store may accept writes again.
   void handle_store_progress();
-  // Whether another volume has used the disk recently.
-  bool is_contended(VolumeId volume, MonotonicTime now) const {
-    return contention_.is_contended(volume, now);
-  }
+  DiskAdvice get_advice(VolumeId volume, MonotonicTime now) const;
 
  private:
   // The latencies of the latest operations that found the disk unloaded.
   class UnloadedLatency {
    public:
     void add_sample(Duration latency);
-    // The second highest, which ignores one outlier and the reads that need no I/O.
+    // The median.
     Duration get_estimate() const { return estimate_; }
 
    private:
@@ -76,9 +74,9 @@ class DiskScheduler {
   FlowQueue refused_flows_;
 
   std::array<UnloadedLatency, 2> unloaded_latencies_;  // By direction.
-  // When an operation last found the disk unloaded. If that is long ago, the disk is drained.
-  MonotonicTime unloaded_time_{};
-  Duration drain_interval_{};
+  // From then on the disk is drained, until an operation has found it unloaded.
+  MonotonicTime next_drain_time_{};
+  bool was_idle_ = true;  // When the latest operation started.
   bool is_draining_ = false;
 };
 
@@ -130,6 +128,7 @@ class DiskScheduler::Flow {
   friend DiskScheduler;
 
   bool is_within_share() const { return virtual_time_ + next_cost_ <= scheduler_.virtual_time_; }
+  uint64_t get_cost(uint64_t size_bytes) const;
   void enter_queue(FlowQueue& queue);
   void leave_queue();
 

@@ -59,7 +59,7 @@ class DiskSchedulerTest : public testing::Test {
 TEST_F(DiskSchedulerTest, SharesBytesEquallyAtAnyQueueDepth) {
   start_loop(add_reader(), 256 * kKiB, 32);
   start_loop(add_reader(), 256 * kKiB, 4);
-  start_loop(add_reader(), 64 * kKiB, 128);
+  start_loop(add_reader(), 192 * kKiB, 128);
   EXPECT_GT(measure_utilization(), 0.95);
   for (const Reader& reader : readers) {
     EXPECT_NEAR(reader.finished_bytes, 333 * kMiB, 33 * kMiB);

@@ -7,6 +7,7 @@
 
 #include "common/identifiers.h"
 #include "common/units.h"
+#include "rpc/disk_advice.h"
 #include "rpc/frame_type.h"
 
 namespace buddy {
@@ -15,8 +16,6 @@ inline constexpr uint64_t kMaxRequestBytes = 256 * kKiB;
 // What a client may have in flight per volume.
 inline constexpr size_t kMaxRequestsInFlight = 256;
 inline constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
-// The limit while the latest reply has is_contended set. See journal/data-path.md.
-inline constexpr uint64_t kMaxContendedBytesInFlight = 768 * kKiB;
 // A server refuses a request that it could not finish within this time.
 inline constexpr Duration kServerHoldTimeout = 3s;
 // A client sends a frame at least this often to the primary of each attached volume.
@@ -128,10 +127,11 @@ struct ClientReply {
   uint64_t attach_generation = 0;
   // The holder's number. For kHandoverOffered and its acceptance, the highest issued number.
   uint64_t owner = 0;
-  // 1 if another volume is active on the server's disk. It affects only the client's flow control.
-  uint32_t is_contended = 0;
-  // 1 if the network delays the server's heartbeats to the volume's other member. See WriteWindow.
-  uint32_t is_congested = 0;
+  // The rest affects only the client's CongestionWindow.
+  Duration server_time{};  // From the request's arrival until its result.
+  // The part of a recent write's server_time that the network to the buddy took.
+  Duration buddy_round_trip{};
+  DiskAdvice advice;  // For a write, that of both members.
 };
 
 // Followed by the descriptions of the holder and the standbys, one per line.

@@ -9,6 +9,7 @@
 #include "common/attachment.h"
 #include "common/identifiers.h"
 #include "common/units.h"
+#include "rpc/disk_advice.h"
 #include "rpc/frame_type.h"
 
 namespace buddy {
@@ -81,7 +82,7 @@ struct AppendReply {
   // The latest Append's send_time, plus the time since it arrived. The primary subtracts it from
   // its clock to get the round trip of the network alone.
   MonotonicTime echo_time{};
-  uint64_t is_contended = 0;  // 1 if another volume is active on the buddy's disk.
+  DiskAdvice advice;
 };
 
 // Carries the watermark when no Append follows.

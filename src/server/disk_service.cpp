@@ -124,15 +124,7 @@ void DiskService::reject_store(StoreDisposal disposal, const std::string& reason
 
 void DiskService::send_reply(const PendingRequest& request, ClientReply reply, Buffer payload) {
   reply.request_id = request.header.request_id;
-  const MonotonicTime now = runtime_.get_time();
-  reply.is_contended = disk_scheduler_.is_contended(request.header.volume, now) ? 1 : 0;
-  const auto replica = replicas_.get_replicas().find(request.header.volume);
-  if (replica != replicas_.get_replicas().end()) {
-    const DiskId partner = replica->second.get_view().get_partner(store_.get_disk_id());
-    reply.is_congested =
-        links_.is_congested(partner) && !is_bug_seeded("congestion_is_not_reported") ? 1 : 0;
-  }
-  statistics_.record_reply(request, reply.status, now);
+  statistics_.record_reply(request, reply.status, runtime_.get_time());
   clients_.send_reply(request.session, reply, std::move(payload));
 }
 

@@ -254,7 +254,15 @@ void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
 }
 
 ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
-  return fence_.make_reply(request.header, status, get_epoch());
+  ClientReply reply = fence_.make_reply(request.header, status, get_epoch());
+  const MonotonicTime now = host_.get_runtime().get_time();
+  reply.server_time = now - request.arrival_time;
+  reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);
+  if (!is_query(request.header.operation)) {
+    reply.buddy_round_trip = log_.get_buddy_load().round_trip;
+    reply.advice.merge(log_.get_buddy_load().advice);
+  }
+  return reply;
 }
 
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {

@@ -15,7 +15,7 @@ class PrimaryLog {
   // From the latest AppendReply.
   struct BuddyLoad {
     Duration round_trip{};
-    bool is_contended = false;
+    DiskAdvice advice;
   };
 
   // The configuration is committed, so the tail is durable on both members. The buddy accepted the

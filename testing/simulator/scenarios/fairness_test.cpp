@@ -1,0 +1,251 @@
+// A tenant offers more than the disks or the links can carry, beside quiet volumes. Each test prints
+// its figures. See journal/overload.md.
+
+#include <iostream>
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+using Kind = VolumeHistory::Kind;
+
+struct Tenant {
+  size_t volume_count = 0;
+  Kind kind{};
+  uint64_t request_bytes = 256 * kKiB;
+  size_t queue_depth = 16;
+
+  // Reads may overlap, so they need only one request's data.
+  uint64_t get_span_bytes() const { return request_bytes * (kind == Kind::kRead ? 1 : queue_depth); }
+};
+
+struct Figures {
+  // Of the quiet volumes. The longest latency includes the tenant's start.
+  Duration idle_p99{};
+  Duration p99{};
+  Duration max_latency{};
+  double tenant_mib_per_second = 0;
+};
+
+class FairnessTest : public ScenarioTest {
+ protected:
+  struct TenantVolume {
+    VolumeId id{};
+    size_t client_index = 0;
+    uint64_t submitted_count = 0;
+    uint64_t finished_count = 0;
+  };
+
+  // With default settings. The quiet volumes belong to client 0, and the tenant's to all clients.
+  void start_volumes(const Tenant& new_tenant, uint32_t server_count = 3) {
+    tenant = new_tenant;
+    is_closed_loop = false;
+    const ClusterOptions options{.server_count = server_count, .client_count = 4, .io_timeout = 30min};
+    start_cluster(options);
+    cluster->set_sample_probabilities(0, 0);
+    quiet_volumes.clear();
+    tenant_volumes.clear();
+    while (quiet_volumes.size() < 24) {
+      ASSERT_TRUE(cluster->write_blocks(quiet_volumes.emplace_back(cluster->create_volume()), 0));
+    }
+    const uint64_t prefilled_bytes = tenant.kind == Kind::kRead ? tenant.request_bytes : kBlockBytes;
+    for (size_t index = 0; index < tenant.volume_count; ++index) {
+      const TenantVolume& entry = tenant_volumes.emplace_back(
+          TenantVolume{cluster->create_volume(), index % options.client_count});
+      ASSERT_TRUE(cluster->execute_io(entry.id, Kind::kWrite, 0, prefilled_bytes / kSectorBytes,
+                                      entry.client_index));
+    }
+    cluster->run_for(3s);
+  }
+
+  void limit_disks(const DiskConditions& conditions) {
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      set_disk_conditions(server, conditions);
+    }
+  }
+
+  void limit_clients_uplink(uint64_t bytes_per_second) {
+    std::vector<const SimulatedHost*> hosts;
+    for (const SimulatedClient& client : cluster->get_clients()) hosts.push_back(&client.get_host());
+    get_network().add_uplink(hosts, bytes_per_second);
+  }
+
+  void submit_tenant_request(TenantVolume& entry) {
+    const uint64_t offset_bytes =
+        entry.submitted_count++ * tenant.request_bytes % tenant.get_span_bytes();
+    get_client(entry.client_index)
+        .submit_request(entry.id, tenant.kind, offset_bytes / kSectorBytes,
+                        tenant.request_bytes / kSectorBytes, [this, &entry](const Result<>& result) {
+                          EXPECT_TRUE(result);
+                          ++entry.finished_count;
+                          if (is_closed_loop) submit_tenant_request(entry);
+                        });
+  }
+
+  uint64_t sum_counts(uint64_t TenantVolume::*count) const {
+    uint64_t sum = 0;
+    for (const TenantVolume& entry : tenant_volumes) sum += entry.*count;
+    return sum;
+  }
+
+  // Sends 4 KiB writes and reads to the quiet volumes at random times, `on_request` with each, and
+  // returns the latencies in ascending order.
+  std::vector<Duration> measure_quiet_volumes(Duration duration, size_t request_count,
+                                              const std::function<void()>& on_request = {}) {
+    SimulatedWorld& world = cluster->get_world();
+    const auto latencies = std::make_shared<std::vector<Duration>>();
+    for (size_t index = 0; index < request_count && cluster->get_verdict(); ++index) {
+      get_client().submit_request(
+          quiet_volumes[index % quiet_volumes.size()],
+          world.get_random().generate_bool(0.75) ? Kind::kWrite : Kind::kRead, 0, kSectorsPerBlock,
+          [&world, latencies, start_time = world.get_time()](const Result<>& result) {
+            EXPECT_TRUE(result);
+            latencies->push_back(world.get_time() - start_time);
+          });
+      if (on_request) on_request();
+      cluster->run_for(world.get_random().generate_between(0s, 2 * duration / request_count));
+    }
+    if (!cluster->run_until([&] { return latencies->size() == request_count; })) return {1h};
+    std::ranges::sort(*latencies);
+    return *latencies;
+  }
+
+  // The tenant keeps its queues full, so it offers more than any capacity.
+  Figures measure_overload(Duration duration) {
+    constexpr size_t kRequestCount = 400;
+    const auto get_p99 = [](const std::vector<Duration>& latencies) {
+      return latencies[latencies.size() * 99 / 100];
+    };
+    Figures figures{.idle_p99 = get_p99(measure_quiet_volumes(duration, kRequestCount))};
+    const uint64_t configuration_count = get_counter("control.configuration");
+    const uint64_t term = cluster->get_state().term;
+    is_closed_loop = true;
+    for (TenantVolume& entry : tenant_volumes) {
+      while (entry.submitted_count < tenant.queue_depth) submit_tenant_request(entry);
+    }
+    figures.max_latency = measure_quiet_volumes(duration / 2, kRequestCount / 2).back();
+
+    const uint64_t start_count = sum_counts(&TenantVolume::finished_count);
+    const Duration start_time = cluster->get_world().get_time();
+    const std::vector<Duration> latencies = measure_quiet_volumes(duration, kRequestCount);
+    figures.p99 = get_p99(latencies);
+    figures.max_latency = std::max(figures.max_latency, latencies.back());
+    const uint64_t finished_count = sum_counts(&TenantVolume::finished_count) - start_count;
+    figures.tenant_mib_per_second = static_cast<double>(finished_count * tenant.request_bytes) /
+                                    kMiB / to_seconds(cluster->get_world().get_time() - start_time);
+    std::cout << fmt::format(
+        "volume_count={} is_read={} idle_p99_ms={:.2f} p99_ms={:.2f} max_ms={:.1f} mib_s={:.1f}\n",
+        tenant.volume_count, tenant.kind == Kind::kRead, 1e3 * to_seconds(figures.idle_p99),
+        1e3 * to_seconds(figures.p99), 1e3 * to_seconds(figures.max_latency),
+        figures.tenant_mib_per_second);
+
+    EXPECT_LE(figures.max_latency, 250ms);
+    EXPECT_EQ(get_counter("control.configuration"), configuration_count);
+    EXPECT_EQ(cluster->get_state().term, term);
+    for (const TenantVolume& entry : tenant_volumes) {
+      EXPECT_GE(entry.finished_count * tenant.volume_count * 3,
+                sum_counts(&TenantVolume::finished_count));
+    }
+    return figures;
+  }
+
+  Tenant tenant;
+  bool is_closed_loop = false;
+  std::vector<VolumeId> quiet_volumes;
+  std::vector<TenantVolume> tenant_volumes;
+};
+
+TEST_F(FairnessTest, OneVolumeSaturatesLink) {
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    start_volumes({1, kind});
+    limit_clients_uplink(50 * kMiB);
+    const Figures figures = measure_overload(1s);
+    EXPECT_LE(figures.p99, 2 * figures.idle_p99);
+    EXPECT_GE(figures.tenant_mib_per_second, 45);
+  }
+}
+
+// Each volume keeps at least one block in flight, which sets the queue of a slow link.
+TEST_F(FairnessTest, FortyVolumesSaturateSlowLink) {
+  constexpr uint64_t kBytesPerSecond = 12 * kMiB;
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    start_volumes({40, kind, 64 * kKiB});
+    limit_clients_uplink(kBytesPerSecond);
+    const Figures figures = measure_overload(4s);
+    EXPECT_LE(figures.p99, 2 * 40 * kBlockBytes * 1000ms / kBytesPerSecond);
+    EXPECT_GE(figures.tenant_mib_per_second, 0.9 * 12);
+  }
+}
+
+TEST_F(FairnessTest, FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    start_volumes({40, kind, 64 * kKiB}, /*server_count=*/9);
+    get_network().set_conditions({.bytes_per_second = 25 * kMiB, .is_queue_shared = true});
+    // A write crosses the queue twice.
+    EXPECT_GE(measure_overload(3s).tenant_mib_per_second, 0.85 * (kind == Kind::kWrite ? 12.5 : 25));
+  }
+}
+
+// The store's headers and index take about a tenth of a disk's bandwidth for writes.
+TEST_F(FairnessTest, VolumesSaturateDiskBandwidth) {
+  for (const size_t volume_count : {1, 40}) {
+    for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+      start_volumes({volume_count, kind, 256 * kKiB, 8});
+      limit_disks({.bytes_per_second = 50 * kMiB});
+      const Figures figures = measure_overload(1500ms);
+      const bool is_write = kind == Kind::kWrite;
+      const double disk_count = volume_count == 1 ? 1 : is_write ? 1.5 : 3;
+      EXPECT_LE(figures.p99, (is_write ? 8 : 3) * figures.idle_p99);
+      EXPECT_GE(figures.tenant_mib_per_second, (is_write ? 0.8 : 0.9) * 50 * disk_count);
+    }
+  }
+}
+
+TEST_F(FairnessTest, ReadsSaturateDiskOperations) {
+  constexpr uint64_t kOperationsPerSecond = 3000;
+  for (const size_t volume_count : {1, 40}) {
+    start_volumes({volume_count, Kind::kRead, kBlockBytes, 128});
+    limit_disks({.minimum_latency = 300us, .maximum_latency = 800us, .operations_per_second = kOperationsPerSecond});
+    const Figures figures = measure_overload(2s);
+    EXPECT_LE(figures.p99, 4 * figures.idle_p99);
+    EXPECT_GE(figures.tenant_mib_per_second * kMiB / kBlockBytes,
+              0.9 * kOperationsPerSecond * (volume_count == 1 ? 1 : 3));
+  }
+}
+
+// The store's checkpoints must keep up with the trims, and their I/O is not scheduled by volume.
+TEST_F(FairnessTest, TrimsSaturateDisks) {
+  start_volumes({40, Kind::kZero, 4 * kMiB, 32});
+  limit_disks({.minimum_latency = 1ms, .maximum_latency = 2ms, .operations_per_second = 1000});
+  const Figures figures = measure_overload(1s);
+  EXPECT_LE(figures.p99, 8 * figures.idle_p99);
+}
+
+TEST_F(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
+  start_volumes({12, Kind::kWrite, 128 * kKiB, 32}, /*server_count=*/6);
+  // Six disks carry about 25 MiB/s of writes, and four 17. The tenant offers 22.
+  limit_disks({.bytes_per_second = 10 * kMiB});
+  constexpr size_t kRequestsPerSecond = 176;
+  size_t request_count = 0;
+  const auto submit_next = [&] {
+    submit_tenant_request(tenant_volumes[request_count++ % tenant_volumes.size()]);
+  };
+  const auto get_backlog = [&] { return request_count - sum_counts(&TenantVolume::finished_count); };
+  measure_quiet_volumes(2s, 2 * kRequestsPerSecond, submit_next);
+  const uint64_t initial_backlog = get_backlog();
+
+  for (const size_t index : {0, 3}) cluster->isolate_process(cluster->get_servers()[index]);
+  cluster->isolate_process(cluster->get_controllers()[0]);
+  const Duration stall = measure_quiet_volumes(3s, 3 * kRequestsPerSecond, submit_next).back();
+  const Duration later_stall = measure_quiet_volumes(3s, 3 * kRequestsPerSecond, submit_next).back();
+  std::cout << fmt::format("stall_ms={:.0f} later_stall_ms={:.0f} backlog={} initial_backlog={}\n",
+                           1e3 * to_seconds(stall), 1e3 * to_seconds(later_stall), get_backlog(), initial_backlog);
+  EXPECT_LE(stall, 1500ms);
+  EXPECT_LE(later_stall, 250ms);
+  ASSERT_GT(get_backlog(), initial_backlog + kRequestsPerSecond);
+  EXPECT_TRUE(cluster->run_until([&] { return get_backlog() == 0; }, 10s));
+}
+
+}  // namespace
+}  // namespace buddy
