@@ -30,6 +30,9 @@ struct VolumeRequest {
   // The result of a read: one piece per part, in order.
   BufferList pieces;
 
+  // Later writes of the same range, which finish with this one. `data` is that of the last.
+  std::list<VolumeRequest> merged_writes;
+
   // Earlier unfinished requests that conflict with this one.
   uint32_t blocker_count = 0;
   uint32_t unfinished_part_count = 0;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "client/client_timing.h"
+#include "common/seeded_bug.h"
+
 namespace buddy {
 namespace {
 
@@ -13,6 +16,15 @@ bool are_conflicting(const VolumeRequest& left, const VolumeRequest& right) {
   if (is_barrier(left) || is_barrier(right)) return true;
   return left.offset_bytes < right.get_end_bytes() && right.offset_bytes < left.get_end_bytes() &&
          (left.is_modification() || right.is_modification());
+}
+
+// `earlier` is the last request that conflicts with `later`, whose timeout becomes that of
+// `earlier`.
+bool can_merge(const VolumeRequest& earlier, const VolumeRequest& later) {
+  return earlier.blocker_count > 0 && earlier.operation == Operation::kWrite &&
+         later.operation == Operation::kWrite && earlier.offset_bytes == later.offset_bytes &&
+         earlier.length_bytes == later.length_bytes &&
+         later.deadline - earlier.deadline <= kClientTickInterval;
 }
 
 }  // namespace
@@ -33,6 +45,8 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
     ready_.insert(std::ranges::lower_bound(ready_, later->deadline, {}, get_deadline), later);
   }
   destination.splice(destination.end(), admitted_, request);
+  for (VolumeRequest& merged : request->merged_writes) merged.error = request->error;
+  destination.splice(destination.end(), request->merged_writes);
   admit_waiting_requests();
 }
 
@@ -46,10 +60,18 @@ RequestPart RequestQueue::take_ready_part(uint64_t max_bytes) {
 void RequestQueue::admit_waiting_requests() {
   while (!waiting_.empty() && admitted_.size() < kMaxRequestsInFlight) {
     const auto request = waiting_.begin();
-    request->blocker_count =
-        static_cast<uint32_t>(std::ranges::count_if(admitted_, [&](const VolumeRequest& earlier) {
-          return are_conflicting(earlier, *request);
-        }));
+    VolumeRequest* last_blocker = nullptr;
+    for (VolumeRequest& earlier : admitted_) {
+      if (!are_conflicting(earlier, *request)) continue;
+      ++request->blocker_count;
+      if (earlier.is_modification() || !is_bug_seeded("write_is_merged_across_read"))
+        last_blocker = &earlier;
+    }
+    if (last_blocker != nullptr && can_merge(*last_blocker, *request)) {
+      last_blocker->data = std::exchange(request->data, {});
+      last_blocker->merged_writes.splice(last_blocker->merged_writes.end(), waiting_, request);
+      continue;
+    }
     admitted_.splice(admitted_.end(), waiting_, request);
     if (request->blocker_count == 0) {
       ready_.push_back(request);

@@ -10,10 +10,14 @@ namespace buddy {
 // The unfinished requests of one volume, in submission order. A request becomes ready once every
 // earlier request that conflicts with it has been removed. Two requests conflict if their byte
 // ranges overlap and one of them modifies data; an attach or a detach conflicts with everything.
+//
+// A write that directly follows a blocked write of the same range is merged into it. No request can
+// observe the older data, so one round trip serves all the writes that wait for a hot block.
 class RequestQueue {
  public:
   void push(VolumeRequest request);
-  // Moves `request`, which has been ready or is the oldest, to the end of `destination`.
+  // Moves `request`, which has been ready or is the oldest, and the writes that were merged into
+  // it, to the end of `destination`.
   void remove(RequestList::iterator request, RequestList& destination);
 
   bool is_empty() const { return admitted_.empty(); }

@@ -107,6 +107,42 @@ TEST_F(ClientRequestTest, OrdersOnlyConflictingRequests) {
   EXPECT_THAT(list_received_ranges(), ElementsAre(FieldsAre(Operation::kRead, 1024, 1)));
 }
 
+TEST_F(ClientRequestTest, MergesBlockedWritesOfOneRangeUnlessReadIsBetween) {
+  std::vector<int> finished_values;
+  const auto write_value = [&](uint8_t value) {
+    volume->write(0, Buffer::copy_from(encode_struct(value)), [&, value](const Result<>& result) {
+      EXPECT_TRUE(result);
+      finished_values.push_back(value);
+    });
+  };
+  const auto finish_write = [&] {
+    const ReceivedRequest request = take_request(primary);
+    request.reply();
+    deliver_messages();
+    return std::to_integer<int>(request.payload.span()[0]);
+  };
+  for (const uint8_t value : {1, 2, 3, 4}) write_value(value);
+  volume->read(0, 1, {});
+  write_value(5);
+  EXPECT_EQ(finish_write(), 1);
+  EXPECT_THAT(finished_values, ElementsAre(1));
+  EXPECT_EQ(finish_write(), 4);
+  take_request(primary).reply({}, Buffer::allocate_zeroed(1));
+  EXPECT_EQ(finish_write(), 5);
+  EXPECT_THAT(finished_values, ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(ClientRequestTest, MergedWritesFailTogether) {
+  std::array<Outcome<>, 3> writes;
+  for (Outcome<>& write : writes) write_block(0, write);
+  take_request(primary).reply();
+  take_request(primary).reply({.status = ReplyStatus::kNoSpace});
+  deliver_messages();
+  EXPECT_TRUE(writes[0].has_succeeded());
+  EXPECT_EQ(writes[1].get_error_code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(writes[2].get_error_code(), ErrorCode::kNoSpace);
+}
+
 TEST_F(ClientRequestTest, LimitsRequestsInFlight) {
   for (uint64_t index = 0; index < 2 * kMaxRequestsInFlight; ++index) volume->read(index, 1, {});
   EXPECT_EQ(list_received_ranges().size(), kMaxRequestsInFlight);

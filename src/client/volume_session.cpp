@@ -205,8 +205,9 @@ void VolumeSession::start_ready_parts() {
     if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
       const MonotonicTime now = context_.runtime.get_time();
       const bool is_first_part = part.offset_bytes <= part.request->offset_bytes;
-      operation_limiter_.consume(now, is_first_part && part.length_bytes > 0 ? 1 : 0);
-      byte_limiter_.consume(now, part.get_transfer_bytes());
+      const uint64_t request_count = 1 + part.request->merged_writes.size();
+      operation_limiter_.consume(now, is_first_part && part.length_bytes > 0 ? request_count : 0);
+      byte_limiter_.consume(now, request_count * part.get_transfer_bytes());
     }
     send_part(part);
   }
