@@ -63,7 +63,7 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
     if (connection_->has_session()) {
       last_session_time = now;
     } else if (now - last_session_time > leader_timeout_ ||
-               connection_->get_last_error().code == ErrorCode::kUnauthenticated) {
+               is_refusal(connection_->get_last_error())) {
       error = connection_->get_last_error();
     }
     if (now - start_time > kReplyTimeout) {

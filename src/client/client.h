@@ -28,6 +28,8 @@ struct ClientOptions {
   Duration io_timeout = 5s;
   // Names this process in `volume show`.
   std::string description;
+  // Set by a gateway, which then appears in `buddy status`.
+  std::string gateway_name;
 };
 
 using BufferList = boost::container::small_vector<Buffer, 1>;

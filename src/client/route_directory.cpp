@@ -2,12 +2,14 @@
 
 #include "client/client_timing.h"
 #include "common/log.h"
+#include "common/version.h"
 
 namespace buddy {
 namespace {
 
 // Keeps a request and its answer far below kMaxFramePayloadBytes.
 constexpr size_t kMaxEntriesPerMessage = 4096;
+constexpr Duration kProcessReportInterval = 1s;
 // Longer than any valid name.
 constexpr size_t kMaxNameBytes = 1024;
 
@@ -29,7 +31,19 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       connection_(
           connect_controllers(runtime, options.controller_addresses, options.credential,
                               {.on_session_started = [this] { start_session(); },
-                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {}
+                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+  if (options.gateway_name.empty()) return;
+  process_report_.mutable_process()->set_name(options.gateway_name);
+  process_report_.mutable_process()->set_version(get_product_version());
+  report_timer_ = runtime.create_timer([this] { send_process_report(); });
+  report_timer_->start(kProcessReportInterval);
+}
+
+void RouteDirectory::send_process_report() {
+  report_timer_->start(kProcessReportInterval);
+  connection_->send_to_leader(FrameType::kProcessReport, process_report_);
+  connection_->send_to_standbys(FrameType::kProcessReport, process_report_);
+}
 
 void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
   if (!is_transmittable_name(name)) {
@@ -67,20 +81,23 @@ std::string RouteDirectory::get_address(DiskId disk) const {
 }
 
 void RouteDirectory::expire_lookups(MonotonicTime now) {
+  if (lookups_.empty() && listings_.empty()) return;
+  if (!has_session() && is_refusal(connection_->get_last_error())) now = MonotonicTime::max();
   std::vector<std::string> expired_names;
   for (const auto& [name, lookup] : lookups_) {
     if (lookup.deadline <= now) expired_names.push_back(name);
   }
   for (const std::string& name : expired_names) {
-    finish_lookup(name, tl::unexpected(make_timeout_error()));
+    finish_lookup(name, tl::unexpected(make_lookup_error()));
   }
   while (!listings_.empty() && listings_.front().deadline <= now) {
-    finish_listing(tl::unexpected(make_timeout_error()));
+    finish_listing(tl::unexpected(make_lookup_error()));
     is_page_obsolete_ = is_page_requested_;
   }
 }
 
 void RouteDirectory::start_session() {
+  if (report_timer_) send_process_report();
   for (const auto& [name, lookup] : lookups_) unsent_names_.insert(name);
   changed_subscriptions_ = subscriptions_;
   is_page_requested_ = false;
@@ -171,7 +188,11 @@ void RouteDirectory::send_requests() {
   }
 }
 
-Error RouteDirectory::make_timeout_error() const {
+Error RouteDirectory::make_lookup_error() const {
+  if (const Error error = connection_->get_last_error(); !has_session() && is_refusal(error)) {
+    return {error.code,
+            "the controllers refuse this client; check its key_file and release: " + error.message};
+  }
   const std::string cause =
       has_session() ? "the leader does not answer" : connection_->get_last_error().message;
   return {ErrorCode::kTimeout,

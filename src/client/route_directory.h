@@ -12,6 +12,7 @@
 #include "client/completion_queue.h"
 #include "rpc/control.pb.h"
 #include "rpc/controller_connection.h"
+#include "rpc/health.pb.h"
 
 namespace buddy {
 
@@ -63,7 +64,8 @@ class RouteDirectory {
   void finish_listing(Result<std::vector<std::string>> result);
   void mark_changed(VolumeId volume);
   void send_requests();
-  Error make_timeout_error() const;
+  void send_process_report();
+  Error make_lookup_error() const;
 
   Runtime& runtime_;
   const std::string zone_;
@@ -85,6 +87,8 @@ class RouteDirectory {
   bool is_page_obsolete_ = false;
 
   std::unique_ptr<Timer> send_timer_;
+  proto::ProcessReport process_report_;
+  std::unique_ptr<Timer> report_timer_;  // Only in a gateway.
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<ControllerConnection> connection_;
 };

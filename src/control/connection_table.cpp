@@ -1,6 +1,7 @@
 #include "control/connection_table.h"
 
 #include "common/log.h"
+#include "rpc/handshake.h"
 
 namespace buddy {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration kAnnouncementInterval = 1s;
 // One burst to thousands of connections would delay the packets to etcd behind it.
 constexpr Duration kMinAnnouncementSliceInterval = 20ms;
+// A refused daemon tries again within this time.
+constexpr Duration kRefusalLifetime = 5s;
 constexpr size_t kMaxConnectionCount = 200'000;
 constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
@@ -34,6 +37,10 @@ void ConnectionTable::set_leadership(bool is_leader, uint64_t term) {
   leadership_.set_is_leader(is_leader);
   leadership_.set_term(term);
   for (const auto& [id, channel] : channels_) announce_leadership(*channel);
+}
+
+std::string ConnectionTable::get_version_refusal() const {
+  return runtime_.get_time() - version_refusal_time_ < kRefusalLifetime ? version_refusal_ : "";
 }
 
 void ConnectionTable::send_message(ConnectionId id, FrameType type,
@@ -63,7 +70,14 @@ void ConnectionTable::accept_stream(std::unique_ptr<Stream> stream) {
            [this, id](Frame& frame) {
              handlers_.on_frame(id, (*channels_.find(id))->get_peer_access(), frame);
            },
-       .on_closed = [this, id](const Error& error) { close(id, error.message); }});
+       .on_closed =
+           [this, id](const Error& error) {
+             if (error.code == kVersionMismatchCode) {
+               version_refusal_ = error.message;
+               version_refusal_time_ = runtime_.get_time();
+             }
+             close(id, error.message);
+           }});
 }
 
 void ConnectionTable::announce_leadership(Channel& channel) {

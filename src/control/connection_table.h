@@ -26,6 +26,9 @@ class ConnectionTable {
 
   Result<> listen(const std::string& address);
   void set_leadership(bool is_leader, uint64_t term);
+  void set_log_error(std::string error) { leadership_.set_log_error(std::move(error)); }
+  // Why a peer was refused for its protocol version in the last seconds, or "".
+  std::string get_version_refusal() const;
 
   // Discards the message if the connection has closed.
   void send_message(ConnectionId id, FrameType type, const google::protobuf::MessageLite& message);
@@ -46,6 +49,8 @@ class ConnectionTable {
   Credential credential_;
   Handlers handlers_;
   proto::Leadership leadership_;
+  std::string version_refusal_;
+  MonotonicTime version_refusal_time_;
   ConnectionId last_id_{};
   ConnectionId last_announced_id_{};
   MonotonicTime announcement_time_{};

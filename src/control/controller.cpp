@@ -25,10 +25,14 @@ class ControllerProcess final : public Controller {
               .get_leaderless_disk_count = [this] { return monitor_.get_leaderless_count(); }}),
         monitor_(runtime, log_.get_state(), connections_,
                  [this](DiskId disk) {
+                   if (is_handling_close_) presence_.handle_closed_connection(disk);
                    if (leader_) leader_->handle_disk_change(disk);
                  }),
         witness_(log_.get_state(), monitor_),
-        queries_(runtime, log_, monitor_) {}
+        processes_(runtime, options_, connections_),
+        presence_(runtime, log_.get_state(), monitor_),
+        query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},
+        queries_(query_sources_) {}
 
   Result<> listen() { return connections_.listen(options_.listen_address); }
 
@@ -38,6 +42,8 @@ class ControllerProcess final : public Controller {
   proto::AdminReply query(const proto::AdminRequest& request) override {
     return (leader_ ? leader_->get_queries() : queries_).execute(request);
   }
+
+  proto::ClusterStatus get_leaderless_status() override { return queries_.get_leaderless_status(); }
 
   void collect_metrics(MetricList& metrics) override {
     collect_process_metrics(log_, connections_, metrics);
@@ -54,7 +60,7 @@ class ControllerProcess final : public Controller {
     if (log_.is_leader() && get_state().cluster_id == 0) {
       backup_receiver_.emplace(log_, connections_, queries_);
     } else if (log_.is_leader()) {
-      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_);
+      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, query_sources_);
     }
     monitor_.set_leadership(log_.is_leader());
     connections_.set_leadership(log_.is_leader(), get_state().term);
@@ -62,6 +68,7 @@ class ControllerProcess final : public Controller {
 
   void handle_state_change(const StateChanges* changes) {
     monitor_.handle_state_change(changes);
+    if (changes == nullptr) presence_.handle_replaced_state();
     prefetch_addresses(changes);
     if (leader_) leader_->handle_state_changes(*changes);
   }
@@ -76,7 +83,10 @@ class ControllerProcess final : public Controller {
   }
 
   void handle_close(ConnectionId connection) {
+    is_handling_close_ = true;
     monitor_.handle_closed_connection(connection);
+    is_handling_close_ = false;
+    processes_.handle_closed_connection(connection);
     if (leader_) leader_->handle_closed_connection(connection);
   }
 
@@ -84,6 +94,7 @@ class ControllerProcess final : public Controller {
     const bool has_cluster_key = access == AccessLevel::kCluster;
     proto::RouteRequest route_request;
     proto::AdminRequest admin_request;
+    proto::ProcessReport report;
     if (frame.type == FrameType::kServerMessage && has_cluster_key &&
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
@@ -93,7 +104,10 @@ class ControllerProcess final : public Controller {
       if (leader_) leader_->handle_server_message(connection, server_message_);
       if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
+      processes_.handle_route_request(connection);
       if (leader_) leader_->handle_route_request(connection, route_request);
+    } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
+      processes_.handle_report(connection, access, std::move(*report.mutable_process()));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {
       if (!has_cluster_key) {
         return send_admin_result(connections_, connection, admin_request.request_id(),
@@ -128,7 +142,11 @@ class ControllerProcess final : public Controller {
   ReplicatedLog log_;
   HeartbeatMonitor monitor_;
   LogWitness witness_;
+  ProcessRegistry processes_;
+  DiskPresence presence_;
+  const QueryService::Sources query_sources_;
   QueryService queries_;
+  bool is_handling_close_ = false;
   std::unique_ptr<Leader> leader_;
   std::optional<BackupReceiver> backup_receiver_;
   // Reused, so that parsing allocates little.

@@ -22,9 +22,10 @@ class Controller {
   virtual bool is_leader() const = 0;
   // The result of a durable prefix of the log. A later call may return another object.
   virtual const ClusterState& get_state() const = 0;
-  // Executes a read-only request in this process, for the dashboard. A standby answers from its own
-  // copy of the state, without recovery and traffic figures, and says so in the status warnings.
+  // Executes a read-only request in this process.
   virtual proto::AdminReply query(const proto::AdminRequest& request) = 0;
+  // For when no leader answers: the verdict, and the processes as this controller sees them.
+  virtual proto::ClusterStatus get_leaderless_status() = 0;
   virtual void collect_metrics(MetricList& metrics) = 0;
 };
 

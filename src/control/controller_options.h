@@ -14,6 +14,9 @@ struct ControllerOptions {
   std::string name;
   // The position among the controllers, from 0. The first creates the cluster.
   uint32_t index = 0;
+  // For `buddy status`: every controller's address by index, and this one's dashboard. Optional.
+  std::vector<std::string> controller_addresses;
+  std::string dashboard_address;
   // For servers, clients and administrators.
   std::string listen_address;
   Credential credential;

@@ -16,7 +16,7 @@ constexpr uint64_t kMinLoggedRequestCount = 1000;
 }  // namespace
 
 Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-               ConnectionTable& connections)
+               ConnectionTable& connections, const QueryService::Sources& sources)
     : context_(runtime, log, monitor, connections),
       sessions_(context_),
       placement_(context_),
@@ -30,8 +30,8 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_, traffic_, planner_},
-      queries_(runtime, log, monitor, &query_sources_),
+      query_sources_{context_, traffic_, volume_statistics_, planner_},
+      queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_),
       settings_timer_(runtime.create_timer([this] {
         for (const Disk* disk : context_.state.disks_by_index) send_settings(*disk);
@@ -53,8 +53,11 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   damage_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   lineages_.handle_message(*sender, message);
+  if (message.has_statistics() || !message.copy_reports().empty()) {
+    volume_statistics_.add_reports(*sender, message, context_.runtime.get_time());
+  }
   if (message.has_statistics()) {
-    traffic_.add_report(message.statistics(), context_.runtime.get_time());
+    traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());
   }
 }
 
@@ -109,6 +112,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
       sessions_.send_view(buddy, change.id, volume);
     }
   } else {
+    volume_statistics_.erase_volume(change.id);
     copies_.handle_deleted_volume(change.id,
                                   {change.former_disks.data(), change.former_disks.size()});
   }

@@ -15,7 +15,7 @@ namespace buddy {
 class Leader {
  public:
   Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-         ConnectionTable& connections);
+         ConnectionTable& connections, const QueryService::Sources& sources);
 
   QueryService& get_queries() { return queries_; }
 
@@ -51,6 +51,7 @@ class Leader {
   LineageService lineages_;
   ChangeWriter change_writer_;
   FleetStatistics traffic_;
+  VolumeStatistics volume_statistics_{context_.state};
   RecoveryPlanner& planner_;
   QueryService::LeaderSources query_sources_;
   QueryService queries_;

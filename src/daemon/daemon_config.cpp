@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <sys/utsname.h>
+
 #include <algorithm>
 #include <map>
 
@@ -61,6 +63,25 @@ std::string read_listen_host(ConfigTable& table, const std::string& address) {
   std::string host = select_listen_host(address);
   table.read("listen_host", host);
   return host;
+}
+
+bool is_wildcard_host(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
+// How other machines reach `listen_address` on the machine that has `own_address`.
+std::string select_advertised_address(const std::string& listen_address,
+                                      const std::string& own_address) {
+  const HostAndPort listener = split_address(listen_address);
+  return is_wildcard_host(listener.host)
+             ? join_address(split_address(own_address).host, listener.port)
+             : listen_address;
+}
+
+std::string get_machine_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
 }
 
 TlsFiles read_tls_files(ConfigTable& table) {
@@ -203,7 +224,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
                                config.loop_count, config.loop_count * kPortsPerLoop, kMaxPort));
     }
     const std::string host = split_address(config.address).host;
-    if (host == "0.0.0.0" || host == "::") {
+    if (is_wildcard_host(host)) {
       table.reject("address", fmt::format("other machines cannot connect to {}: give this server's "
                                           "own host, and set listen_host for all interfaces",
                                           host));
@@ -235,6 +256,8 @@ Result<ControllerConfig> load_controller_config(const std::filesystem::path& pat
     const ClientConfig cluster = read_client_config(root, AccessLevel::kCluster);
     const auto& addresses = cluster.controller_addresses;
     options.credential = cluster.credential;
+    options.controller_addresses = addresses;
+    options.dashboard_address = select_advertised_address(config.dashboard_address, address);
     options.index = std::ranges::find(addresses, address) - addresses.begin();
     if (options.index == addresses.size()) {
       table.reject("address", fmt::format("'{}' is not listed in cluster.controllers", address));
@@ -258,6 +281,9 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
     config.options.client.controller_addresses = cluster.controller_addresses;
     config.options.client.credential = cluster.credential;
     config.options.client.zone = cluster.zone;
+    std::string name;
+    table.read_name("name", name);
+    config.options.client.gateway_name = name.empty() ? get_machine_name() : name;
   };
   return load_config<GatewayConfig>(path, "gateway", read_keys);
 }

@@ -20,7 +20,7 @@ target_link_libraries(buddy_public PRIVATE buddy_admin)
 target_link_options(buddy_public PRIVATE LINKER:--as-needed LINKER:--version-script=${export_map})
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Buddy)
-write_basic_package_version_file(BuddyConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(BuddyConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS buddy_public EXPORT Buddy)
 install(EXPORT Buddy FILE BuddyConfig.cmake NAMESPACE Buddy:: DESTINATION ${package_directory})
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/BuddyConfigVersion.cmake DESTINATION ${package_directory})

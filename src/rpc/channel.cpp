@@ -3,6 +3,8 @@
 #include <list>
 
 #include "common/check.h"
+#include "common/log.h"
+#include "common/version.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
 
@@ -157,7 +159,15 @@ class StreamChannel final : public Channel {
                       frame.header.size());
   }
 
-  // The connector checks the version, since it can report a mismatch to its user.
+  static Result<> check_version(uint16_t version) {
+    if (version == kProtocolVersion) return {};
+    return make_error(kVersionMismatchCode,
+                      "the peer speaks protocol version {}, but this is Buddy {} with version {}: "
+                      "install the same release on every host",
+                      version, get_product_version(), kProtocolVersion);
+  }
+
+  // A connector of another version gets the challenge too, so that it can name both versions.
   Result<> handle_hello() {
     if (hello_.level != AccessLevel::kClient && hello_.level != credential_.level) {
       return make_error(ErrorCode::kUnauthenticated, "unknown access level {}", hello_.level);
@@ -175,10 +185,7 @@ class StreamChannel final : public Channel {
   }
 
   Result<> handle_challenge(const HandshakeChallenge& challenge) {
-    if (challenge.version != kProtocolVersion) {
-      return make_error(ErrorCode::kProtocolViolation, "protocol version is {}, expected {}",
-                        challenge.version, kProtocolVersion);
-    }
+    RETURN_IF_ERROR(check_version(challenge.version));
     const HandshakeProofs proofs = compute_proofs(credential_, hello_, challenge);
     RETURN_IF_ERROR(verify_proof(challenge.proof, proofs.listener));
     send_handshake(HandshakeResponse{proofs.connector});
@@ -187,6 +194,7 @@ class StreamChannel final : public Channel {
   }
 
   Result<> handle_response(const HandshakeResponse& response) {
+    RETURN_IF_ERROR(check_version(hello_.version));
     RETURN_IF_ERROR(verify_proof(response.proof, expected_proof_));
     finish_handshake();
     return {};
@@ -218,6 +226,12 @@ class StreamChannel final : public Channel {
 
   // Takes a copy, because the stream may own the original.
   void close(Error error) {
+    if (const Result<> result = check_version(hello_.version); !result) {
+      error = {kVersionMismatchCode, fmt::format("{}: {}", peer_name_, result.error().message)};
+    }
+    if (error.code == kVersionMismatchCode) {
+      log_event(LogLevel::kError, "peer_incompatible", "error=\"{}\"", error.message);
+    }
     const std::shared_ptr<SharedState> shared = shared_;
     state_ = State::kClosed;
     urgent_frames_.clear();

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/log.h"
 #include "rpc/control.pb.h"
+#include "rpc/handshake.h"
 
 namespace buddy {
 namespace {
@@ -36,7 +38,11 @@ class LeaderFollower final : public ControllerConnection {
   Error get_last_error() const override {
     const auto is_ready = [](const Link& link) { return link.channel && link.channel->is_ready(); };
     if (std::ranges::any_of(links_, is_ready)) {
-      return {ErrorCode::kUnavailable, "no reachable controller is the leader"};
+      const auto informant = std::ranges::find_if(
+          links_, [&](const Link& link) { return is_ready(link) && !link.log_error.empty(); });
+      return {ErrorCode::kUnavailable,
+              "no reachable controller is the leader" +
+                  (informant != links_.end() ? "; " + informant->log_error : "")};
     }
     Error error{ErrorCode::kUnavailable, "no controller is reachable"};
     for (const Link& link : links_) {
@@ -44,7 +50,7 @@ class LeaderFollower final : public ControllerConnection {
         error.message += fmt::format("; {} has not answered", link.address);
         continue;
       }
-      if (link.error->code == ErrorCode::kUnauthenticated) return *link.error;
+      if (is_refusal(*link.error)) return *link.error;
       error.message += "; " + link.error->message;
     }
     return error;
@@ -69,6 +75,7 @@ class LeaderFollower final : public ControllerConnection {
     std::unique_ptr<Timer> timer;
     Duration retry_delay = kMinRetryDelay;
     std::optional<Error> error;
+    std::string log_error;
   };
 
   void send_message(Link& link, FrameType type, const google::protobuf::MessageLite& message) {
@@ -86,6 +93,9 @@ class LeaderFollower final : public ControllerConnection {
 
   void close_link(Link& link, Error error) {
     if (session_ == &link) session_ = nullptr;
+    if (error.code == ErrorCode::kUnauthenticated && !(link.error && is_refusal(*link.error))) {
+      log_event(LogLevel::kError, "controller_key_mismatch", "error=\"{}\"", error.message);
+    }
     link.error = std::move(error);
     link.channel.reset();
     link.timer->start(add_jitter(runtime_, link.retry_delay));
@@ -113,6 +123,8 @@ class LeaderFollower final : public ControllerConnection {
           link, {ErrorCode::kProtocolViolation, link.address + " sent a malformed Leadership"});
     }
     link.retry_delay = kMinRetryDelay;
+    link.error.reset();
+    link.log_error = leadership.log_error();
     if (update_session(link, leadership)) handlers->on_session_started();
   }
 
@@ -137,6 +149,10 @@ class LeaderFollower final : public ControllerConnection {
 };
 
 }  // namespace
+
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::kUnauthenticated || error.code == kVersionMismatchCode;
+}
 
 std::unique_ptr<ControllerConnection> connect_controllers(Runtime& runtime,
                                                           std::vector<std::string> addresses,

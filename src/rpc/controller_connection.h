@@ -37,6 +37,9 @@ class ControllerConnection {
   virtual void send_to_standbys(FrameType type, const google::protobuf::MessageLite& message) = 0;
 };
 
+// Whether get_last_error names a wrong key or protocol version, which no retry repairs.
+bool is_refusal(const Error& error);
+
 std::unique_ptr<ControllerConnection> connect_controllers(Runtime& runtime,
                                                           std::vector<std::string> addresses,
                                                           const Credential& credential,

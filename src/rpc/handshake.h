@@ -9,14 +9,16 @@
 
 namespace buddy {
 
-inline constexpr uint16_t kProtocolVersion = 1;
+// Peers of different versions refuse each other, and close the channel with kVersionMismatchCode.
+inline constexpr uint16_t kProtocolVersion = 2;
+inline constexpr ErrorCode kVersionMismatchCode = ErrorCode::kFailedPrecondition;
 
 using Nonce = std::array<std::byte, 16>;
 using Proof = std::array<std::byte, 16>;
 
 struct HandshakeHello {
   static constexpr FrameType kType{1};
-  uint16_t version = kProtocolVersion;  // The highest that the connector speaks.
+  uint16_t version = kProtocolVersion;
   AccessLevel level = AccessLevel::kClient;
   uint8_t reserved = 0;
   Nonce nonce{};
@@ -24,7 +26,7 @@ struct HandshakeHello {
 
 struct HandshakeChallenge {
   static constexpr FrameType kType{2};
-  uint16_t version = kProtocolVersion;  // The one that the listener selects.
+  uint16_t version = kProtocolVersion;
   uint16_t reserved = 0;
   Nonce nonce{};
   Proof proof{};

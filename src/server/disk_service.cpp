@@ -104,7 +104,9 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_server_damaged_blocks", "Damaged blocks that await a repair.",
              damage_.count_damaged_blocks());
   add_metric(metrics, "buddy_server_repaired_blocks_total",
-             "Damaged blocks repaired from another copy.", repairer_.get_repaired_count());
+             "Damaged blocks repaired from another copy.", repairer_.get_repaired_count(),
+             runtime_.get_time());
+  for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
   add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
              scrubber_.get_scrubbed_bytes());
   statistics_.collect_metrics(metrics);

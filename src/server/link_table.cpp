@@ -60,6 +60,14 @@ void LinkTable::maintain() {
   std::erase_if(links_, [now](const auto& entry) { return entry.second->is_unused(now); });
 }
 
+std::vector<DiskId> LinkTable::list_linked_peers() const {
+  std::vector<DiskId> peers;
+  for (const auto& [peer, link] : links_) {
+    if (link->is_reachable() && link->get_session() != 0) peers.push_back(peer);
+  }
+  return peers;
+}
+
 std::vector<DiskId> LinkTable::list_unreachable_peers() const {
   std::vector<DiskId> peers;
   for (const auto& [peer, link] : links_) {

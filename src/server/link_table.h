@@ -25,6 +25,7 @@ class LinkTable {
   void maintain();
 
   std::vector<DiskId> list_unreachable_peers() const;
+  std::vector<DiskId> list_linked_peers() const;
   bool is_congested(DiskId peer) const;
   size_t get_link_count() const { return links_.size(); }
   // True for a limited time after several links have all become silent. Also while every link that

@@ -1,10 +1,14 @@
 #include "server/traffic_statistics.h"
 
+#include "common/version.h"
+
 namespace buddy {
 namespace {
 
 // The latency target applies to writes up to this size.
 constexpr uint64_t kSmallWriteBytes = 16 * kKiB;
+// With a report each second, a window lasts 3 s.
+constexpr Duration kMinVolumeWindow = 2500ms;
 
 }  // namespace
 
@@ -14,14 +18,42 @@ void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus 
   if (status != ReplyStatus::kOk) {
     ++total_.refusal_count;
   } else if (header.operation == Operation::kRead) {
+    record_volume_request(header, now - request.arrival_time);
     ++total_.read_count;
     total_.read_bytes += header.length_bytes;
   } else if (header.operation == Operation::kWrite) {
+    record_volume_request(header, now - request.arrival_time);
     ++total_.write_count;
     total_.written_bytes += header.length_bytes;
     interval_.written_bytes += header.length_bytes;
     if (header.length_bytes <= kSmallWriteBytes)
       current_latency_.record(now - request.arrival_time);
+  }
+}
+
+void TrafficStatistics::record_volume_request(const ClientRequest& header, Duration latency) {
+  proto::VolumeTrafficReport& volume = volumes_[header.volume];
+  const auto microseconds = static_cast<uint64_t>(std::max<Duration>(latency, 0s) / 1us);
+  volume.set_max_microseconds(std::max(volume.max_microseconds(), microseconds));
+  if (header.operation == Operation::kRead) {
+    volume.set_read_count(volume.read_count() + 1);
+    volume.set_read_bytes(volume.read_bytes() + header.length_bytes);
+    volume.set_read_microseconds(volume.read_microseconds() + microseconds);
+  } else {
+    volume.set_write_count(volume.write_count() + 1);
+    volume.set_written_bytes(volume.written_bytes() + header.length_bytes);
+    volume.set_write_microseconds(volume.write_microseconds() + microseconds);
+  }
+}
+
+void TrafficStatistics::write_volume_reports(proto::Statistics& report, MonotonicTime now) {
+  if (!window_start_time_) window_start_time_ = now - 1s;
+  if (now - *window_start_time_ < kMinVolumeWindow) return;
+  report.set_volume_window_microseconds((now - *window_start_time_) / 1us);
+  window_start_time_ = now;
+  for (auto& [id, volume] : std::exchange(volumes_, {})) {
+    volume.set_volume(to_integer(id));
+    *report.add_volume_traffic() = std::move(volume);
   }
 }
 
@@ -40,7 +72,12 @@ ForegroundBaseline::Interval TrafficStatistics::finish_interval() {
   return std::exchange(interval_, {});
 }
 
-void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaired_block_count) {
+void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaired_block_count,
+                                     MonotonicTime now) {
+  report.set_version(get_product_version());
+  report.set_interval_microseconds((now - report_time_.value_or(now - 1s)) / 1us);
+  report_time_ = now;
+  write_volume_reports(report, now);
   total_.repaired_block_count = repaired_block_count;
   report.set_read_count(total_.read_count - reported_.read_count);
   report.set_write_count(total_.write_count - reported_.write_count);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "common/latency_histogram.h"
 #include "common/metrics.h"
 #include "replication/replica_host.h"
@@ -17,7 +19,7 @@ class TrafficStatistics {
   // Returns the traffic since the previous call.
   ForegroundBaseline::Interval finish_interval();
   // Moves the increments since the previous call into `report`.
-  void write_report(proto::Statistics& report, uint64_t repaired_block_count);
+  void write_report(proto::Statistics& report, uint64_t repaired_block_count, MonotonicTime now);
   void collect_metrics(MetricList& metrics) const;
 
  private:
@@ -32,6 +34,14 @@ class TrafficStatistics {
     uint64_t repaired_block_count = 0;
   };
 
+  void record_volume_request(const ClientRequest& header, Duration latency);
+  void write_volume_reports(proto::Statistics& report, MonotonicTime now);
+
+  // Only the volumes with requests in the current window.
+  absl::btree_map<VolumeId, proto::VolumeTrafficReport> volumes_;
+  // Both are unset before the first report.
+  std::optional<MonotonicTime> report_time_;
+  std::optional<MonotonicTime> window_start_time_;
   Counters total_;
   Counters reported_;
   LatencyHistogram current_latency_;

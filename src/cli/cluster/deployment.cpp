@@ -127,10 +127,8 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
   if (role == Role::kGateway) writer.add_string("zone", process.zone);
 
   writer.begin_table(fmt::format("[{}]", get_role_name(role)));
-  if (role != Role::kGateway) {
-    writer.add_string("name", process.name);
-    writer.add_string("data_directory", process.data_directory);
-  }
+  writer.add_string("name", process.name);
+  if (role != Role::kGateway) writer.add_string("data_directory", process.data_directory);
   if (role == Role::kServer) {
     writer.add_string("zone", process.zone);
     writer.add_string("rack", process.rack);

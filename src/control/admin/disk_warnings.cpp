@@ -1,5 +1,6 @@
 #include "control/admin/disk_warnings.h"
 
+#include "control/admin/verdict.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -7,12 +8,14 @@ namespace {
 
 constexpr size_t kMaxWarningCount = 10;
 
-void add_warnings(const std::vector<std::string>& warnings, proto::ClusterStatus& status) {
+void add_warnings(const char* code, const std::vector<std::string>& warnings,
+                  proto::ClusterStatus& status) {
   for (size_t index = 0; index < std::min(warnings.size(), kMaxWarningCount); ++index) {
-    status.add_warnings(warnings[index]);
+    add_finding(status, proto::VERDICT_WARNING, code, warnings[index]);
   }
   if (warnings.size() <= kMaxWarningCount) return;
-  status.add_warnings(fmt::format("and {} more like the last", warnings.size() - kMaxWarningCount));
+  add_finding(status, proto::VERDICT_WARNING, code,
+              fmt::format("and {} more like the last", warnings.size() - kMaxWarningCount));
 }
 
 }  // namespace
@@ -35,7 +38,7 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
                                    state.volumes.find(volumes.front())->name));
   }
   status.mutable_traffic()->set_damaged_block_count(total_count);
-  add_warnings(warnings, status);
+  add_warnings("blocks_damaged", warnings, status);
 }
 
 void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status) {
@@ -44,7 +47,7 @@ void describe_refusals(const LeaderContext& context, proto::ClusterStatus& statu
     if (context.runtime.get_time() >= refusal.expiry_time) continue;
     warnings.push_back(fmt::format("server {} is refused: {}", quote_text(name), refusal.reason));
   }
-  add_warnings(warnings, status);
+  add_warnings("server_refused", warnings, status);
 }
 
 }  // namespace buddy

@@ -1,5 +1,6 @@
 #include "control/admin/query_service.h"
 
+#include "common/suggestion.h"
 #include "control/admin/disk_warnings.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/placement/placement.h"
@@ -9,6 +10,7 @@ namespace buddy {
 namespace {
 
 constexpr uint32_t kMaxPageSize = 10'000;
+constexpr size_t kMaxSuggestionCandidates = 400;
 constexpr size_t kMaxScannedVolumesPerPage = 100'000;
 // A scan takes about 0.1 microseconds per volume, so repeated requests use a few percent of a core.
 constexpr Duration kSummaryLifetimePerVolume = 3us;
@@ -22,8 +24,9 @@ std::string format_coverage(const SequenceRanges& coverage) {
   return text;
 }
 
-std::string_view get_condition_name(const DiskStatus& status) {
-  if (!status.is_reachable) return "down";
+std::string_view get_condition_name(Presence presence, const DiskStatus& status) {
+  if (presence == Presence::kDisconnected) return "disconnected";
+  if (presence != Presence::kUp) return presence == Presence::kDown ? "down" : "unknown";
   switch (status.condition) {
     case proto::CONDITION_HEALTHY:
       return "up";
@@ -48,6 +51,22 @@ void add_group(const proto::GroupSummary& part, proto::GroupSummary& total) {
   total.set_free_bytes(total.free_bytes() + part.free_bytes());
 }
 
+// Compares `name` with its neighbours only, so that a typo never costs a scan of all volumes.
+template <typename Map>
+std::string suggest_key(const Map& entries, const std::string& name) {
+  auto entry = entries.lower_bound(name);
+  for (size_t count = 0; count < kMaxSuggestionCandidates / 2 && entry != entries.begin(); ++count)
+    --entry;
+  std::vector<std::string_view> names;
+  for (; entry != entries.end() && names.size() < kMaxSuggestionCandidates; ++entry)
+    names.push_back(entry->first);
+  return suggest_name(name, names);
+}
+
+size_t get_page_size(uint32_t limit) {
+  return limit == 0 ? kMaxPageSize : std::min(limit, kMaxPageSize);
+}
+
 void set_reply_error(proto::AdminReply& reply, const Error& error) {
   reply.clear_result();
   reply.set_error_code(to_integer(error.code));
@@ -67,22 +86,34 @@ void send_admin_result(ConnectionTable& connections, ConnectionId connection, ui
 Result<const Volume*> find_volume(const ClusterState& state, const std::string& name) {
   const auto entry = state.volume_ids.find(name);
   if (entry != state.volume_ids.end()) return state.volumes.find(entry->second);
-  return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
+  return make_error(ErrorCode::kNotFound, "volume {} does not exist{}", quote_text(name),
+                    suggest_key(state.volume_ids, name));
 }
 
 Result<const ServerRecord*> find_server(const ClusterState& state, const std::string& name) {
   const auto entry = state.servers.find(name);
   if (entry != state.servers.end()) return &entry->second;
-  return make_error(ErrorCode::kNotFound, "server {} does not exist", quote_text(name));
+  return make_error(ErrorCode::kNotFound, "server {} does not exist{}", quote_text(name),
+                    suggest_key(state.servers, name));
 }
 
-QueryService::QueryService(Runtime& runtime, const ReplicatedLog& log,
-                           const HeartbeatMonitor& monitor, const LeaderSources* leader)
-    : runtime_(runtime), log_(log), state_(log.get_state()), monitor_(monitor), leader_(leader) {}
+QueryService::QueryService(const Sources& sources, const LeaderSources* leader)
+    : runtime_(sources.runtime),
+      log_(sources.log),
+      state_(sources.log.get_state()),
+      monitor_(sources.monitor),
+      presence_(sources.presence),
+      processes_(sources.processes),
+      connections_(sources.connections), leader_(leader) {}
+
+void QueryService::refresh_presence() {
+  presence_.refresh(leader_ != nullptr ? &leader_->traffic : nullptr);
+}
 
 proto::AdminReply QueryService::execute(const proto::AdminRequest& request) {
   proto::AdminReply reply;
   reply.set_request_id(request.request_id());
+  refresh_presence();
   if (const Result<> result = fill_reply(request, reply); !result) {
     set_reply_error(reply, result.error());
   }
@@ -93,6 +124,9 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
   switch (request.command_case()) {
     case proto::AdminRequest::kListVolumes:
       return list_volumes(request.list_volumes(), *reply.mutable_volume_page());
+    case proto::AdminRequest::kTopVolumes:
+      list_top_volumes(request.top_volumes(), *reply.mutable_volume_page());
+      return {};
     case proto::AdminRequest::kShowVolume:
       return find_volume(state_, request.show_volume().name()).map([&](const Volume* volume) {
         *reply.mutable_volume() = describe_volume_in_detail(*volume);
@@ -117,10 +151,10 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
 }
 
 VolumeHealth QueryService::get_health(const Volume& volume) const {
-  const VolumeHealth health = assess_volume(state_, monitor_, volume, false);
+  const VolumeHealth health = assess_volume(state_, presence_, volume, false);
   if (health.state != proto::VOLUME_UNAVAILABLE || leader_ == nullptr) return health;
   if (!leader_->context.volumes_without_candidate.contains(volume.id)) return health;
-  return assess_volume(state_, monitor_, volume, true);
+  return assess_volume(state_, presence_, volume, true);
 }
 
 proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
@@ -143,6 +177,8 @@ proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
   description.mutable_limits()->set_max_operations_per_second(volume.max_operations_per_second);
   description.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
   description.set_preferred_zone(volume.preferred_zone);
+  if (leader_ != nullptr)
+    leader_->volumes.describe_volume(volume, runtime_.get_time(), description);
   return description;
 }
 
@@ -192,8 +228,7 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
   const auto is_on_server = [&](const Copy& copy) {
     return state_.disks.find(copy.disk)->server == server;
   };
-  const auto limit = static_cast<int>(
-      request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize));
+  const auto limit = static_cast<int>(get_page_size(request.limit()));
   size_t scanned_count = 0;
   for (auto entry = state_.volume_ids.upper_bound(request.after_name());
        entry != state_.volume_ids.end(); ++entry) {
@@ -201,13 +236,34 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
       page.set_next_after_name(std::prev(entry)->first);
       break;
     }
+    if (entry->first.find(request.name_part()) == std::string::npos) continue;
     const Volume& volume = *state_.volumes.find(entry->second);
     if (server != nullptr && std::ranges::none_of(volume.copies, is_on_server)) continue;
     const VolumeHealth health = get_health(volume);
     if (request.has_state() && health.state != request.state()) continue;
+    if (request.excludes_healthy() && health.state == proto::VOLUME_HEALTHY) continue;
     *page.add_volumes() = describe_volume(volume, health);
   }
   return {};
+}
+
+void QueryService::list_top_volumes(const proto::TopVolumes& request,
+                                    proto::VolumePage& page) const {
+  if (leader_ == nullptr) return;
+  for (const Volume* volume : leader_->volumes.find_top_volumes(
+           request.order(), get_page_size(request.limit()), runtime_.get_time())) {
+    *page.add_volumes() = describe_volume(*volume, get_health(*volume));
+  }
+}
+
+std::string_view QueryService::get_server_state(const ServerRecord& server) const {
+  if (server.mode == proto::MODE_REMOVED) return "removed";
+  for (const DiskId id : server.disks) {
+    const Disk& disk = *state_.disks.find(id);
+    const auto name = get_condition_name(presence_.get_presence(disk), monitor_.get_status(disk));
+    if (name != "up") return name;
+  }
+  return server.disks.empty() ? "down" : "up";
 }
 
 proto::ServerSummary QueryService::describe_server(const ServerRecord& server) const {
@@ -216,16 +272,15 @@ proto::ServerSummary QueryService::describe_server(const ServerRecord& server) c
   summary.set_zone(server.zone);
   summary.set_rack(server.rack);
   summary.set_mode(server.mode);
-  summary.set_state(server.mode == proto::MODE_REMOVED ? "removed"
-                    : server.disks.empty()             ? "down"
-                                                       : "up");
+  summary.set_state(std::string(get_server_state(server)));
   summary.set_disk_count(static_cast<uint32_t>(server.disks.size()));
   for (const DiskId id : server.disks) {
     const Disk& disk = *state_.disks.find(id);
     const DiskStatus& status = monitor_.get_status(disk);
     if (disk.loop_index == 0) summary.set_address(disk.address);
     summary.add_fill_addresses(disk.fill_address);
-    if (summary.state() == "up") summary.set_state(std::string(get_condition_name(status)));
+    const std::string* version = leader_ != nullptr ? leader_->traffic.find_version(id) : nullptr;
+    if (version != nullptr) summary.set_version(*version);
     if (!status.is_reachable) {
       summary.set_absent_seconds(to_seconds(runtime_.get_time() - status.change_time));
     }
@@ -250,6 +305,7 @@ Result<> QueryService::list_servers(const proto::ListServers& request,
 }
 
 proto::ClusterStatus QueryService::get_status() {
+  refresh_presence();
   const MonotonicTime now = runtime_.get_time();
   if (now >= summary_expiry_time_) {
     count_volumes();
@@ -263,34 +319,101 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
 
-  proto::ControlStatus& control = *status.mutable_control();
   if (leader_ != nullptr) {
-    control = leader_->context.counts;
+    *status.mutable_control() = leader_->context.counts;
     leader_->traffic.describe_traffic(now, status);
     describe_refusals(leader_->context, status);
     leader_->planner.describe_recovery(status);
-  } else {
-    status.add_warnings("this controller is a standby, without recovery and traffic figures");
   }
-  control.set_leader(state_.leader_name);
+  status.mutable_control()->set_leader(state_.leader_name);
+  HealthEvidence evidence = describe_control_plane(status);
+  add_server_evidence(evidence);
+  count_versions(status);
+  assess_cluster(evidence, status);
+  return status;
+}
+
+proto::ClusterStatus QueryService::get_leaderless_status() {
+  refresh_presence();
+  proto::ClusterStatus status;
+  HealthEvidence evidence = describe_control_plane(status);
+  evidence.has_leader = false;
+  assess_cluster(evidence, status);
+  return status;
+}
+
+HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status) const {
+  proto::ControlStatus& control = *status.mutable_control();
   control.set_term(state_.term);
   control.set_log_index(state_.log_index);
   control.set_cluster_id(state_.cluster_id);
-  if (log_.is_rolled_back()) {
-    status.add_warnings("the control log lacks records that were seen earlier: restore a backup");
-  } else if (state_.cluster_id == 0) {
-    status.add_warnings("the control log holds no cluster yet");
+  processes_.describe_processes(status);
+  HealthEvidence evidence = volume_evidence_;
+  evidence.is_starting = presence_.is_starting();
+  evidence.is_log_rolled_back = log_.is_rolled_back();
+  evidence.are_processes_known = !status.processes().empty();
+  evidence.has_library_client = processes_.has_library_client();
+  evidence.version_refusal = connections_.get_version_refusal();
+  return evidence;
+}
+
+void QueryService::add_server_evidence(HealthEvidence& evidence) const {
+  // The second largest is the largest size that fits on two servers.
+  std::array<uint64_t, 2> largest_free_bytes{};
+  for (const auto& [name, server] : state_.servers) {
+    const std::string_view state = get_server_state(server);
+    if (state != "up" && state != "removed")
+      evidence.troubled_servers.push_back(describe_server(server));
+    uint64_t free_bytes = 0;
+    for (const DiskId id : server.disks) {
+      const Disk& disk = *state_.disks.find(id);
+      if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;
+      evidence.largest_disk_bytes = std::max(evidence.largest_disk_bytes, disk.capacity_bytes);
+      free_bytes = std::max(
+          free_bytes, compute_reservable_bytes(state_.settings, disk, monitor_.get_status(disk)));
+    }
+    largest_free_bytes[1] = std::max(largest_free_bytes[1], free_bytes);
+    std::ranges::sort(largest_free_bytes, std::greater());
   }
-  return status;
+  evidence.largest_new_volume_bytes = largest_free_bytes[1];
+}
+
+void QueryService::count_versions(proto::ClusterStatus& status) const {
+  std::map<std::pair<std::string_view, std::string_view>, uint32_t> counts;
+  for (const proto::ProcessStatus& process : status.processes()) {
+    if (process.state() != "down") ++counts[{process.role(), process.version()}];
+  }
+  for (const auto& [name, server] : state_.servers) {
+    if (server.disks.empty() ||
+        !monitor_.get_status(*state_.disks.find(server.disks[0])).is_reachable)
+      continue;
+    const std::string* version =
+        leader_ != nullptr ? leader_->traffic.find_version(server.disks[0]) : nullptr;
+    ++counts[{"server", version != nullptr ? std::string_view(*version) : "unknown"}];
+  }
+  for (const auto& [key, count] : counts) {
+    proto::VersionCount& entry = *status.add_versions();
+    entry.set_role(std::string(key.first));
+    entry.set_version(std::string(key.second));
+    entry.set_process_count(count);
+  }
 }
 
 void QueryService::count_volumes() {
   std::array<uint64_t, proto::VolumeState_ARRAYSIZE> counts{};
+  HealthEvidence& evidence = volume_evidence_ = {.smallest_volume_bytes = UINT64_MAX};
   // The reasons are literals, so their addresses identify them. A few at most occur at a time.
   std::vector<std::pair<const char*, proto::ReasonCount>> reasons;
   state_.volumes.visit_values([&](const Volume& volume) {
     const VolumeHealth health = get_health(volume);
     ++counts[health.state];
+    evidence.smallest_volume_bytes = std::min(evidence.smallest_volume_bytes, volume.size_bytes);
+    const ServerRecord& primary = *state_.disks.find(volume.primary)->server;
+    const ServerRecord& buddy = *state_.disks.find(volume.buddy)->server;
+    if (primary.zone_index == buddy.zone_index && evidence.same_zone_volume_count++ == 0) {
+      evidence.same_zone_example =
+          fmt::format("{} on {} and {}", volume.name, primary.name, buddy.name);
+    }
     if (health.state == proto::VOLUME_HEALTHY) return;
     auto entry = std::ranges::find(reasons, health.reason.data(),
                                    [](const auto& reason) { return reason.first; });
@@ -307,7 +430,9 @@ void QueryService::count_volumes() {
   });
   volume_summary_.Clear();
   volume_summary_.mutable_volumes()->set_healthy(counts[proto::VOLUME_HEALTHY]);
-  volume_summary_.mutable_volumes()->set_degraded(counts[proto::VOLUME_DEGRADED]);
+  volume_summary_.mutable_volumes()->set_degraded(counts[proto::VOLUME_DEGRADED] +
+                                                  counts[proto::VOLUME_UNKNOWN]);
+  volume_summary_.set_unknown_volume_count(counts[proto::VOLUME_UNKNOWN]);
   volume_summary_.mutable_volumes()->set_unavailable(counts[proto::VOLUME_UNAVAILABLE]);
   for (auto& reason : reasons) *volume_summary_.add_reasons() = std::move(reason.second);
 }

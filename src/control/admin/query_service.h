@@ -2,9 +2,12 @@
 
 #include <optional>
 
+#include "control/admin/verdict.h"
 #include "control/admin/volume_health.h"
 #include "control/leader_context.h"
 #include "control/membership/fleet_statistics.h"
+#include "control/membership/process_registry.h"
+#include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 
 namespace buddy {
@@ -21,21 +24,38 @@ class QueryService {
   struct LeaderSources {
     const LeaderContext& context;
     const FleetStatistics& traffic;
+    const VolumeStatistics& volumes;
     RecoveryPlanner& planner;
   };
 
+  struct Sources {
+    Runtime& runtime;
+    const ReplicatedLog& log;
+    const HeartbeatMonitor& monitor;
+    DiskPresence& presence;
+    const ProcessRegistry& processes;
+    const ConnectionTable& connections;
+  };
+
   // `leader` is null on a standby.
-  QueryService(Runtime& runtime, const ReplicatedLog& log, const HeartbeatMonitor& monitor,
-               const LeaderSources* leader = nullptr);
+  explicit QueryService(const Sources& sources, const LeaderSources* leader = nullptr);
 
   // Fails for a request that changes the state.
   proto::AdminReply execute(const proto::AdminRequest& request);
 
   proto::ClusterStatus get_status();
-  proto::VolumeDescription describe_volume_in_detail(const Volume& volume);
-  proto::ServerSummary describe_server(const ServerRecord& server) const;
+  proto::ClusterStatus get_leaderless_status();
 
  private:
+  void refresh_presence();
+  proto::VolumeDescription describe_volume_in_detail(const Volume& volume);
+  proto::ServerSummary describe_server(const ServerRecord& server) const;
+  std::string_view get_server_state(const ServerRecord& server) const;
+  void list_top_volumes(const proto::TopVolumes& request, proto::VolumePage& page) const;
+  // Returns the evidence that needs no leader.
+  HealthEvidence describe_control_plane(proto::ClusterStatus& status) const;
+  void add_server_evidence(HealthEvidence& evidence) const;
+  void count_versions(proto::ClusterStatus& status) const;
   Result<> fill_reply(const proto::AdminRequest& request, proto::AdminReply& reply);
   VolumeHealth get_health(const Volume& volume) const;
   proto::VolumeDescription describe_volume(const Volume& volume, const VolumeHealth& health) const;
@@ -49,9 +69,13 @@ class QueryService {
   const ReplicatedLog& log_;
   const ClusterState& state_;
   const HeartbeatMonitor& monitor_;
+  DiskPresence& presence_;
+  const ProcessRegistry& processes_;
+  const ConnectionTable& connections_;
   const LeaderSources* leader_;
   // The volume counts and reasons, which take a scan of all volumes.
   proto::ClusterStatus volume_summary_;
+  HealthEvidence volume_evidence_;
   MonotonicTime summary_expiry_time_{};
 };
 

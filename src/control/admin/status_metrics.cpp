@@ -1,5 +1,7 @@
 #include "control/admin/status_metrics.h"
 
+#include <cmath>
+
 #include "control/admin/volume_health.h"
 
 namespace buddy {
@@ -38,6 +40,15 @@ void collect_log_member_metrics(const std::vector<LogMember>& members, MetricLis
 }
 
 void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metrics) {
+  add_metric(metrics, "buddy_cluster_verdict", "0 healthy, 1 starting, 2 warning, 3 critical.",
+             status.verdict());
+  std::map<std::string_view, proto::Verdict> severities;
+  for (const proto::Finding& finding : status.findings())
+    severities.emplace(finding.code(), finding.severity());
+  for (const auto& [code, severity] : severities) {
+    add_metric(metrics, "buddy_cluster_finding", "A reason for the verdict, with its severity.",
+               severity, {{"code", std::string(code)}});
+  }
   add_labelled_metrics(metrics, "buddy_volumes", "Volumes by state.", "state",
                        {{"healthy", status.volumes().healthy()},
                         {"degraded", status.volumes().degraded()},
@@ -70,7 +81,7 @@ void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metr
   add_metric(metrics, "buddy_fleet_free_bytes",
              "Space that new volumes and full copies can reserve.", fleet.free_bytes());
   add_metric(metrics, "buddy_fleet_write_p99_seconds", "Write latency over the last 10 s.",
-             status.traffic().write_p99_seconds());
+             status.traffic().is_known() ? status.traffic().write_p99_seconds() : NAN);
   add_metric(metrics, "buddy_fleet_damaged_blocks", "Blocks that await repair.",
              status.traffic().damaged_block_count());
 

@@ -12,10 +12,10 @@ VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
 }
 
 // For a started volume whose configuration does not serve.
-VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMonitor& monitor,
+VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresence& disks,
                                     const Volume& volume, bool lacks_candidate) {
   const auto is_alive = [&](const Copy& copy) {
-    return monitor.is_alive(*state.disks.find(copy.disk));
+    return disks.is_running(*state.disks.find(copy.disk));
   };
   if (!is_history_covered(volume, [](const Copy&) { return true; })) {
     SequenceRanges coverage;
@@ -30,21 +30,21 @@ VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMo
   }
   const Disk& primary = *state.disks.find(volume.primary);
   const Disk& buddy = *state.disks.find(volume.buddy);
-  if (!monitor.is_alive(primary) && !monitor.is_alive(buddy)) {
+  if (!disks.is_running(primary) && !disks.is_running(buddy)) {
     return make_unavailable("both members are unreachable", "the return of a member");
   }
   if (!is_history_covered(volume, is_alive)) {
     return make_unavailable("the reachable copies do not cover the whole history",
                             "the return of an absent copy");
   }
-  const Disk& survivor = monitor.is_alive(primary) ? primary : buddy;
-  const Disk& other = monitor.is_alive(primary) ? buddy : primary;
-  if (volume.epoch < survivor.start_epoch && !monitor.is_alive(other) && !other.is_lost) {
+  const Disk& survivor = disks.is_running(primary) ? primary : buddy;
+  const Disk& other = disks.is_running(primary) ? buddy : primary;
+  if (volume.epoch < survivor.start_epoch && !disks.is_running(other) && !other.is_lost) {
     return make_unavailable("a member restarted while its partner is absent",
                             "the return or the removal of the absent member");
   }
   if (!volume.is_complete(survivor.id) &&
-      !(volume.is_complete(other.id) && monitor.is_alive(other))) {
+      !(volume.is_complete(other.id) && disks.is_running(other))) {
     return make_unavailable("no reachable member is complete", "a fill from a retained copy");
   }
   if (lacks_candidate) {
@@ -56,7 +56,7 @@ VolumeHealth explain_unavailability(const ClusterState& state, const HeartbeatMo
 
 }  // namespace
 
-VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
+VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
                            const Volume& volume, bool lacks_candidate) {
   if (volume.is_unconfirmed) {
     return make_unavailable(
@@ -66,15 +66,25 @@ VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& mo
   if (!volume.has_started()) {
     return make_unavailable("starting", "the commit of its first configuration");
   }
-  const auto holds_role = [&](DiskId id) {
-    const Disk& disk = *state.disks.find(id);
-    return monitor.is_alive(disk) && volume.epoch > disk.start_epoch;
+  const Disk& primary = *state.disks.find(volume.primary);
+  const Disk& buddy = *state.disks.find(volume.buddy);
+  const auto has_member = [&](Presence presence) {
+    return disks.get_presence(primary) == presence || disks.get_presence(buddy) == presence;
   };
-  if (!holds_role(volume.primary) || !holds_role(volume.buddy) ||
-      !volume.is_complete(volume.primary)) {
-    return explain_unavailability(state, monitor, volume, lacks_candidate);
+  if (has_member(Presence::kUnknown) && !has_member(Presence::kDown)) {
+    return {proto::VOLUME_UNKNOWN, "the leader has no news of a member", "that member's heartbeat"};
+  }
+  const auto holds_role = [&](const Disk& disk) {
+    return disks.is_running(disk) && volume.epoch > disk.start_epoch;
+  };
+  if (!holds_role(primary) || !holds_role(buddy) || !volume.is_complete(volume.primary)) {
+    return explain_unavailability(state, disks, volume, lacks_candidate);
   }
 
+  if (has_member(Presence::kDisconnected)) {
+    return make_degraded("a member reaches its peers but not the leader",
+                         "that member's connection to the leader");
+  }
   if (volume.is_complete(volume.buddy)) {
     if (state.has_damaged_member(volume)) {
       return make_degraded("a member has damaged blocks",
@@ -87,7 +97,7 @@ VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& mo
     return make_degraded("part of the data has one copy", "a fill");
   }
   const bool has_absent_copy = std::ranges::any_of(volume.copies, [&](const Copy& copy) {
-    return !monitor.is_alive(*state.disks.find(copy.disk));
+    return !disks.is_running(*state.disks.find(copy.disk));
   });
   return has_absent_copy ? make_degraded("the buddy has a gap, and a retained copy is absent",
                                          "the return of that copy, or a full copy")

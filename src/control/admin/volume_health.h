@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "control/membership/heartbeat_monitor.h"
+#include "control/admin/disk_presence.h"
 
 namespace buddy {
 
@@ -17,9 +17,9 @@ struct VolumeHealth {
   std::string_view remedy;
 };
 
-// Evaluates the volume's record and the disks' heartbeats. `lacks_candidate` says that the last
+// Evaluates the volume's record and the presence of its disks. `lacks_candidate` says that the last
 // request for a new buddy found no disk.
-VolumeHealth assess_volume(const ClusterState& state, const HeartbeatMonitor& monitor,
+VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
                            const Volume& volume, bool lacks_candidate);
 
 }  // namespace buddy

@@ -1,19 +1,33 @@
 #include "control/membership/fleet_statistics.h"
 
+#include <algorithm>
+#include <span>
+
 namespace buddy {
 namespace {
 
-constexpr int64_t kRecopyWindowSeconds = 3;
+constexpr size_t kRecopyReportCount = 3;
+constexpr Duration kReportLifetime = 2500ms;
+// By then every server with a session has reported once.
+constexpr Duration kFirstReportDelay = 1500ms;
 
 }  // namespace
 
-void FleetStatistics::add_report(const proto::Statistics& statistics, MonotonicTime now) {
+void FleetStatistics::add_report(DiskId sender, const proto::Statistics& statistics,
+                                 MonotonicTime now) {
   const int64_t second = (now - start_time_) / 1s;
   Interval& interval = intervals_[static_cast<size_t>(second) % intervals_.size()];
   if (interval.second != second) interval = {.second = second};
-  interval.read_count += statistics.read_count();
-  interval.write_count += statistics.write_count();
-  interval.recopy_bytes += statistics.replay_bytes() + statistics.full_copy_bytes();
+  DiskReports& disk = disks_[sender];
+  disk.time = now;
+  disk.version = statistics.version();
+  disk.linked_peers.assign(statistics.linked_peers().begin(), statistics.linked_peers().end());
+  std::shift_right(disk.increments.begin(), disk.increments.end(), 1);
+  // The first report to a new leader also covers the time without one.
+  const std::chrono::microseconds length(statistics.interval_microseconds());
+  disk.increments[0] = {length > 0s ? to_seconds(length) : 1, statistics.read_count(),
+                        statistics.write_count(),
+                        statistics.replay_bytes() + statistics.full_copy_bytes()};
   const int bucket_count =
       std::min(statistics.write_latency_buckets_size(), statistics.write_latency_counts_size());
   for (int index = 0; index < bucket_count; ++index) {
@@ -29,23 +43,48 @@ void FleetStatistics::add_report(const proto::Statistics& statistics, MonotonicT
 
 void FleetStatistics::describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const {
   const int64_t second = (now - start_time_) / 1s;
-  const int64_t window_seconds = std::clamp<int64_t>(second, 1, std::ssize(intervals_) - 1);
-  const int64_t recopy_window_seconds = std::min(window_seconds, kRecopyWindowSeconds);
-  Interval total;
+  LatencyHistogram latencies;
   for (const Interval& interval : intervals_) {
-    const int64_t age_seconds = second - interval.second;
-    if (age_seconds < 1 || age_seconds > window_seconds) continue;
-    total.read_count += interval.read_count;
-    total.write_count += interval.write_count;
-    total.write_latencies.merge(interval.write_latencies);
-    if (age_seconds <= recopy_window_seconds) total.recopy_bytes += interval.recopy_bytes;
+    if (second - interval.second < std::ssize(intervals_))
+      latencies.merge(interval.write_latencies);
   }
-  status.mutable_recopy()->set_bytes_per_second(total.recopy_bytes / recopy_window_seconds);
+  const auto compute_rate = [&](uint64_t Increments::*field, size_t report_count) {
+    double rate = 0;
+    for (const auto& [id, disk] : disks_) {
+      if (now - disk.time > kReportLifetime) continue;
+      double seconds = 0;
+      uint64_t total = 0;
+      for (const Increments& report : std::span(disk.increments).first(report_count)) {
+        seconds += report.seconds;
+        total += report.*field;
+      }
+      rate += static_cast<double>(total) / seconds;
+    }
+    return rate;
+  };
+  if (now - start_time_ < kFirstReportDelay) return;
+  status.mutable_recopy()->set_bytes_per_second(
+      static_cast<uint64_t>(compute_rate(&Increments::recopy_bytes, kRecopyReportCount)));
   proto::TrafficStatus& traffic = *status.mutable_traffic();
-  traffic.set_reads_per_second(static_cast<double>(total.read_count) / window_seconds);
-  traffic.set_writes_per_second(static_cast<double>(total.write_count) / window_seconds);
-  traffic.set_write_p50_seconds(to_seconds(total.write_latencies.get_quantile(0.5)));
-  traffic.set_write_p99_seconds(to_seconds(total.write_latencies.get_quantile(0.99)));
+  traffic.set_is_known(std::ranges::any_of(
+      disks_, [&](const auto& entry) { return now - entry.second.time <= kReportLifetime; }));
+  traffic.set_reads_per_second(compute_rate(&Increments::read_count, kReportCount));
+  traffic.set_writes_per_second(compute_rate(&Increments::write_count, kReportCount));
+  traffic.set_write_p50_seconds(to_seconds(latencies.get_quantile(0.5)));
+  traffic.set_write_p99_seconds(to_seconds(latencies.get_quantile(0.99)));
+}
+
+const std::string* FleetStatistics::find_version(DiskId disk) const {
+  const auto entry = disks_.find(disk);
+  return entry != disks_.end() && !entry->second.version.empty() ? &entry->second.version : nullptr;
+}
+
+void FleetStatistics::visit_links(MonotonicTime now,
+                                  const std::function<void(DiskId, MonotonicTime)>& visit) const {
+  for (const auto& [id, disk] : disks_) {
+    if (now - disk.time > kReportLifetime) continue;
+    for (const uint64_t peer : disk.linked_peers) visit(DiskId{peer}, disk.time);
+  }
 }
 
 }  // namespace buddy

@@ -1,7 +1,11 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
+#include <absl/container/btree_map.h>
+
+#include "common/identifiers.h"
 #include "common/latency_histogram.h"
 #include "common/units.h"
 #include "control/control_log.pb.h"
@@ -14,23 +18,42 @@ class FleetStatistics {
  public:
   explicit FleetStatistics(MonotonicTime now) : start_time_(now) {}
 
-  void add_report(const proto::Statistics& statistics, MonotonicTime now);
+  void add_report(DiskId sender, const proto::Statistics& statistics, MonotonicTime now);
   // Returns the increments of the cumulative counters since the last call.
   proto::CounterEntry take_counters() { return std::exchange(counters_, {}); }
   void describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const;
+  // Null if the disk has not reported in this term.
+  const std::string* find_version(DiskId disk) const;
+  // Visits each working link of each recent report, with the peer and the time of the report.
+  void visit_links(MonotonicTime now,
+                   const std::function<void(DiskId, MonotonicTime)>& visit) const;
 
  private:
-  struct Interval {
-    int64_t second = -1;
+  static constexpr size_t kReportCount = 10;
+
+  struct Increments {
+    double seconds = 0;
     uint64_t read_count = 0;
     uint64_t write_count = 0;
     uint64_t recopy_bytes = 0;
+  };
+
+  struct DiskReports {
+    MonotonicTime time;
+    std::string version;
+    std::vector<uint64_t> linked_peers;
+    std::array<Increments, kReportCount> increments;  // The latest first.
+  };
+
+  struct Interval {
+    int64_t second = -1;
     LatencyHistogram write_latencies;
   };
 
   MonotonicTime start_time_;
   // One for each whole second of the window, and one for the current second.
   std::array<Interval, 11> intervals_;
+  absl::btree_map<DiskId, DiskReports> disks_;
   proto::CounterEntry counters_;
 };
 

@@ -225,10 +225,16 @@ void FillQueue::publish_demand(FlowId id, const Flow& flow) {
 }
 
 std::vector<VolumeId> FillQueue::find_stalled_fills(MonotonicTime now, Duration timeout) {
-  std::vector<VolumeId> stalled;
   for (auto& [id, flow] : flows_) {
-    if (flow.running.empty()) continue;
-    if (allocator_.get_leased_rate(id) < kMinUsableRate) flow.progress_time = now;
+    if (!flow.running.empty() && allocator_.get_leased_rate(id) < kMinUsableRate)
+      flow.progress_time = now;
+  }
+  return list_idle_fills(now, timeout);
+}
+
+std::vector<VolumeId> FillQueue::list_idle_fills(MonotonicTime now, Duration timeout) const {
+  std::vector<VolumeId> stalled;
+  for (const auto& [id, flow] : flows_) {
     if (now < flow.progress_time + timeout) continue;
     stalled.insert(stalled.end(), flow.running.begin(), flow.running.end());
   }

@@ -52,6 +52,8 @@ class FillQueue {
   void publish_demands();
   // The running fills of the flows that have had a usable rate but no progress for `timeout`.
   std::vector<VolumeId> find_stalled_fills(MonotonicTime now, Duration timeout);
+  // The same, with the leases as of the last such call.
+  std::vector<VolumeId> list_idle_fills(MonotonicTime now, Duration timeout) const;
 
   size_t get_running_count() const { return running_count_; }
   size_t get_waiting_count() const { return entries_.size() - running_count_; }

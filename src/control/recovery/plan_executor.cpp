@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kBusyRetryDelay = 100ms;
 constexpr Duration kMinBackoff = 200ms;
 constexpr Duration kMaxBackoff = 20s;
+constexpr uint32_t kMinReportedFailureCount = 3;
 // A little longer than the core repeats a directive.
 constexpr Duration kDirectiveTimeout = 6s;
 // Several attempts to restore service fit in the stall bound.
@@ -77,6 +78,7 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_retur
   }
   set_wait_reason(task, is_waiting ? std::optional(plan.wait_reason) : std::nullopt);
   if (is_waiting || plan.step == PlanStep::kNone) {
+    failing_volumes_.erase(id);
     queue_.remove(id);
   } else if (is_restoration_directive(plan)) {
     task.backoff_end_time = {};
@@ -122,6 +124,7 @@ void PlanExecutor::erase_task(VolumeId volume, MonotonicTime now) {
   set_wait_reason(entry->second, std::nullopt);
   queue_.remove(volume);
   recent_directives_.erase(volume);
+  failing_volumes_.erase(volume);
   retries_.erase({entry->second.retry_time, volume});
   tasks_.erase(entry);
 }
@@ -211,6 +214,7 @@ void PlanExecutor::back_off(VolumeId volume, VolumeTask& task, MonotonicTime now
   task.directive_epoch = {};
   queue_.remove(volume);
   schedule_retry(volume, task.backoff_end_time);
+  if (task.failure_count >= kMinReportedFailureCount) failing_volumes_.insert(volume);
   ++counters_.failed_steps;
 }
 
@@ -230,6 +234,7 @@ RunningFill* PlanExecutor::find_fill(VolumeId volume, Epoch number) {
 
 void PlanExecutor::record_progress(VolumeId volume, uint64_t added_bytes, MonotonicTime now) {
   tasks_.at(volume).failure_count = 0;
+  failing_volumes_.erase(volume);
   queue_.record_progress(volume, added_bytes, now);
 }
 
@@ -240,6 +245,7 @@ void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime 
   if (outcome == FillOutcome::kFailed) return back_off(volume, task, now);
   if (outcome == FillOutcome::kRecorded) {
     task.failure_count = 0;
+    failing_volumes_.erase(volume);
     ++counters_.finished_fills;
   }
   schedule_retry(volume, now);
@@ -247,6 +253,7 @@ void PlanExecutor::end_fill(VolumeId volume, FillOutcome outcome, MonotonicTime 
 
 void PlanExecutor::abort_stalled_fill(VolumeId volume, MonotonicTime now) {
   log_event(LogLevel::kWarning, "fill_stalled", "volume={}", volume);
+  failing_volumes_.insert(volume);
   VolumeTask& task = tasks_.at(volume);
   cancel_fill(volume, task, now);
   back_off(volume, task, now);

@@ -63,6 +63,8 @@ class PlanExecutor {
 
   VolumePlan get_plan(const Volume& volume) const;
   const std::map<VolumeId, VolumeTask>& get_tasks() const { return tasks_; }
+  // Those whose fill was aborted, or whose steps failed repeatedly, with no progress since.
+  const std::set<VolumeId>& get_failing_volumes() const { return failing_volumes_; }
   size_t get_waiting_count(WaitReason reason) const { return waiting_counts_[to_integer(reason)]; }
   // The work done so far, in units of one plan. Callers bound their slices with it.
   uint64_t get_work_count() const { return work_count_; }
@@ -88,6 +90,7 @@ class PlanExecutor {
   std::map<VolumeId, VolumeTask> tasks_;
   std::set<std::pair<MonotonicTime, VolumeId>> retries_;
   ReturnQueue early_returns_;
+  std::set<VolumeId> failing_volumes_;
   // When each unanswered directive was sent, for the last moments only.
   std::map<VolumeId, MonotonicTime> recent_directives_;
   std::array<size_t, kWaitReasonCount> waiting_counts_{};

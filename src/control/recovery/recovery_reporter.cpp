@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "common/quantities.h"
+#include "control/admin/verdict.h"
 
 namespace buddy {
 namespace {
 
 constexpr size_t kMaxListedLinks = 20;
+// Sources report their progress every second.
+constexpr Duration kStuckFillTimeout = 5s;
 // The share of a budget that carries block data.
 constexpr double kPayloadShare = 0.89;
 
@@ -44,6 +47,8 @@ void RecoveryReporter::describe_volume(const Volume& volume,
   description.set_waiting_for(fmt::format("{}{}{}", fill != nullptr ? "" : "the start of ",
                                           describe_step(plan),
                                           is_paused() ? "; a budget of 0 has paused re-copy" : ""));
+  const bool is_stuck = list_stuck_volumes().contains(volume.id);
+  if (is_stuck) *description.mutable_waiting_for() += ", which makes no progress";
   std::optional<double> seconds = estimate_backlog_seconds();
   if (fill != nullptr) {
     const uint64_t total_bytes = std::max(fill->estimated_bytes, fill->sent_bytes);
@@ -53,7 +58,7 @@ void RecoveryReporter::describe_volume(const Volume& volume,
       seconds = static_cast<double>(total_bytes - fill->sent_bytes) / static_cast<double>(rate);
     }
   }
-  if (seconds && !is_paused()) description.set_seconds_to_heal(*seconds);
+  if (seconds && !is_paused() && !is_stuck) description.set_seconds_to_heal(*seconds);
 }
 
 const std::string& RecoveryReporter::get_server_name(DiskId disk) const {
@@ -109,6 +114,14 @@ bool RecoveryReporter::is_paused() const {
   return std::ranges::min(allocator_.get_budgets()) == 0;
 }
 
+std::set<VolumeId> RecoveryReporter::list_stuck_volumes() const {
+  std::set<VolumeId> volumes = executor_.get_failing_volumes();
+  const auto idle =
+      queue_.list_idle_fills(inputs_.context.get_runtime().get_time(), kStuckFillTimeout);
+  volumes.insert(idle.begin(), idle.end());
+  return volumes;
+}
+
 // The time that the link with the most work for its budget needs.
 std::optional<double> RecoveryReporter::estimate_backlog_seconds() const {
   if (is_paused()) return std::nullopt;
@@ -133,18 +146,32 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
   }
   // A wait has no known end.
   const std::optional<double> seconds = estimate_backlog_seconds();
-  if (seconds && waiting_count == 0) recopy.set_seconds_to_heal(*seconds);
+  const std::set<VolumeId> stuck = list_stuck_volumes();
+  if (seconds && waiting_count == 0 && stuck.empty()) recopy.set_seconds_to_heal(*seconds);
 
-  if (is_paused()) status.add_warnings("a budget of 0 has paused re-copy");
+  const Volume* example =
+      stuck.empty() ? nullptr : inputs_.context.get_state().volumes.find(*stuck.begin());
+  if (example != nullptr) {
+    proto::VolumeDescription description;
+    describe_volume(*example, description);
+    add_finding(status, proto::VERDICT_WARNING, "recovery_stuck",
+                fmt::format("volumes whose recovery is stuck: {}, such as {}, which waits for {}",
+                            stuck.size(), example->name, description.waiting_for()));
+  }
+
+  if (is_paused())
+    add_finding(status, proto::VERDICT_WARNING, "recopy_paused",
+                "a budget of 0 has paused re-copy");
   if (const size_t count = executor_.get_waiting_count(WaitReason::kNoSpace); count > 0) {
-    status.add_warnings(
+    add_finding(
+        status, proto::VERDICT_WARNING, "recovery_lacks_space",
         fmt::format("{} volumes wait for space above the free-space floor: add servers", count));
   }
   if (inputs_.disks.is_mass_outage()) {
-    status.add_warnings(fmt::format(
-        "mass outage: absent servers are awaited for {}",
-        format_duration(
-            std::chrono::seconds(inputs_.context.get_state().settings.outage_wait_seconds()))));
+    add_finding(status, proto::VERDICT_WARNING, "mass_outage",
+                fmt::format("mass outage: absent servers are awaited for {}",
+                            format_duration(std::chrono::seconds(
+                                inputs_.context.get_state().settings.outage_wait_seconds()))));
   }
 }
 

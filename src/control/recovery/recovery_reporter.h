@@ -24,6 +24,7 @@ class RecoveryReporter {
   std::string describe_absence(DiskId disk) const;
   std::string describe_step(const VolumePlan& plan) const;
   bool is_paused() const;
+  std::set<VolumeId> list_stuck_volumes() const;
   std::optional<double> estimate_backlog_seconds() const;
   std::vector<proto::BudgetUse> list_busiest_links(LinkScope scope) const;
 

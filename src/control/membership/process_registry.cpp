@@ -1,0 +1,126 @@
+#include "control/membership/process_registry.h"
+
+#include "common/version.h"
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kReportInterval = 250ms;
+constexpr Duration kSilenceTimeout = 3s;
+// Gateways are not declared anywhere, so one that stays away this long counts as decommissioned.
+constexpr Duration kGatewayRetention = 10min;
+constexpr size_t kMaxGatewayCount = 100'000;
+
+}  // namespace
+
+ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& options,
+                                 ConnectionTable& connections)
+    : runtime_(runtime), options_(options), connections_(connections) {
+  std::vector<std::string> peer_addresses = options.controller_addresses;
+  if (peer_addresses.empty()) return;
+  proto::ProcessStatus& self = *own_report_.mutable_process();
+  self.set_role("controller");
+  self.set_name(options.name);
+  self.set_state("up");
+  self.set_version(get_product_version());
+  self.set_address(peer_addresses.at(options.index));
+  self.set_dashboard_address(options.dashboard_address);
+  peer_addresses.erase(peer_addresses.begin() + options.index);
+  for (const std::string& address : peer_addresses) {
+    proto::ProcessStatus& peer = controllers_[address].process;
+    peer.set_role("controller");
+    peer.set_name(address);
+    peer.set_address(address);
+  }
+  peers_ = connect_controllers(runtime, std::move(peer_addresses), options.credential,
+                               {.on_session_started = [] {}, .on_frame = [](Frame&) {}});
+  timer_ = runtime.create_timer([this] { send_report(); });
+  timer_->start(0s);
+}
+
+void ProcessRegistry::send_report() {
+  timer_->start(kReportInterval);
+  peers_->send_to_leader(FrameType::kProcessReport, own_report_);
+  peers_->send_to_standbys(FrameType::kProcessReport, own_report_);
+
+  std::vector<std::string> errors;
+  for (const LogMember& member : options_.get_log_members()) {
+    if (!member.error.empty()) errors.push_back(fmt::format("{}: {}", member.name, member.error));
+  }
+  connections_.set_log_error(fmt::to_string(fmt::join(errors, "; ")));
+  const MonotonicTime now = runtime_.get_time();
+  std::erase_if(gateways_, [&](const auto& entry) {
+    return now - entry.second.report_time > kGatewayRetention;
+  });
+}
+
+void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
+                                    proto::ProcessStatus process) {
+  const MonotonicTime now = runtime_.get_time();
+  if (process.role() == "controller" && access == AccessLevel::kCluster) {
+    const auto entry = controllers_.find(process.address());
+    if (entry != controllers_.end()) entry->second = {std::move(process), connection, now};
+    return;
+  }
+  if (!validate_name("name", process.name()) || !validate_name("version", process.version()) ||
+      (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(process.name()))) {
+    return;
+  }
+  // A client key vouches for nothing else.
+  Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
+  entry.process.set_role("gateway");
+  entry.process.set_name(process.name());
+  entry.process.set_version(process.version());
+  gateway_names_[connection] = process.name();
+}
+
+void ProcessRegistry::handle_closed_connection(ConnectionId connection) {
+  client_connections_.erase(connection);
+  const auto mark_closed = [&](Entry& entry) {
+    if (entry.connection == connection) entry.connection = {};
+  };
+  for (auto& [address, entry] : controllers_) mark_closed(entry);
+  if (const auto name = gateway_names_.extract(connection)) {
+    if (const auto entry = gateways_.find(name.mapped()); entry != gateways_.end()) {
+      mark_closed(entry->second);
+    }
+  }
+}
+
+proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
+  proto::ProcessStatus process = entry.process;
+  const Duration silence = runtime_.get_time() - entry.report_time;
+  const bool is_up = entry.connection != ConnectionId{} && silence < kSilenceTimeout;
+  process.set_state(is_up ? "up" : "down");
+  if (!is_up && process.has_version()) process.set_absent_seconds(to_seconds(silence));
+  return process;
+}
+
+void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
+  for (const std::string& address : options_.controller_addresses) {
+    const auto peer = controllers_.find(address);
+    *status.add_processes() =
+        peer != controllers_.end() ? describe_entry(peer->second) : own_report_.process();
+  }
+  std::vector<LogMember> members = options_.get_log_members();
+  std::ranges::sort(members, {}, &LogMember::name);
+  for (const LogMember& member : members) {
+    proto::ProcessStatus& process = *status.add_processes();
+    process.set_role("etcd");
+    process.set_name(member.name);
+    process.set_address(member.address);
+    process.set_state(!member.is_reachable ? "down" : member.error.empty() ? "up" : "impaired");
+    process.set_error(member.error);
+    if (!member.version.empty()) process.set_version(member.version);
+  }
+  for (const auto& [name, entry] : gateways_) *status.add_processes() = describe_entry(entry);
+}
+
+bool ProcessRegistry::has_library_client() const {
+  return std::ranges::any_of(client_connections_, [&](ConnectionId connection) {
+    return !gateway_names_.contains(connection);
+  });
+}
+
+}  // namespace buddy

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/connection_table.h"
+#include "control/controller.h"
+#include "rpc/controller_connection.h"
+
+namespace buddy {
+
+// Which controllers, etcd members and gateways are up, as this controller sees it. None of it is
+// durable, and no decision depends on it.
+class ProcessRegistry {
+ public:
+  ProcessRegistry(Runtime& runtime, const ControllerOptions& options, ConnectionTable& connections);
+
+  void handle_report(ConnectionId connection, AccessLevel access, proto::ProcessStatus process);
+  // The connection belongs to a gateway or to a program that uses the client library.
+  void handle_route_request(ConnectionId connection) { client_connections_.insert(connection); }
+  void handle_closed_connection(ConnectionId connection);
+
+  void describe_processes(proto::ClusterStatus& status) const;
+  bool has_library_client() const;
+
+ private:
+  struct Entry {
+    proto::ProcessStatus process;
+    ConnectionId connection{};  // 0 once it has closed.
+    MonotonicTime report_time;
+  };
+
+  proto::ProcessStatus describe_entry(const Entry& entry) const;
+  void send_report();
+
+  Runtime& runtime_;
+  const ControllerOptions& options_;
+  ConnectionTable& connections_;
+  proto::ProcessReport own_report_;
+  std::map<std::string, Entry> controllers_;  // By address.
+  std::map<std::string, Entry> gateways_;     // By name.
+  std::map<ConnectionId, std::string> gateway_names_;
+  std::set<ConnectionId> client_connections_;
+  std::unique_ptr<ControllerConnection> peers_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy

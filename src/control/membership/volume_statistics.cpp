@@ -1,0 +1,119 @@
+#include "control/membership/volume_statistics.h"
+
+namespace buddy {
+namespace {
+
+// A window is current until this many times its length has passed.
+constexpr double kWindowLifetimeFactor = 2;
+constexpr double kSecondsPerMicrosecond = 1e-6;
+
+double convert_to_seconds(uint64_t microseconds) {
+  return static_cast<double>(microseconds) * kSecondsPerMicrosecond;
+}
+
+double divide(uint64_t amount, double divisor) {
+  return static_cast<double>(amount) / divisor;
+}
+
+}  // namespace
+
+void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessage& message,
+                                   MonotonicTime now) {
+  for (const proto::CopyReport& report : message.copy_reports()) {
+    const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
+    if (volume == nullptr || !volume->is_complete(sender.id)) continue;
+    entries_[volume->id].used_bytes = report.stored_bytes();
+  }
+  const proto::Statistics& statistics = message.statistics();
+  if (statistics.volume_window_microseconds() == 0) return;
+  windows_.resize(state_.disks.size());
+  windows_[sender.index] = {now, convert_to_seconds(statistics.volume_window_microseconds())};
+  for (const proto::VolumeTrafficReport& report : statistics.volume_traffic()) {
+    const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
+    if (volume == nullptr || volume->primary != sender.id) continue;
+    Entry& entry = entries_[volume->id];
+    entry = {.used_bytes = entry.used_bytes,
+             .disk_index = sender.index,
+             .end_time = now,
+             .read_count = report.read_count(),
+             .write_count = report.write_count(),
+             .read_bytes = report.read_bytes(),
+             .written_bytes = report.written_bytes(),
+             .read_microseconds = report.read_microseconds(),
+             .write_microseconds = report.write_microseconds(),
+             .max_microseconds = report.max_microseconds()};
+  }
+}
+
+double VolumeStatistics::get_window_seconds(uint32_t disk_index, MonotonicTime now) const {
+  if (disk_index >= windows_.size()) return 0;
+  const Window& window = windows_[disk_index];
+  const bool is_current =
+      to_seconds(now - window.end_time) < kWindowLifetimeFactor * window.seconds;
+  return is_current ? window.seconds : 0;
+}
+
+double VolumeStatistics::get_window_seconds(const Entry& entry, MonotonicTime now) const {
+  const double seconds = get_window_seconds(entry.disk_index, now);
+  return seconds > 0 && windows_[entry.disk_index].end_time == entry.end_time ? seconds : 0;
+}
+
+void VolumeStatistics::describe_volume(const Volume& volume, MonotonicTime now,
+                                       proto::VolumeDescription& description) const {
+  const auto found = entries_.find(volume.id);
+  const Entry entry = found != entries_.end() ? found->second : Entry();
+  if (entry.used_bytes) description.set_used_bytes(*entry.used_bytes);
+  const double seconds = get_window_seconds(entry, now);
+  if (seconds == 0) {
+    // A current window that omits the volume means that it is idle.
+    const uint32_t primary_index = state_.disks.find(volume.primary)->index;
+    if (get_window_seconds(primary_index, now) > 0) description.mutable_traffic();
+    return;
+  }
+  proto::VolumeTraffic& traffic = *description.mutable_traffic();
+  traffic.set_reads_per_second(divide(entry.read_count, seconds));
+  traffic.set_writes_per_second(divide(entry.write_count, seconds));
+  traffic.set_read_bytes_per_second(static_cast<uint64_t>(divide(entry.read_bytes, seconds)));
+  traffic.set_written_bytes_per_second(static_cast<uint64_t>(divide(entry.written_bytes, seconds)));
+  if (entry.read_count > 0) {
+    traffic.set_mean_read_seconds(convert_to_seconds(entry.read_microseconds / entry.read_count));
+  }
+  if (entry.write_count > 0) {
+    traffic.set_mean_write_seconds(
+        convert_to_seconds(entry.write_microseconds / entry.write_count));
+  }
+  traffic.set_max_latency_seconds(convert_to_seconds(entry.max_microseconds));
+}
+
+double VolumeStatistics::compute_rank(const Entry& entry, proto::TrafficOrder order,
+                                      MonotonicTime now) const {
+  if (order == proto::ORDER_USED) return static_cast<double>(entry.used_bytes.value_or(0));
+  const double seconds = get_window_seconds(entry, now);
+  const uint64_t request_count = entry.read_count + entry.write_count;
+  if (seconds == 0 || request_count == 0) return 0;
+  if (order == proto::ORDER_BANDWIDTH)
+    return divide(entry.read_bytes + entry.written_bytes, seconds);
+  if (order != proto::ORDER_LATENCY) return divide(request_count, seconds);
+  return divide(entry.read_microseconds + entry.write_microseconds,
+                static_cast<double>(request_count));
+}
+
+std::vector<const Volume*> VolumeStatistics::find_top_volumes(proto::TrafficOrder order,
+                                                              size_t limit,
+                                                              MonotonicTime now) const {
+  std::vector<std::pair<double, VolumeId>> ranks;
+  for (const auto& [id, entry] : entries_) {
+    if (const double rank = compute_rank(entry, order, now); rank > 0)
+      ranks.emplace_back(-rank, id);
+  }
+  limit = std::min(limit, ranks.size());
+  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(limit));
+  std::vector<const Volume*> volumes(limit);
+  for (size_t index = 0; index < limit; ++index) {
+    volumes[index] = state_.volumes.find(ranks[index].second);
+  }
+  std::erase(volumes, nullptr);
+  return volumes;
+}
+
+}  // namespace buddy

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "control/state/cluster_state.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// Each volume's used bytes and traffic, from the servers' reports of one term. An idle volume costs
+// no traffic report.
+class VolumeStatistics {
+ public:
+  explicit VolumeStatistics(const ClusterState& state) : state_(state) {}
+
+  void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
+  void erase_volume(VolumeId volume) { entries_.erase(volume); }
+
+  // Sets used_bytes and traffic, as far as they are known.
+  void describe_volume(const Volume& volume, MonotonicTime now,
+                       proto::VolumeDescription& description) const;
+  // At most `limit` volumes, in descending `order`, without those whose figure is 0 or unknown.
+  std::vector<const Volume*> find_top_volumes(proto::TrafficOrder order, size_t limit,
+                                              MonotonicTime now) const;
+
+ private:
+  struct Window {
+    MonotonicTime end_time;
+    double seconds = 0;  // 0 before the disk's first report.
+  };
+
+  struct Entry {
+    std::optional<uint64_t> used_bytes;
+    // The window that the following fields belong to.
+    uint32_t disk_index = 0;
+    MonotonicTime end_time;
+    uint64_t read_count = 0;
+    uint64_t write_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+    uint64_t read_microseconds = 0;
+    uint64_t write_microseconds = 0;
+    uint64_t max_microseconds = 0;
+  };
+
+  // The length of the disk's latest window, or 0 if that is too old.
+  double get_window_seconds(uint32_t disk_index, MonotonicTime now) const;
+  // The same, or 0 if the entry is not from that window.
+  double get_window_seconds(const Entry& entry, MonotonicTime now) const;
+  double compute_rank(const Entry& entry, proto::TrafficOrder order, MonotonicTime now) const;
+
+  const ClusterState& state_;
+  std::vector<Window> windows_;  // By Disk::index.
+  boost::unordered_flat_map<VolumeId, Entry> entries_;
+};
+
+}  // namespace buddy
