@@ -26,6 +26,23 @@ BROKEN_PROMISE_STATUS = 1
 ERROR_STATUS = 2
 
 
+def find_scenario(text: str) -> Path:
+    """Returns the file `text`, or else the shipped scenario of that name."""
+    if Path(text).is_file() or "/" in text:
+        return Path(text)
+    # An installation has them beside this package, and the repository one level higher.
+    paths = {
+        path.stem: path
+        for parent in Path(__file__).resolve().parents[1:3]
+        for path in parent.glob("scenarios/*.toml")
+    }
+    name = text.removesuffix(".toml")
+    if name not in paths:
+        names = ", ".join(sorted(paths))
+        raise argparse.ArgumentTypeError(f"{text!r} is neither a file nor one of {names}")
+    return paths[name]
+
+
 def run_drill(arguments: argparse.Namespace) -> bool:
     scenario = load_scenario(arguments.scenario, arguments.set)
     if arguments.isolated_directory:
@@ -146,7 +163,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     run = commands.add_parser("run", help="run a scenario on a local cluster")
     run.set_defaults(function=run_drill)
-    run.add_argument("scenario", type=Path, help="a TOML file, such as those in scenarios/")
+    run.add_argument("scenario", type=find_scenario, help="a TOML file, or a name such as short")
     run.add_argument("--work-directory", type=Path, help="where the cluster keeps its data")
     run.add_argument("--isolated-directory", type=Path, help=argparse.SUPPRESS)
     run.add_argument("--isolated-reference", action="store_true", help=argparse.SUPPRESS)
@@ -154,7 +171,7 @@ def create_parser() -> argparse.ArgumentParser:
     report = commands.add_parser("report", help="merge and check the records of any machines")
     report.set_defaults(function=report_run)
     report.add_argument("directories", type=Path, nargs="+", help="searched recursively")
-    report.add_argument("--scenario", type=Path, help="supplies the name, limits and goals")
+    report.add_argument("--scenario", type=find_scenario, help="supplies the limits and goals")
     report.add_argument("--fault-time", type=float, help="seconds from the start of the load")
     report.add_argument("--heal-time", type=float, help="seconds from the start of the load")
     report.add_argument("--environment", help="the hardware, for the report's heading")

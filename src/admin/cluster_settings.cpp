@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "common/quantities.h"
+#include "common/suggestion.h"
 #include "control/state/settings.h"
 
 namespace buddy {
@@ -101,8 +102,11 @@ Result<> parse_setting(const std::string& key, const std::string& text,
                        proto::ClusterSettings& settings) {
   const FieldDescriptor* field = proto::ClusterSettings::descriptor()->FindFieldByName(key);
   if (field == nullptr) {
+    std::vector<std::string_view> keys;
+    for (const FieldDescriptor* known : get_fields()) keys.push_back(known->name());
     return make_error(ErrorCode::kInvalidArgument,
-                      "unknown setting '{}': `buddy settings show` lists the keys", key);
+                      "unknown setting '{}'{} (`buddy settings show` lists the keys)", key,
+                      suggest_name(key, keys));
   }
   return parse_field(*field, text, settings).map_error([&](Error error) {
     error.message = key + ": " + error.message;

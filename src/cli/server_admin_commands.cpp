@@ -13,7 +13,7 @@ constexpr uint64_t kPollsPerExplanation = 12;
 
 void print_servers(const proto::ServerList& list) {
   std::vector<TableRow> rows = {{"NAME", "ZONE", "RACK", "STATE", "MODE", "COPIES", "PRIMARIES",
-                                 "USED", "RESERVED", "CAPACITY"}};
+                                 "USED", "RESERVED", "CAPACITY", "VERSION"}};
   for (const proto::ServerSummary& server : list.servers()) {
     std::string state = server.state();
     if (state == "down") state += " " + format_duration(from_seconds(server.absent_seconds()));
@@ -21,7 +21,8 @@ void print_servers(const proto::ServerList& list) {
                     format_enum_name(proto::ServerMode_Name(server.mode())),
                     std::to_string(server.copy_count()), std::to_string(server.primary_count()),
                     format_size(server.used_bytes()), format_size(server.reserved_bytes()),
-                    format_size(server.capacity_bytes())});
+                    format_size(server.capacity_bytes()),
+                    server.has_version() ? server.version() : "unknown"});
   }
   print_table(rows);
 }

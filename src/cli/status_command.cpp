@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
 #include "command_line/output.h"
@@ -12,20 +14,63 @@ std::string format_recopy(const proto::RecopyStatus& recopy) {
                      recopy.queued_fill_count(), format_size(recopy.remaining_bytes()));
 }
 
+std::string format_volume_counts(const proto::ClusterStatus& status) {
+  const proto::VolumeCounts& volumes = status.volumes();
+  const uint64_t unknown_count = status.unknown_volume_count();
+  return fmt::format("{} healthy, {} degraded, {} unavailable{}", volumes.healthy(),
+                     volumes.degraded() - unknown_count, volumes.unavailable(),
+                     unknown_count > 0 ? fmt::format(", {} unknown", unknown_count) : "");
+}
+
+std::string format_traffic(const proto::TrafficStatus& traffic) {
+  if (!traffic.is_known()) return "unknown";
+  const std::string rates = fmt::format("{:.0f} reads/s, {:.0f} writes/s",
+                                        traffic.reads_per_second(), traffic.writes_per_second());
+  if (traffic.write_p99_seconds() == 0) return rates;
+  return fmt::format("{}, write p50 {}, p99 {}", rates,
+                     format_duration(from_seconds(traffic.write_p50_seconds())),
+                     format_duration(from_seconds(traffic.write_p99_seconds())));
+}
+
+// Such as "2 of 3 up; version 0.2.0", with a count for each version if there are several.
+std::string format_role(const proto::ClusterStatus& status, std::string_view role) {
+  uint32_t count = role == "server" ? status.fleet().server_count() : 0;
+  uint32_t up_count = role == "server" ? status.fleet().up_server_count() : 0;
+  for (const proto::ProcessStatus& process : status.processes()) {
+    count += process.role() == role ? 1 : 0;
+    up_count += process.role() == role && process.state() == "up" ? 1 : 0;
+  }
+  const bool is_mixed = std::ranges::count(status.versions(), role, &proto::VersionCount::role) > 1;
+  std::vector<std::string> versions;
+  for (const proto::VersionCount& entry : status.versions()) {
+    if (entry.role() != role) continue;
+    versions.push_back(is_mixed ? fmt::format("{} ({})", entry.version(), entry.process_count())
+                                : entry.version());
+  }
+  return fmt::format("{} of {} up{}{}", up_count, count, versions.empty() ? "" : "; version ",
+                     fmt::join(versions, ", "));
+}
+
+void print_verdict(const proto::ClusterStatus& status) {
+  fmt::print("Verdict: {}\n", format_enum_name(proto::Verdict_Name(status.verdict())));
+  for (const proto::Finding& finding : status.findings()) {
+    fmt::print("  {}: {}\n", format_enum_name(proto::Verdict_Name(finding.severity())),
+               finding.message());
+  }
+  fmt::print("\n");
+}
+
 void print_summary(const proto::ClusterStatus& status) {
   const proto::VolumeCounts& volumes = status.volumes();
-  const proto::TrafficStatus& traffic = status.traffic();
   const proto::BudgetStatus& budget = status.budget();
   std::vector<TableRow> rows = {
-      {"Volumes:", fmt::format("{} healthy, {} degraded, {} unavailable", volumes.healthy(),
-                               volumes.degraded(), volumes.unavailable())},
-      {"Servers:",
-       fmt::format("{} of {} up", status.fleet().up_server_count(), status.fleet().server_count())},
+      {"Volumes:", format_volume_counts(status)},
+      {"Servers:", format_role(status, "server")},
+      {"Gateways:", format_role(status, "gateway")},
+      {"Controllers:", format_role(status, "controller")},
+      {"etcd:", format_role(status, "etcd")},
       {"Leader:", fmt::format("{} (term {})", status.control().leader(), status.control().term())},
-      {"Traffic:", fmt::format("{:.0f} reads/s, {:.0f} writes/s, write p50 {}, p99 {}",
-                               traffic.reads_per_second(), traffic.writes_per_second(),
-                               format_duration(from_seconds(traffic.write_p50_seconds())),
-                               format_duration(from_seconds(traffic.write_p99_seconds())))},
+      {"Traffic:", format_traffic(status.traffic())},
       {"Re-copy:", format_recopy(status.recopy())},
       {"Re-copied:",
        fmt::format("{} by replay, {} by full copy", format_size(status.recopy().replay_bytes()),
@@ -37,7 +82,6 @@ void print_summary(const proto::ClusterStatus& status) {
   if (volumes.degraded() + volumes.unavailable() > 0) {
     rows.push_back({"Time to heal:", format_time_to_heal(status.recopy())});
   }
-  for (const std::string& warning : status.warnings()) rows.push_back({"Warning:", warning});
   print_table(rows);
 }
 
@@ -96,6 +140,7 @@ class StatusCommand : public AdminCommand {
 
   void print_status(const proto::ClusterStatus& status) const {
     if (print_if_json(status)) return;
+    print_verdict(status);
     print_summary(status);
     print_zones(status.fleet());
     print_reasons(status);

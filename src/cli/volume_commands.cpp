@@ -6,6 +6,7 @@
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
 #include "cli/admin_command.h"
+#include "cli/volume_traffic.h"
 #include "command_line/output.h"
 
 namespace buddy {
@@ -14,6 +15,14 @@ namespace {
 constexpr uint64_t kCreateBatchSize = 10'000;
 // `volume show` must stay quick while the primary is unreachable.
 constexpr Duration kInspectionTimeout = 500ms;
+
+// A size with a unit, such as 1.1G, is rounded up to whole sectors. A number of bytes is exact.
+Result<uint64_t> parse_volume_size(const std::string& text) {
+  return parse_size(text).map([&](uint64_t size_bytes) {
+    const bool has_unit = text.find_first_of("KMGTPEkmgtpe") != std::string::npos;
+    return has_unit ? divide_rounding_up(size_bytes, kSectorBytes) * kSectorBytes : size_bytes;
+  });
+}
 
 std::string format_state(proto::VolumeState state) {
   return format_enum_name(proto::VolumeState_Name(state));
@@ -81,6 +90,7 @@ void print_volume(const proto::VolumeDescription& volume,
       {"Epoch:", std::to_string(volume.epoch())},
       {"Limits:", format_limits(volume.limits())}};
   rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
+  std::ranges::move(format_usage_rows(volume), std::back_inserter(rows));
   if (volume.state() != proto::VOLUME_HEALTHY) {
     rows.push_back({"Reason:", volume.reason()});
     rows.push_back({"Waiting for:", volume.waiting_for()});
@@ -139,7 +149,10 @@ class VolumeCommand : public AdminCommand {
 class CreateCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_size("--size", size_bytes_, "Size, such as 1G, 20GiB or 500GB").set_required();
+    options
+        .add_parsed("--size", size_bytes_, "Size, such as 1G, 20GiB or 500GB", "SIZE",
+                    parse_volume_size, format_size)
+        .set_required();
     options.add("--count", count_, "Create NAME0 to NAME<count - 1> instead of NAME");
     options.add("--zone", zone_, "Preferred zone of the primary");
     declare_limits(options);
@@ -195,7 +208,7 @@ Result<proto::VolumeState> parse_state(const std::string& text) {
   proto::VolumeState state{};
   if (proto::VolumeState_Parse("VOLUME_" + boost::to_upper_copy(text), &state)) return state;
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid state '{}': expected healthy, degraded or unavailable", text);
+                    "invalid state '{}': expected healthy, degraded, unavailable or unknown", text);
 }
 
 class ListCommand : public AdminCommand {
@@ -203,12 +216,14 @@ class ListCommand : public AdminCommand {
     options.add_parsed("--state", state_, "Only healthy, degraded or unavailable volumes", "STATE",
                        parse_state, format_state);
     options.add("--server", server_, "Only volumes with a copy on this server");
+    options.add("--name", name_part_, "Only volumes whose name contains this");
   }
 
   Result<> execute() override {
     proto::AdminRequest request;
     proto::ListVolumes& query = *request.mutable_list_volumes();
     query.set_server(server_);
+    query.set_name_part(name_part_);
     if (state_) query.set_state(*state_);
     do {
       auto reply = call(request);
@@ -238,6 +253,7 @@ class ListCommand : public AdminCommand {
 
   std::optional<proto::VolumeState> state_;
   std::string server_;
+  std::string name_part_;
   nlohmann::ordered_json entries_ = nlohmann::ordered_json::array();
   std::vector<TableRow> rows_ = {
       {"NAME", "SIZE", "STATE", "PRIMARY", "BUDDY", "RETAINED", "REASON"}};
@@ -268,7 +284,14 @@ class ShowCommand : public VolumeCommand {
 class ResizeCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_size("--size", size_bytes_, "New size, at least the current one").set_required();
+    const auto parse = [this](const std::string& text) {
+      is_relative_ = text.starts_with('+');
+      return parse_volume_size(text.substr(is_relative_ ? 1 : 0));
+    };
+    options
+        .add_parsed("--size", size_bytes_, "New size, or the growth as in +1G", "SIZE", parse,
+                    format_size)
+        .set_required();
     options.add_flag("--reconnect", should_reconnect_,
                      "Close the volume's NBD connections, so that a client that reconnects, such "
                      "as QEMU with reconnect-delay, learns the size");
@@ -276,6 +299,12 @@ class ResizeCommand : public VolumeCommand {
 
   Result<> execute() override {
     proto::AdminRequest request;
+    if (is_relative_) {
+      request.mutable_show_volume()->set_name(name_);
+      const auto reply = call(request);
+      RETURN_IF_ERROR(reply);
+      size_bytes_ += reply->volume().size_bytes();
+    }
     request.mutable_resize_volume()->set_name(name_);
     request.mutable_resize_volume()->set_size_bytes(size_bytes_);
     RETURN_IF_ERROR(call_and_print(request));
@@ -285,11 +314,12 @@ class ResizeCommand : public VolumeCommand {
     if (status) return {};
     return make_error(
         status.error().code,
-        "the volume is resized, but its clients were not told; repeat the command: {}",
+        "the volume is resized, but its clients were not told; repeat with --size {}: {}", size_bytes_,
         status.error().message);
   }
 
   uint64_t size_bytes_ = 0;
+  bool is_relative_ = false;
   bool should_reconnect_ = false;
 };
 

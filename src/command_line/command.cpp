@@ -2,6 +2,12 @@
 
 namespace buddy {
 
+void GlobalOptions::declare_options(OptionList& options) {
+  options.add("--config", config_path, "Configuration file [default: $BUDDY_CONFIG]").type_name =
+      "FILE";
+  options.add_flag("--json", is_json, "Print JSON instead of a table, also for an error");
+}
+
 Result<std::filesystem::path> GlobalOptions::get_config_path() const {
   if (config_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -24,11 +24,15 @@
 
 namespace buddy {
 
+inline constexpr const char* kProgramDescription =
+    "Buddy, a network block store that keeps each volume on two servers";
+
 // Options that every command accepts, in any position.
 struct GlobalOptions {
   std::string config_path;  // --config, else $BUDDY_CONFIG, else empty.
   bool is_json = false;
 
+  void declare_options(OptionList& options);
   // config_path, or an error that says how to set it.
   Result<std::filesystem::path> get_config_path() const;
 };

@@ -9,6 +9,9 @@
 #include <CLI/CLI.hpp>
 
 #include "command_line/command.h"
+#include "command_line/output.h"
+#include "common/suggestion.h"
+#include "common/version.h"
 
 namespace buddy {
 namespace {
@@ -21,13 +24,7 @@ struct DeclaredCommand {
   OptionList options;
 };
 
-void add_global_options(CLI::App& parser, GlobalOptions& global) {
-  parser.add_option("--config", global.config_path, "Configuration file [default: $BUDDY_CONFIG]")
-      ->type_name("FILE");
-  parser.add_flag("--json", global.is_json, "Print JSON instead of a table");
-}
-
-void add_option(CLI::App& parser, const Option& option) {
+void add_option(CLI::App& parser, const Option& option, bool has_positional) {
   const auto store = [&option](const std::string& text) {
     if (const auto result = option.store(text); !result) {
       throw CLI::ValidationError(option.name, result.error().message);
@@ -38,10 +35,7 @@ void add_option(CLI::App& parser, const Option& option) {
         option.name, [store] { store(""); }, option.description);
     return;
   }
-  std::string description = option.description;
-  if (!option.is_required && !option.default_text.empty()) {
-    description += fmt::format(" [default: {}]", option.default_text);
-  }
+  const std::string description = option.get_help();
   CLI::Option* added =
       option.is_repeated
           ? parser.add_option_function<std::vector<std::string>>(
@@ -49,14 +43,21 @@ void add_option(CLI::App& parser, const Option& option) {
                 description)
           : parser.add_option_function<std::string>(option.name, store, description);
   added->type_name(option.type_name)->required(option.is_required);
+  // A repeated option would otherwise take the positional arguments that follow its value.
+  if (has_positional && !option.is_positional()) added->allow_extra_args(false);
 }
 
-std::list<DeclaredCommand> declare_commands(CLI::App& root, GlobalOptions& global) {
+void add_options(CLI::App& parser, const OptionList& options) {
+  const bool has_positional = std::ranges::any_of(options.get_options(), &Option::is_positional);
+  for (const Option& option : options.get_options()) add_option(parser, option, has_positional);
+}
+
+std::list<DeclaredCommand> declare_commands(CLI::App& root, const OptionList& global_options) {
   auto& definitions = get_command_definitions();
   std::ranges::sort(definitions, {}, &CommandDefinition::name);
   std::map<std::string, CLI::App*> parsers;
   std::list<DeclaredCommand> commands;
-  add_global_options(root, global);
+  add_options(root, global_options);
   for (const CommandDefinition& definition : definitions) {
     const size_t separator = definition.name.rfind(' ');
     CLI::App* parent =
@@ -67,10 +68,10 @@ std::list<DeclaredCommand> declare_commands(CLI::App& root, GlobalOptions& globa
     if (definition.create) {
       auto& declared = commands.emplace_back(DeclaredCommand{parser, definition.create()});
       declared.command->declare_options(declared.options);
-      for (const Option& option : declared.options.get_options()) add_option(*parser, option);
+      add_options(*parser, declared.options);
       if (declared.command->get_unparsed_arguments()) parser->prefix_command()->set_help_flag();
     }
-    add_global_options(*parser, global);
+    add_options(*parser, global_options);
   }
   return commands;
 }
@@ -83,21 +84,33 @@ CLI::App& find_selected_parser(CLI::App& parser, std::string& full_name) {
   return find_selected_parser(*selected.front(), full_name);
 }
 
+// An unknown word explains a missing option, so it is reported first.
 std::string describe_parse_error(CLI::App& parser, const CLI::ParseError& error) {
   const std::vector<std::string> extras = parser.remaining();
-  const bool is_group = !parser.get_subcommands({}).empty();
-  if (!is_group || extras.empty() || extras.front().starts_with('-')) return error.what();
-  return fmt::format("unknown command '{}'", extras.front());
+  if (extras.empty()) return error.what();
+  const bool is_option = extras.front().starts_with("--");
+  std::vector<std::string> names;
+  if (is_option) {
+    for (const CLI::Option* option : parser.get_options()) names.push_back(option->get_name());
+  } else {
+    for (const CLI::App* command : parser.get_subcommands({})) names.push_back(command->get_name());
+  }
+  if (names.empty()) return error.what();
+  const std::string word = extras.front().substr(0, extras.front().find('='));
+  return fmt::format("unknown {} '{}'{}", word.starts_with('-') ? "option" : "command", word,
+                     suggest_name(word, {names.begin(), names.end()}));
 }
 
-int run_program(int argument_count, char** arguments) {
-  CLI::App root("Buddy, a network block store that keeps each volume on two servers", "buddy");
-  root.set_version_flag("--version", "buddy " BUDDY_VERSION);
+int run_program(int argument_count, char** arguments, bool is_json_requested) {
+  CLI::App root(kProgramDescription, "buddy");
+  root.set_version_flag("--version", fmt::format("buddy {}", get_product_version()));
   // At most one subcommand per level, so that a volume may be named like a command.
   root.require_subcommand(0, 1);
   GlobalOptions global;
+  OptionList global_options;
+  global.declare_options(global_options);
   if (const char* path = std::getenv("BUDDY_CONFIG")) global.config_path = path;
-  const auto commands = declare_commands(root, global);
+  const auto commands = declare_commands(root, global_options);
 
   std::string full_name = "buddy";
   try {
@@ -106,20 +119,28 @@ int run_program(int argument_count, char** arguments) {
     return root.exit(success);
   } catch (const CLI::ParseError& error) {
     const std::string message = describe_parse_error(find_selected_parser(root, full_name), error);
-    fmt::print(stderr, "error: {} (see `{} --help`)\n", message, full_name);
+    print_error(
+        {ErrorCode::kInvalidArgument, fmt::format("{} (see `{} --help`)", message, full_name)},
+        is_json_requested);
     return kUsageExitStatus;
   }
 
   CLI::App& parser = find_selected_parser(root, full_name);
   const auto selected = std::ranges::find(commands, &parser, &DeclaredCommand::parser);
   if (selected == commands.end()) {
-    fmt::print(stderr, "{}", root.help());
+    if (global.is_json) {
+      print_error({ErrorCode::kInvalidArgument,
+                   fmt::format("no command is given (see `{} --help`)", full_name)},
+                  true);
+    } else {
+      fmt::print(stderr, "{}", root.help());
+    }
     return kUsageExitStatus;
   }
   if (auto* unparsed = selected->command->get_unparsed_arguments()) *unparsed = parser.remaining();
   const Result<> result = selected->command->run(global);
   std::fflush(stdout);
-  if (!result) fmt::print(stderr, "error: {}\n", result.error().message);
+  if (!result) print_error(result.error(), global.is_json);
   return result ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
@@ -127,11 +148,14 @@ int run_program(int argument_count, char** arguments) {
 }  // namespace buddy
 
 int main(int argument_count, char** arguments) {
+  // Known also if the arguments before it are invalid.
+  const bool is_json =
+      std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0;
   try {
-    return buddy::run_program(argument_count, arguments);
+    return buddy::run_program(argument_count, arguments, is_json);
   } catch (const std::exception& exception) {
     // The standard library reports file-system and output errors as exceptions.
-    std::fprintf(stderr, "error: %s\n", exception.what());
+    buddy::print_error({buddy::ErrorCode::kIoError, exception.what()}, is_json);
     return EXIT_FAILURE;
   }
 }

@@ -25,6 +25,11 @@ struct Option {
   bool is_required = false;
   bool is_repeated = false;
 
+  bool is_positional() const { return !name.starts_with('-'); }
+  std::string get_help() const {
+    if (is_required || default_text.empty()) return description;
+    return fmt::format("{} [default: {}]", description, default_text);
+  }
   void set_required() { is_required = true; }
 };
 

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "common/result.h"
+
 namespace buddy {
 
 using TableRow = std::vector<std::string>;
@@ -14,5 +16,8 @@ void print_table(const std::vector<TableRow>& rows);
 
 // Prints one indented document on standard output.
 void print_json(const nlohmann::ordered_json& document);
+
+// Prints one line on standard error: "error: MESSAGE", or {"error": {"code", "message"}}.
+void print_error(const Error& error, bool is_json) noexcept;
 
 }  // namespace buddy

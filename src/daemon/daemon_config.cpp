@@ -295,6 +295,7 @@ Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path) {
     table.require({"name", "data_directory", "member"});
     table.read_name("name", options.name);
     table.read_path("data_directory", options.data_directory);
+    table.read_address("metrics_address", options.metrics_address);
     table.read_address("peer_listen_address", options.peer_listen_address);
     table.read_address("client_listen_address", options.client_listen_address);
     options.tls = read_tls_files(table);

@@ -90,6 +90,12 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
   return is_durable ? sync_parent_directory(path) : Result<>();
 }
 
+Result<> replace_public_file(const std::filesystem::path& path, std::string_view content) {
+  RETURN_IF_ERROR(replace_file(path, content));
+  if (chmod(path.c_str(), 0644) != 0) return make_file_error("change the mode of", path);
+  return {};
+}
+
 uint64_t find_max_file_bytes(const std::string& directory) {
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   getrlimit(RLIMIT_FSIZE, &limit);

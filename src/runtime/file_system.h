@@ -27,6 +27,9 @@ Result<> create_private_file(const std::string& path, std::string_view content);
 Result<> replace_file(const std::filesystem::path& path, std::string_view content,
                       bool is_durable = false);
 
+// The same, but every user can read the file.
+Result<> replace_public_file(const std::filesystem::path& path, std::string_view content);
+
 // The size that one file in `directory` cannot exceed, however large the file system is.
 uint64_t find_max_file_bytes(const std::string& directory);
 

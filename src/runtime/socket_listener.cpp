@@ -114,6 +114,11 @@ Result<std::unique_ptr<Listener>> create_listener(LoopContext& context, const st
     });
     if (error_number != EADDRNOTAVAIL && error_number != EAFNOSUPPORT) break;
   }
+  if (error_number == EAFNOSUPPORT && address.starts_with("[::]:")) {
+    return create_listener(context,
+                           join_address("0.0.0.0", parse_host_and_port(address).value().port),
+                           std::move(on_accept));
+  }
   if (error_number != 0) {
     return make_error(error_number == EADDRINUSE ? ErrorCode::kAlreadyExists : ErrorCode::kIoError,
                       "cannot listen on {}: {}", address, describe_errno(error_number));

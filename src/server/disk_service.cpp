@@ -106,7 +106,6 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_server_repaired_blocks_total",
              "Damaged blocks repaired from another copy.", repairer_.get_repaired_count(),
              runtime_.get_time());
-  for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
   add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
              scrubber_.get_scrubbed_bytes());
   statistics_.collect_metrics(metrics);
@@ -238,7 +237,8 @@ void DiskService::update_fill_port() {
 void DiskService::report_statistics() {
   if (control_.get_session() == 0) return;
   proto::Statistics& report = *control_.get_batch().mutable_statistics();
-  statistics_.write_report(report, repairer_.get_repaired_count());
+  statistics_.write_report(report, repairer_.get_repaired_count(), runtime_.get_time());
+  for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
 }
 
 void DiskService::update_condition() {

@@ -153,8 +153,9 @@ Result<> write_client_config(const Topology& topology, const fs::path& path,
 Result<> write_prometheus_targets(const Topology& topology, const fs::path& path) {
   auto groups = nlohmann::ordered_json::array();
   for (const ProcessSpecification& process : topology.processes) {
-    if (process.role == Role::kEtcd) continue;
-    const bool is_wildcard = process.metrics_host == "0.0.0.0" || process.metrics_host == "::";
+    if (!process.has_metrics_port) continue;
+    const bool is_wildcard = process.metrics_host.empty() || process.metrics_host == "0.0.0.0" ||
+                             process.metrics_host == "::";
     const std::string address = is_wildcard ? join_address(process.host, process.get_last_port())
                                             : process.get_metrics_address();
     groups.push_back({{"targets", {address}},
@@ -163,7 +164,7 @@ Result<> write_prometheus_targets(const Topology& topology, const fs::path& path
                         {"role", get_role_name(process.role)},
                         {"process_zone", process.zone}}}});
   }
-  return replace_file(path, groups.dump(2) + "\n");
+  return replace_public_file(path, groups.dump(2) + "\n");
 }
 
 Result<> write_deployment(const Topology& topology, const fs::path& output_directory) {
@@ -176,7 +177,12 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
                       "or use an empty directory for a new cluster",
                       output_directory.string());
   }
-  RETURN_IF_ERROR(create_private_directory(output_directory));
+  if (!fs::exists(output_directory)) {
+    RETURN_IF_ERROR(create_private_directory(output_directory));
+    // Lets Prometheus reach its targets file. Every other file is private by itself.
+    fs::permissions(output_directory, fs::perms::group_exec | fs::perms::others_exec,
+                    fs::perm_options::add);
+  }
   RETURN_IF_ERROR(create_credentials(credentials));
   fs::remove_all(hosts);
 

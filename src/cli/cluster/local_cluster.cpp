@@ -10,6 +10,7 @@
 
 #include "cli/cluster/deployment.h"
 #include "common/quantities.h"
+#include "common/suggestion.h"
 #include "daemon/background_process.h"
 #include "etcd/launcher/member_launcher.h"
 #include "runtime/file_descriptor.h"
@@ -127,9 +128,11 @@ Result<LocalCluster::ProcessList> LocalCluster::find_processes(
   for (const std::string& name : std::set(names.begin(), names.end())) {
     const auto process = std::ranges::find(topology_.processes, name, &ProcessSpecification::name);
     if (process == topology_.processes.end()) {
+      std::vector<std::string_view> known_names(topology_.processes.size());
+      std::ranges::transform(topology_.processes, known_names.begin(), &ProcessSpecification::name);
       return make_error(ErrorCode::kNotFound,
-                        "{} has no process named '{}' (`buddy cluster ps` lists them)",
-                        directory_.string(), name);
+                        "{} has no process named '{}'{} (`buddy cluster ps` lists them)",
+                        directory_.string(), name, suggest_name(name, known_names));
     }
     processes.push_back(&*process);
   }

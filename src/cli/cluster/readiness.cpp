@@ -52,6 +52,23 @@ Result<> check_servers_registered(AdminClient& client, const ProcessList& starte
   return {};
 }
 
+// So that a status right after `cluster up` does not report them as down.
+Result<> check_processes_listed(AdminClient& client, const ProcessList& started) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  auto reply = client.call(request);
+  RETURN_IF_ERROR(reply);
+  const auto& listed = reply->status().processes();
+  for (const ProcessSpecification* process : started) {
+    if (process->role == Role::kServer) continue;
+    const auto entry = std::ranges::find(listed, process->name, &proto::ProcessStatus::name);
+    if (entry == listed.end() || entry->state() != "up") {
+      return make_error(ErrorCode::kUnavailable, "the leader has not heard {}", process->name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& started,
@@ -61,9 +78,9 @@ Result<> wait_until_ready(const LocalCluster& cluster, const ProcessList& starte
   Result<> readiness;
   const auto is_finished = [&] {
     if (!cluster.check_running(started)) return true;
-    readiness = check_members_serve(cluster, started).and_then([&] {
-      return check_servers_registered(**client, started);
-    });
+    readiness = check_members_serve(cluster, started)
+                    .and_then([&] { return check_servers_registered(**client, started); })
+                    .and_then([&] { return check_processes_listed(**client, started); });
     return readiness.has_value();
   };
   if (wait_until(is_finished, timeout)) return cluster.check_running(started);

@@ -22,7 +22,7 @@ struct RoleTraits {
 
 const RoleTraits& get_traits(Role role) {
   static constexpr std::array<RoleTraits, 4> kTraits = {
-      {{"etcd", 7020, 2}, {"controller", 7000, 3}, {"server", 7100, 1}, {"gateway", 7040, 1}}};
+      {{"etcd", 7020, 3}, {"controller", 7000, 3}, {"server", 7100, 1}, {"gateway", 7040, 1}}};
   return kTraits.at(static_cast<size_t>(role));
 }
 
@@ -95,6 +95,12 @@ class TopologyReader {
     for (ConfigTable& entry : root_.get_tables("controller")) read_controller(entry);
     for (ConfigTable& entry : root_.get_tables("server")) read_servers(entry);
     for (ConfigTable& entry : root_.get_tables("gateway")) read_gateway(entry);
+    for (ProcessSpecification& process : topology_.processes) {
+      if (process.role != Role::kEtcd) continue;
+      const uint32_t port = process.get_last_port() + 1;
+      process.has_metrics_port =
+          port <= kMaxPort && !hosts_[process.host].port_owners.contains(port);
+    }
     std::ranges::stable_sort(topology_.processes, {}, &ProcessSpecification::role);
 
     ConfigTable settings = root_.get_table("settings");
@@ -148,6 +154,7 @@ class TopologyReader {
 
     ProcessSpecification member = defaults_[Role::kEtcd];
     member.name = fmt::format("etcd-{}", controller_count_);
+    member.has_metrics_port = false;
     member.host = controller.host;
     member.zone = controller.zone;
     member.rack = controller.rack;
@@ -267,7 +274,7 @@ std::string get_role_name(Role role) {
 }
 
 uint32_t ProcessSpecification::get_port_count() const {
-  return get_traits(role).fixed_port_count +
+  return get_traits(role).fixed_port_count - (has_metrics_port ? 0 : 1) +
          (role == Role::kServer ? loop_count * kPortsPerLoop : 0);
 }
 
@@ -280,7 +287,12 @@ std::string ProcessSpecification::get_peer_address() const {
 }
 
 std::string ProcessSpecification::get_metrics_address() const {
-  return role != Role::kEtcd ? join_address(metrics_host, get_last_port()) : "";
+  if (!has_metrics_port) return "";
+  if (!metrics_host.empty()) return join_address(metrics_host, get_last_port());
+  if (!has_host_name(get_address()) || host == "localhost")
+    return join_address(host, get_last_port());
+  // For etcd, the IPv4 wildcard includes IPv6.
+  return join_address(role == Role::kEtcd ? "0.0.0.0" : "::", get_last_port());
 }
 
 std::string ProcessSpecification::get_dashboard_address() const {

@@ -25,13 +25,14 @@ struct ProcessSpecification {
   // The process uses get_port_count() consecutive ports:
   //   server:     data and fill for each loop, then metrics
   //   controller: control, dashboard, metrics
-  //   etcd:       client, peer
+  //   etcd:       client, peer, and metrics unless another process has that port
   //   gateway:    metrics
   uint32_t first_port = 0;
   uint32_t loop_count = 1;
   // A relative path starts from the directory of the generated configuration file.
   std::string data_directory = "/var/lib/buddy/{name}";
-  std::string metrics_host = "127.0.0.1";
+  bool has_metrics_port = true;
+  std::string metrics_host;  // Empty selects the interfaces on which `host` is reached.
   std::string dashboard_host = "127.0.0.1";
   std::vector<std::string> listen_addresses;  // A gateway's NBD sockets.
   // Further keys of the daemon's table, in TOML syntax.

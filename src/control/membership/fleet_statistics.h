@@ -2,8 +2,7 @@
 
 #include <array>
 #include <functional>
-
-#include <absl/container/btree_map.h>
+#include <map>
 
 #include "common/identifiers.h"
 #include "common/latency_histogram.h"
@@ -53,7 +52,7 @@ class FleetStatistics {
   MonotonicTime start_time_;
   // One for each whole second of the window, and one for the current second.
   std::array<Interval, 11> intervals_;
-  absl::btree_map<DiskId, DiskReports> disks_;
+  std::map<DiskId, DiskReports> disks_;
   proto::CounterEntry counters_;
 };
 

@@ -212,6 +212,10 @@ class MemberLauncher {
           fmt::format("{}trusted-ca-file={}", prefix, options_.tls.certificate_path));
     }
     arguments.insert(arguments.end(), kFixedArguments.begin(), kFixedArguments.end());
+    if (!options_.metrics_address.empty()) {
+      arguments.push_back("--listen-metrics-urls=http://" +
+                          select_listen_address("", options_.metrics_address));
+    }
     if (options_.is_sole_survivor) arguments.emplace_back("--force-new-cluster");
     return arguments;
   }

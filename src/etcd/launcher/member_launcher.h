@@ -23,6 +23,7 @@ struct EtcdMemberOptions {
   // "IP:port". Empty selects the member's own address, or all interfaces if that names a host.
   std::string peer_listen_address;
   std::string client_listen_address;
+  std::string metrics_address;  // Plain HTTP. Optional.
   std::string data_directory;
   TlsFiles tls;
   std::string etcd_program = "etcd";  // A path, or a name to look up in PATH.

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "command_line/output.h"
+#include "rpc/admin.pb.h"
+
+namespace buddy {
+
+// The rows of `volume show` for used bytes and traffic.
+std::vector<TableRow> format_usage_rows(const proto::VolumeDescription& volume);
+
+}  // namespace buddy
