@@ -22,9 +22,7 @@ Result<> run_controller(const ControllerConfig& config) {
   PrefaultedHeap heap(**loop, [&] { return (*controller)->get_state().volumes.size(); });
   Result<std::unique_ptr<Listener>> dashboard;
   if (!config.dashboard_address.empty()) {
-    const auto query = std::bind_front(&Controller::query, controller->get());
-    dashboard =
-        start_http_server(**loop, config.dashboard_address, make_dashboard_routes(**loop, query));
+    dashboard = start_dashboard(**loop, config.dashboard_address, config.options, **controller);
   }
   RETURN_IF_ERROR(dashboard);
   // Every decision is in the log, so there is nothing to hand over.

@@ -104,8 +104,7 @@ void DiskService::collect_metrics(MetricList& metrics) const {
   add_metric(metrics, "buddy_server_damaged_blocks", "Damaged blocks that await a repair.",
              damage_.count_damaged_blocks());
   add_metric(metrics, "buddy_server_repaired_blocks_total",
-             "Damaged blocks repaired from another copy.", repairer_.get_repaired_count(),
-             runtime_.get_time());
+             "Damaged blocks repaired from another copy.", repairer_.get_repaired_count());
   add_metric(metrics, "buddy_server_scrubbed_bytes_total", "Block data verified by the scrub.",
              scrubber_.get_scrubbed_bytes());
   statistics_.collect_metrics(metrics);

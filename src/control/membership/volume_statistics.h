@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "common/units.h"
 #include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
 

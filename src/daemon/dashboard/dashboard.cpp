@@ -1,8 +1,13 @@
 #include "daemon/dashboard/dashboard.h"
 
+#include <deque>
+
 #include "admin/admin_json.h"
 #include "admin/cluster_settings.h"
 #include "daemon/dashboard/assets.h"
+#include "daemon/dashboard/leader_queries.h"
+#include "daemon/http/http_server.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -10,57 +15,195 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kCacheDuration = 900ms;
+constexpr Duration kSampleInterval = 5s;
+constexpr Duration kHistoryDuration = 1h;
+constexpr int kMaxListedVolumes = 50;
 constexpr std::string_view kIcon =
     R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 16 16" fill="#2b62c9">)"
     R"(<path d="M1 3h6v10H1zM9 3h6v10H9z"/></svg>)";
 
-// Only what the fleet map shows, without reflection: this list has an entry per server.
+// Only what the page shows, without reflection: this list has an entry per server.
 Json describe_servers(const proto::ServerList& list) {
   Json servers = Json::array();
   for (const proto::ServerSummary& server : list.servers()) {
     if (server.mode() == proto::MODE_REMOVED) continue;
     servers.push_back(Json::array({server.name(), server.zone(), server.rack(), server.state(),
                                    format_enum_name(proto::ServerMode_Name(server.mode())),
-                                   server.copy_count()}));
+                                   server.copy_count(), std::lround(server.absent_seconds())}));
   }
   return servers;
 }
 
-HttpResponse build_summary(const QueryFunction& query) {
-  proto::AdminRequest request;
-  request.mutable_get_status();
-  const proto::AdminReply status_reply = query(request);
-  if (status_reply.error_code() != 0) return {.status = 503, .body = status_reply.error_message()};
-  request.mutable_list_servers();
-  const Json summary = {{"status", convert_to_json(status_reply.status())},
-                        {"servers", describe_servers(query(request).server_list())}};
-  return {.content_type = "application/json",
-          .body = summary.dump(-1, ' ', false, Json::error_handler_t::replace)};
+// The charts' values: volumes that are not healthy, write p99 and re-copy rate. Null is unknown.
+Json make_sample(const proto::ClusterStatus& status) {
+  const bool has_counts = !status.control().leader().empty() && status.unknown_volume_count() == 0;
+  const proto::TrafficStatus& traffic = status.traffic();
+  return Json::array(
+      {has_counts ? Json(status.volumes().degraded() + status.volumes().unavailable()) : Json(),
+       traffic.write_p99_seconds() > 0 ? Json(traffic.write_p99_seconds()) : Json(),
+       traffic.is_known() ? Json(status.recopy().bytes_per_second()) : Json()});
 }
 
-auto serve_asset(const char* content_type, std::string_view content) {
-  return [=](const HttpResponder& respond) {
+HttpResponse make_json_response(const Json& document) {
+  return {.content_type = "application/json",
+          .body = document.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+HttpHandler serve_asset(const char* content_type, std::string_view content) {
+  return [=](std::string_view /*query*/, const HttpResponder& respond) {
     respond({.content_type = fmt::format("{}; charset=utf-8", content_type),
              .body = std::string(content)});
   };
 }
 
+class Dashboard final : public Listener {
+ public:
+  Dashboard(Runtime& runtime, const ControllerOptions& options, Controller& controller)
+      : runtime_(runtime),
+        name_(options.name),
+        controller_(controller),
+        leader_(runtime, options),
+        sample_timer_(runtime.create_timer([this] { record_sample(); })) {
+    schedule_sample();
+  }
+
+  Result<> listen(const std::string& address) {
+    HttpRoutes routes = {{"/", serve_asset("text/html", kDashboardPage)},
+                         {"/dashboard.css", serve_asset("text/css", kDashboardStyle)},
+                         {"/dashboard.js", serve_asset("text/javascript", kDashboardScript)},
+                         {"/favicon.ico", serve_asset("image/svg+xml", kIcon)},
+                         {"/api/summary", std::bind_front(&Dashboard::serve_summary, this)},
+                         {"/api/history", std::bind_front(&Dashboard::serve_history, this)},
+                         {"/api/volumes", std::bind_front(&Dashboard::serve_volumes, this)}};
+    return start_http_server(runtime_, address, std::move(routes))
+        .map([this](std::unique_ptr<Listener> server) { server_ = std::move(server); });
+  }
+
+ private:
+  struct Search {
+    proto::AdminRequest request;
+    HttpResponder respond;
+    proto::VolumePage result;
+  };
+
+  void fetch_status(std::function<void(const proto::ClusterStatus&)> callback) {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    leader_.send_request(request, [this, callback = std::move(callback)](const auto& reply) {
+      callback(reply ? reply->status() : controller_.get_leaderless_status());
+    });
+  }
+
+  // On the wall clock, so that the controllers share one scan of the volumes at the leader.
+  void schedule_sample() {
+    sample_timer_->start(kSampleInterval -
+                         std::chrono::system_clock::now().time_since_epoch() % kSampleInterval);
+  }
+
+  void record_sample() {
+    schedule_sample();
+    fetch_status([this](const proto::ClusterStatus& status) {
+      history_.emplace_back(runtime_.get_time(), make_sample(status));
+      while (history_.back().first - history_.front().first > kHistoryDuration)
+        history_.pop_front();
+    });
+  }
+
+  void serve_history(std::string_view /*query*/, const HttpResponder& respond) {
+    Json samples = Json::array();
+    const MonotonicTime now = runtime_.get_time();
+    for (const auto& [time, values] : history_) {
+      samples.push_back({{"age_seconds", to_seconds(now - time)}, {"values", values}});
+    }
+    respond(make_json_response(samples));
+  }
+
+  void serve_summary(std::string_view /*query*/, HttpResponder respond) {
+    if (runtime_.get_time() < summary_expiry_time_) return respond(summary_);
+    summary_responders_.push_back(std::move(respond));
+    if (summary_responders_.size() > 1) return;
+    fetch_status([this](const proto::ClusterStatus& status) {
+      Json summary = {{"controller", name_},
+                      {"status", convert_to_json(status)},
+                      {"sample", make_sample(status)},
+                      {"servers", nullptr}};
+      if (status.control().leader().empty()) return finish_summary(summary);
+      proto::AdminRequest request;
+      request.mutable_list_servers();
+      leader_.send_request(request,
+                           [this, summary = std::move(summary)](const auto& reply) mutable {
+                             if (reply) summary["servers"] = describe_servers(reply->server_list());
+                             finish_summary(summary);
+                           });
+    });
+  }
+
+  void finish_summary(const Json& summary) {
+    summary_ = make_json_response(summary);
+    summary_expiry_time_ = runtime_.get_time() + kCacheDuration;
+    for (const HttpResponder& respond : std::exchange(summary_responders_, {})) respond(summary_);
+  }
+
+  // The query is "name=PART", "server=NAME", or empty for the volumes that are not healthy.
+  void serve_volumes(std::string_view query, HttpResponder respond) {
+    const size_t separator = std::min(query.find('='), query.size());
+    const std::string value(query.substr(std::min(separator + 1, query.size())));
+    // No name needs percent-encoding, so nothing matches a value that has any.
+    if (!validate_name("name", "x" + value.substr(0, kMaxNameBytes - 1))) {
+      return respond(make_json_response(convert_to_json(proto::VolumePage())));
+    }
+    if (searches_.size() >= kMaxHttpConnections)
+      return respond({.status = 503, .body = "too many searches"});
+    proto::ListVolumes& list = *searches_.emplace_back(Search{.respond = std::move(respond)})
+                                    .request.mutable_list_volumes();
+    (query.substr(0, separator) == "server" ? *list.mutable_server() : *list.mutable_name_part()) =
+        value;
+    list.set_excludes_healthy(value.empty());
+    if (searches_.size() == 1) continue_search();
+  }
+
+  // The leader scans a bounded number of volumes for each page.
+  void continue_search() {
+    Search& search = searches_.front();
+    proto::ListVolumes& list = *search.request.mutable_list_volumes();
+    list.set_limit(kMaxListedVolumes - search.result.volumes_size());
+    list.set_after_name(search.result.next_after_name());
+    leader_.send_request(search.request, [this, &search](const Result<proto::AdminReply>& reply) {
+      if (reply) {
+        search.result.clear_next_after_name();
+        search.result.MergeFrom(reply->volume_page());
+        if (!search.result.next_after_name().empty() &&
+            search.result.volumes_size() < kMaxListedVolumes)
+          return continue_search();
+      }
+      search.respond(reply ? make_json_response(convert_to_json(search.result))
+                           : HttpResponse{.status = 503, .body = reply.error().message});
+      searches_.pop_front();
+      if (!searches_.empty()) continue_search();
+    });
+  }
+
+  Runtime& runtime_;
+  const std::string name_;
+  Controller& controller_;
+  LeaderQueries leader_;
+  std::deque<std::pair<MonotonicTime, Json>> history_;
+  HttpResponse summary_;
+  MonotonicTime summary_expiry_time_ = MonotonicTime::min();
+  std::vector<HttpResponder> summary_responders_;
+  std::deque<Search> searches_;  // The first one is running.
+  std::unique_ptr<Timer> sample_timer_;
+  std::unique_ptr<Listener> server_;
+};
+
 }  // namespace
 
-HttpRoutes make_dashboard_routes(Runtime& runtime, QueryFunction query) {
-  auto serve_summary = [&runtime, query = std::move(query), summary = HttpResponse(),
-                        expiry_time = MonotonicTime::min()](const HttpResponder& respond) mutable {
-    if (runtime.get_time() >= expiry_time) {
-      summary = build_summary(query);
-      expiry_time = runtime.get_time() + kCacheDuration;
-    }
-    respond(summary);
-  };
-  return {{"/", serve_asset("text/html", kDashboardPage)},
-          {"/dashboard.css", serve_asset("text/css", kDashboardStyle)},
-          {"/dashboard.js", serve_asset("text/javascript", kDashboardScript)},
-          {"/favicon.ico", serve_asset("image/svg+xml", kIcon)},
-          {"/api/summary", std::move(serve_summary)}};
+Result<std::unique_ptr<Listener>> start_dashboard(Runtime& runtime, const std::string& address,
+                                                  const ControllerOptions& options,
+                                                  Controller& controller) {
+  auto dashboard = std::make_unique<Dashboard>(runtime, options, controller);
+  RETURN_IF_ERROR(dashboard->listen(address));
+  return dashboard;
 }
 
 }  // namespace buddy

@@ -1,18 +1,18 @@
 #pragma once
 
-#include <functional>
+#include <memory>
+#include <string>
 
-#include "daemon/http/http_server.h"
-#include "rpc/admin.pb.h"
+#include "control/controller.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
 
-// Executes a read-only administrative request, as Controller::query does.
-using QueryFunction = std::function<proto::AdminReply(const proto::AdminRequest&)>;
-
-// The dashboard's page and its /api/summary. The summary is computed at most once a second however
-// many browsers ask, because the controller's event loop also serves failovers.
-HttpRoutes make_dashboard_routes(Runtime& runtime, QueryFunction query);
+// Serves the dashboard, and records its history, until the result is destroyed. Every controller
+// shows the leader's answers. However many browsers are open, a controller asks for one summary a
+// second and runs one search at a time, because the leader's event loop also serves failovers.
+Result<std::unique_ptr<Listener>> start_dashboard(Runtime& runtime, const std::string& address,
+                                                  const ControllerOptions& options,
+                                                  Controller& controller);
 
 }  // namespace buddy

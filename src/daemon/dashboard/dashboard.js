@@ -1,36 +1,83 @@
-// Polls /api/summary and redraws the page. Names from the cluster enter the document only as text
+// Polls the controller and updates the page. Names from the cluster enter the document only as text
 // nodes and attribute values, never as markup.
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 3000;
-const HISTORY_MS = 10 * 60 * 1000;
-// An idle leader appends a record every 100 ms.
-const MAX_LOG_SILENCE_MS = 3000;
+const VOLUME_POLL_INTERVAL_MS = 3000;
+const REQUEST_TIMEOUT_MS = 5000;
+const HISTORY_MS = 60 * 60 * 1000;
+// The controller records a sample every 5 s. A chart has a gap where samples are further apart.
+const MAX_SAMPLE_GAP_MS = 8000;
+const MAX_LISTED_SERVERS = 20;
+// Up to this many servers, the racks start expanded.
+const MAX_EXPANDED_FLEET = 30;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const UNKNOWN = "unknown";
+const UNKNOWN_SAMPLE = [null, null, null];
+const STATE_CLASSES = {
+  healthy: "good", up: "good", starting: "muted", unknown: "muted",
+  critical: "bad", unavailable: "bad", down: "bad", failed: "bad",
+};
 
-const samples = [];
 const collator = new Intl.Collator("en", { numeric: true });
-let renderedFleet = "";
-let lastLogChange = { index: null, time: 0 };
+const searchField = document.getElementById("search");
+let samples = [];
+let lastSummary = null;
+let lastSummaryTime = -Infinity;
+let servers = new Map();
+let volumeRequestCount = 0;
+
+// ---- Elements ----
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
-  element.className = className;
+  if (className) element.className = className;
   element.append(...children);
   return element;
 }
 
-function replaceContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+function createState(state, text = state) {
+  return createElement("span", STATE_CLASSES[state] ?? "warning", text);
 }
 
 function createTable(headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", createRow("th", headings),
-    ...rows.map((cells) => createRow("td", cells)));
+  const createCell = (content, index) => {
+    const cell = createElement("td", "", createElement("span", "", content));
+    cell.dataset.label = headings[index];
+    return cell;
+  };
+  return createElement("table", "",
+    createElement("tr", "headings", ...headings.map((text) => createElement("th", "", text))),
+    ...rows.map((cells) => createElement("tr", "", ...cells.map(createCell))));
 }
+
+// Changes only the nodes that differ, which keeps the selection, the focus and expanded racks.
+function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (current.nodeName !== child.nodeName) {
+      current.replaceWith(child);
+    } else if (child.nodeType === Node.TEXT_NODE) {
+      if (current.data !== child.data) current.data = child.data;
+    } else if (!current.isEqualNode(child)) {
+      for (const name of new Set([...current.getAttributeNames(), ...child.getAttributeNames()])) {
+        if (name === "open") continue;
+        if (child.hasAttribute(name)) current.setAttribute(name, child.getAttribute(name));
+        else current.removeAttribute(name);
+      }
+      patchChildren(current, [...child.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+function updateContent(id, ...children) {
+  patchChildren(document.getElementById(id), [...createElement("div", "", ...children).childNodes]);
+}
+
+// ---- Quantities ----
 
 function formatCount(count) {
   return Math.round(count).toLocaleString("en");
@@ -53,105 +100,147 @@ function formatDuration(seconds) {
   return `${(seconds / 3600).toFixed(1)} h`;
 }
 
-function countUnhealthy({ volumes }) {
-  return volumes.degraded + volumes.unavailable;
+function formatTime(time) {
+  const date = new Date(time);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return isToday ? date.toLocaleTimeString() : date.toLocaleString();
 }
 
-function renderVerdict(className, text) {
-  replaceContent("verdict", createElement("span", className, text));
+// ---- Header ----
+
+function renderVerdict(verdict, text, findings) {
+  updateContent("verdict", createState(verdict, text));
   document.title = `Buddy: ${text}`;
+  updateContent("findings", ...findings.map(({ severity, message }) =>
+    createElement("li", "", createState(severity), " ", message)));
 }
 
-// A controller that is cut off would report the rest of the cluster as down.
-function isOutdated({ control }) {
-  const time = performance.now();
-  if (control.log_index !== lastLogChange.index) lastLogChange = { index: control.log_index, time };
-  return time - lastLogChange.time > MAX_LOG_SILENCE_MS;
+// The dashboard of another machine may listen on that machine's loopback address only.
+function createControllerLink({ name, address, dashboard_address: dashboard }) {
+  const isLoopback = (text) => /^(127\.|localhost:|\[::1\])/.test(text);
+  if (!dashboard || name === lastSummary.controller) return name;
+  if (isLoopback(dashboard) && !isLoopback(address)) {
+    const host = address.replace(/:\d+$/, "");
+    return `${name} (ssh -L ${dashboard.split(":").at(-1)}:${dashboard} ${host})`;
+  }
+  const link = createElement("a", "", name);
+  link.href = `http://${dashboard}/`;
+  return link;
 }
 
-function renderHeader(status) {
-  const { volumes, fleet, control } = status;
-  const absentCount = fleet.server_count - fleet.up_server_count;
-  if (volumes.unavailable > 0) renderVerdict("bad", "Some volumes are unavailable");
-  else if (volumes.degraded > 0) renderVerdict("warning", "Degraded, all volumes are serving");
-  else if (absentCount > 0) renderVerdict("warning", "Volumes are healthy, some servers are not");
-  else renderVerdict("good", "Healthy");
-  replaceContent("control", `Leader ${control.leader || "unknown"}, term ${control.term}, ` +
-    `updated ${new Date().toLocaleTimeString()}`);
-  replaceContent("warnings", ...status.warnings.map((text) => createElement("p", "panel", text)));
+function renderControllers(isCurrent) {
+  const { controller, status } = lastSummary;
+  const createEntry = (process) => {
+    const isLeader = process.name === status.control.leader;
+    return createElement("span", "", createControllerLink(process),
+      process.name === controller ? " (this page) " : " ",
+      isCurrent ? createState(process.state, isLeader ? "leader" : process.state) : "");
+  };
+  const createCount = (role, label) => {
+    const processes = status.processes.filter((process) => process.role === role);
+    const upCount = processes.filter((process) => process.state === "up").length;
+    const isGood = upCount > 0 && upCount === processes.length;
+    return createElement("span", "", `${label} `, !isCurrent ? createState(UNKNOWN)
+      : createState(isGood ? "up" : "warning", `${upCount} of ${processes.length} up`));
+  };
+  updateContent("controllers",
+    ...status.processes.filter(({ role }) => role === "controller").map(createEntry),
+    createCount("etcd", "etcd"), createCount("gateway", "gateways"));
 }
 
-function formatTimeToHeal(status) {
-  if (countUnhealthy(status) === 0) return "–";
-  const seconds = status.recopy.seconds_to_heal;
-  return seconds === null ? "unknown" : formatDuration(Math.max(seconds, 1));
-}
-
+// `status` is null if no leader has answered.
 function renderFigures(status) {
-  const { volumes, fleet, traffic, recopy, control } = status;
-  const getLeaderDetail = (text) => (control.append_count > 0 ? text : "shown by the leader");
-  const createFigure = (label, value, detail, className = "") =>
-    createElement("div", "panel", createElement("h2", "", label),
-      createElement("div", `value ${className}`, value), createElement("div", "muted", detail));
-  replaceContent("figures",
-    createFigure("Healthy volumes", formatCount(volumes.healthy), "two complete copies"),
-    createFigure("Degraded", formatCount(volumes.degraded), "serving",
-      volumes.degraded > 0 ? "warning" : ""),
-    createFigure("Unavailable", formatCount(volumes.unavailable), "not serving",
-      volumes.unavailable > 0 ? "bad" : ""),
-    createFigure("Servers up", formatCount(fleet.up_server_count),
+  const createFigure = (label, describe) => {
+    const [value, detail = "", className = ""] = status ? describe(status) : [UNKNOWN];
+    return createElement("div", "panel", createElement("h2", "", label),
+      createElement("div", `value ${value === UNKNOWN ? "muted" : className}`, value),
+      createElement("div", "muted", detail));
+  };
+  const describeVolumes = (count, detail, className) => {
+    const unknownCount = status.unknown_volume_count;
+    if (unknownCount === 0) return [formatCount(count), detail, count > 0 ? className : ""];
+    return [count > 0 ? formatCount(count) : UNKNOWN, `${formatCount(unknownCount)} not known`];
+  };
+  updateContent("figures",
+    createFigure("Healthy volumes", ({ volumes }) =>
+      describeVolumes(volumes.healthy, "two complete copies", "")),
+    createFigure("Degraded", ({ volumes, unknown_volume_count: unknownCount }) =>
+      describeVolumes(volumes.degraded - unknownCount, "serving", "warning")),
+    createFigure("Unavailable", ({ volumes }) =>
+      describeVolumes(volumes.unavailable, "not serving", "bad")),
+    createFigure("Servers up", ({ fleet, verdict }) => [
+      verdict === "starting" ? UNKNOWN : formatCount(fleet.up_server_count),
       `of ${formatCount(fleet.server_count)}`,
-      fleet.up_server_count < fleet.server_count ? "warning" : ""),
-    createFigure("Write p99",
-      traffic.writes_per_second > 0 ? formatDuration(traffic.write_p99_seconds) : "–",
-      getLeaderDetail(`${formatCount(traffic.writes_per_second)} writes/s`)),
-    createFigure("Time to heal", formatTimeToHeal(status),
-      getLeaderDetail(recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
-        : "no re-copy is running")));
+      fleet.up_server_count < fleet.server_count ? "warning" : ""]),
+    createFigure("Free space", ({ fleet, verdict }) => [
+      verdict === "starting" ? UNKNOWN : formatSize(fleet.free_bytes),
+      `of ${formatSize(fleet.capacity_bytes)}`]),
+    createFigure("Write p99", ({ traffic }) => (!traffic.is_known ? [UNKNOWN] : [
+      traffic.write_p99_seconds > 0 ? formatDuration(traffic.write_p99_seconds) : "–",
+      `${formatCount(traffic.writes_per_second)} writes/s`])),
+    createFigure("Time to heal", ({ volumes, recopy, unknown_volume_count: unknownCount }) => {
+      if (volumes.degraded + volumes.unavailable === 0) return ["–", "nothing to heal"];
+      const seconds = unknownCount > 0 ? null : recopy.seconds_to_heal;
+      return [seconds === null ? UNKNOWN : formatDuration(Math.max(seconds, 1)),
+        recopy.remaining_bytes > 0 ? `${formatSize(recopy.remaining_bytes)} to re-copy`
+          : "no re-copy is running"];
+    }));
 }
 
-function createChart(title, key, formatValue) {
-  const endTime = samples.at(-1).time;
-  const spanMs = Math.max(endTime - samples[0].time, 60 * 1000);
-  const peak = Math.max(...samples.map((sample) => sample[key]));
-  const points = samples.map((sample) =>
-    `${100 - (100 * (endTime - sample.time)) / spanMs},${98 - (96 * sample[key]) / (peak || 1)}`);
-  const line = document.createElementNS(SVG_NAMESPACE, "polyline");
-  line.setAttribute("points", points.join(" "));
+// ---- Charts ----
+
+function createChart(title, index, formatValue) {
+  const last = samples.at(-1);
+  const spanMs = Math.max(last.time - samples[0].time, 60 * 1000);
+  const peak = Math.max(...samples.map(({ values }) => values[index] ?? 0));
+  let path = "";
+  let previousTime = -Infinity;
+  for (const { time, values } of samples) {
+    if (values[index] !== null) {
+      const x = 100 - (100 * (last.time - time)) / spanMs;
+      const point = `${x.toFixed(2)},${(96 - (92 * values[index]) / (peak || 1)).toFixed(1)}`;
+      path += time - previousTime > MAX_SAMPLE_GAP_MS ? `M${point}h0` : `L${point}`;
+    }
+    previousTime = values[index] === null ? -Infinity : time;
+  }
+  const line = document.createElementNS(SVG_NAMESPACE, "path");
+  line.setAttribute("d", path);
   const chart = document.createElementNS(SVG_NAMESPACE, "svg");
   chart.setAttribute("viewBox", "0 0 100 100");
   chart.setAttribute("preserveAspectRatio", "none");
   chart.append(line);
-  const labels = [`${formatDuration(spanMs / 1000)} ago`, `peak ${formatValue(peak)}`,
-    `now ${formatValue(samples.at(-1)[key])}`];
+  const labels = [`${formatDuration(spanMs / 1000)} ago`, path ? `peak ${formatValue(peak)}` : "",
+    last.values[index] === null ? "no current value" : `now ${formatValue(last.values[index])}`];
   return createElement("div", "panel", createElement("h2", "", title), chart,
     createElement("div", "axis muted", ...labels.map((text) => createElement("span", "", text))));
 }
 
-function renderCharts(status) {
-  const time = performance.now();
-  samples.push({
-    time,
-    unhealthyCount: countUnhealthy(status),
-    p99Seconds: status.traffic.write_p99_seconds,
-    recopyRate: status.recopy.bytes_per_second,
-  });
-  while (samples[0].time < time - HISTORY_MS) samples.shift();
-  replaceContent("charts",
-    createChart("Degraded or unavailable volumes", "unhealthyCount", formatCount),
-    createChart("Write p99", "p99Seconds", formatDuration),
-    createChart("Re-copy rate", "recopyRate", formatRate));
+function addSample(values) {
+  const time = Date.now();
+  samples.push({ time, values });
+  samples = samples.filter((sample) => sample.time > time - HISTORY_MS);
+  updateContent("charts", createChart("Degraded or unavailable volumes", 0, formatCount),
+    createChart("Write p99", 1, formatDuration), createChart("Re-copy rate", 2, formatRate));
 }
 
+// Covers the time since this page's last answer: before a reload, or while the tab slept.
+async function loadHistory() {
+  const history = await fetchJson("api/history");
+  const now = Date.now();
+  const missed = history.map(({ age_seconds: age, values }) => ({ time: now - 1000 * age, values }))
+    .filter(({ time }) => time > lastSummaryTime);
+  const endTime = missed[0]?.time ?? Infinity;
+  samples = [...samples.filter(({ time }) => time < endTime), ...missed];
+}
+
+// ---- Volumes and budgets ----
+
 function renderReasons({ reasons }) {
-  const rows = reasons.map((entry) => [
-    formatCount(entry.volume_count),
-    createElement("span", entry.state === "unavailable" ? "bad" : "warning", entry.state),
-    entry.reason,
-    entry.example_volume,
-  ]);
-  replaceContent("reasons", rows.length === 0 ? createElement("p", "muted", "None.")
-    : createTable(["Volumes", "State", "Reason", "Example"], rows));
+  const rows = reasons.map((entry) =>
+    [formatCount(entry.volume_count), createState(entry.state), entry.reason]);
+  updateContent("reasons", createElement("h2", "", "Why volumes are not healthy"),
+    rows.length === 0 ? createElement("p", "muted", "All are healthy.")
+      : createTable(["Volumes", "State", "Reason"], rows));
 }
 
 function renderBudgets({ budget, recopy }) {
@@ -161,9 +250,10 @@ function renderBudgets({ budget, recopy }) {
     const bar = createElement("progress", "");
     bar.value = limit === 0 ? 0 : busiest.used_bytes_per_second / limit;
     return [scope, busiest.name, bar, formatRate(busiest.used_bytes_per_second),
-      limit === 0 ? createElement("span", "warning", "paused") : formatRate(limit)];
+      limit === 0 ? createState("paused") : formatRate(limit)];
   });
-  replaceContent("budgets", createTable(["Scope", "Busiest", "", "Last 5 s", "Budget"], rows),
+  updateContent("budgets", createElement("h2", "", "Re-copy against the budgets"),
+    createTable(["Scope", "Busiest", "Use", "Last 5 s", "Budget"], rows),
     createElement("div", "muted",
       `${formatCount(recopy.running_fill_count)} running, ` +
       `${formatCount(recopy.queued_fill_count)} queued. In total ` +
@@ -171,65 +261,170 @@ function renderBudgets({ budget, recopy }) {
       `${formatSize(recopy.full_copy_bytes)} fully copied.`));
 }
 
-function createServer([name, , , state, mode, copyCount]) {
-  let className = mode === "active" ? "up" : "planned";
-  if (state !== "up") className = state === "down" || state === "failed" ? "down" : "impaired";
-  const cell = createElement("i", `server ${className}`);
-  cell.title = `${name}: ${state}, ${mode}, ${copyCount} copies`;
-  return cell;
+function createVolumeTable({ volumes, next_after_name: nextName }) {
+  if (volumes.length === 0) return [createElement("p", "muted", "None.")];
+  const rows = volumes.map(({ traffic, ...volume }) => [
+    volume.name, createState(volume.state), volume.primary, volume.buddy,
+    volume.retained.join(", ") || "–",
+    volume.used_bytes === null ? UNKNOWN : formatSize(volume.used_bytes),
+    traffic ? formatCount(traffic.reads_per_second + traffic.writes_per_second) : UNKNOWN,
+    volume.reason || "–"]);
+  const headings = ["Name", "State", "Primary", "Buddy", "Retained", "Used", "IOPS", "Reason"];
+  return [createElement("div", "scrolling", createTable(headings, rows)),
+    nextName ? createElement("p", "muted", `The first ${rows.length}. Search for others.`) : ""];
 }
 
-function createZone(zone, serversByRack) {
-  const racks = zone.groups.map((rack) => rack.name).sort(collator.compare).map((rack) => {
-    const servers = serversByRack.get(`${zone.name}/${rack}`) ?? [];
-    return createElement("div", "rack", createElement("span", "muted", rack),
-      createElement("div", "", ...servers.map(createServer)));
-  });
-  const heading = `${zone.name}: ${zone.up_server_count} of ${zone.server_count} up`;
-  return createElement("div", "",
-    createElement("h3", zone.up_server_count < zone.server_count ? "warning" : "", heading),
-    createElement("div", "muted space"), ...racks);
-}
-
-function renderFleet({ fleet }, servers) {
-  // The map has an element per server, so it is rebuilt only when a server has changed.
-  const serializedFleet = JSON.stringify(servers);
-  if (serializedFleet !== renderedFleet) {
-    renderedFleet = serializedFleet;
-    const serversByRack = new Map();
-    for (const server of servers.sort((left, right) => collator.compare(left[0], right[0]))) {
-      const key = `${server[1]}/${server[2]}`;
-      if (!serversByRack.has(key)) serversByRack.set(key, []);
-      serversByRack.get(key).push(server);
-    }
-    replaceContent("zones", ...fleet.groups.map((zone) => createZone(zone, serversByRack)));
-  }
-  document.querySelectorAll("#zones .space").forEach((element, index) => {
-    const zone = fleet.groups[index];
-    element.textContent = `${formatSize(zone.used_bytes)} used, ` +
-      `${formatSize(zone.reserved_bytes)} reserved of ${formatSize(zone.capacity_bytes)}`;
-  });
-}
-
-async function refreshPage() {
+// The name of a server selects its volumes, and any other text the volumes whose name contains it.
+async function refreshVolumes() {
+  const requestNumber = ++volumeRequestCount;
+  const text = searchField.value.trim();
+  const isServer = servers.has(text);
+  const title = text === "" ? "Volumes that are not healthy"
+    : `Volumes ${isServer ? "on" : "whose name contains"} ${text}`;
+  const isAnyExpected = text !== "" || !lastSummary?.servers || lastSummary.sample[0] !== 0;
+  let content = createVolumeTable({ volumes: [] });
   try {
-    const response = await fetch("api/summary", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(await response.text());
-    const { status, servers } = await response.json();
-    renderHeader(status);
-    renderFigures(status);
-    renderCharts(status);
+    const query = `${isServer ? "server" : "name"}=${encodeURIComponent(text)}`;
+    if (isAnyExpected) content = createVolumeTable(await fetchJson(`api/volumes?${query}`));
+  } catch (error) {
+    content = [createElement("p", "muted", `Unknown: ${error.message}`)];
+  }
+  if (requestNumber !== volumeRequestCount) return;
+  updateContent("volumes", createElement("h2", "", title), ...content);
+}
+
+// ---- Servers ----
+
+function updateServers(entries) {
+  const previous = servers;
+  servers = new Map(entries.sort((left, right) => collator.compare(left[0], right[0]))
+    .map(([name, zone, rack, state, mode, copyCount, absentSeconds]) => {
+      // The first estimate stays, so that rounding does not change the text.
+      const estimate = Date.now() - 1000 * absentSeconds;
+      const earlier = previous.get(name)?.lossTime;
+      const lossTime = Math.abs(earlier - estimate) < REQUEST_TIMEOUT_MS ? earlier : estimate;
+      return [name, { name, zone, rack, state, mode, copyCount, lossTime }];
+    }));
+}
+
+function createServerMark({ state, mode }) {
+  let className = mode === "active" ? "up" : "planned";
+  if (state !== "up") className = STATE_CLASSES[state] === "bad" ? "down" : "impaired";
+  return createElement("i", `server ${className}`);
+}
+
+function describeServerState({ state, mode, lossTime }) {
+  const since = ["down", "disconnected"].includes(state) ? ` since ${formatTime(lossTime)}` : "";
+  return `${state}${since}${mode === "active" ? "" : `, ${mode}`}`;
+}
+
+function renderServerTable() {
+  const text = searchField.value.trim();
+  const selected = [...servers.values()].filter((server) =>
+    (text === "" ? server.state !== "up" || server.mode !== "active" : server.name.includes(text)));
+  const rows = selected.slice(0, MAX_LISTED_SERVERS).map((server) => [server.name, server.zone,
+    server.rack, createState(server.state, describeServerState(server)),
+    formatCount(server.copyCount)]);
+  const title = text === "" ? "Servers that are not up and active"
+    : `Servers whose name contains ${text}`;
+  updateContent("servers", ...(rows.length === 0 ? [] : [createElement("h2", "", title),
+    createElement("div", "scrolling",
+      createTable(["Name", "Zone", "Rack", "State", "Copies"], rows)),
+    rows.length === selected.length ? "" : createElement("p", "muted",
+      `The first ${rows.length} of ${formatCount(selected.length)}. Search, or expand a rack.`)]));
+}
+
+function createRack(name, members) {
+  const rack = createElement("details", "rack",
+    createElement("summary", "", createElement("span", "muted", name),
+      ...members.map(createServerMark)),
+    ...members.map((server) => createElement("div", "", `${server.name} `,
+      createState(server.state, describeServerState(server)))));
+  rack.open = servers.size <= MAX_EXPANDED_FLEET;
+  return rack;
+}
+
+function renderFleet({ fleet }) {
+  const racks = new Map();
+  for (const server of servers.values()) {
+    const key = `${server.zone}/${server.rack}`;
+    if (!racks.has(key)) racks.set(key, []);
+    racks.get(key).push(server);
+  }
+  updateContent("zones", ...fleet.groups.map((zone) => createElement("div", "",
+    createElement("h3", zone.up_server_count < zone.server_count ? "warning" : "",
+      `${zone.name}: ${zone.up_server_count} of ${zone.server_count} up`),
+    createElement("div", "muted", `${formatSize(zone.free_bytes)} free, ` +
+      `${formatSize(zone.used_bytes)} used, ${formatSize(zone.reserved_bytes)} reserved of ` +
+      formatSize(zone.capacity_bytes)),
+    ...zone.groups.map((rack) => rack.name).sort(collator.compare)
+      .map((name) => createRack(name, racks.get(`${zone.name}/${name}`) ?? [])))));
+}
+
+// ---- Polling ----
+
+async function fetchJson(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+function renderSummary(summary) {
+  const { status } = summary;
+  const { leader, term } = status.control;
+  const hasCountChanged = summary.sample[0] !== lastSummary?.sample[0];
+  lastSummary = summary;
+  lastSummaryTime = Date.now();
+  renderVerdict(status.verdict, status.verdict[0].toUpperCase() + status.verdict.slice(1),
+    status.findings);
+  updateContent("control", leader ? `Leader ${leader}, term ${term}` : "Leader unknown",
+    `, updated ${formatTime(lastSummaryTime)}`);
+  renderControllers(true);
+  renderFigures(leader ? status : null);
+  addSample(summary.sample);
+  document.body.classList.toggle("stale", !summary.servers);
+  if (summary.servers) {
+    updateServers(summary.servers);
     renderReasons(status);
     renderBudgets(status);
-    renderFleet(status, servers);
-    const isStale = isOutdated(status);
-    if (isStale) renderVerdict("bad", "Outdated: this controller hears no leader. Try another one");
-    document.body.classList.toggle("stale", isStale);
-  } catch (error) {
-    renderVerdict("bad", `No answer from this controller (${error.message})`);
-    document.body.classList.add("stale");
+    renderServerTable();
+    renderFleet(status);
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  if (hasCountChanged) refreshVolumes();
 }
 
-refreshPage();
+function renderFailure(error) {
+  renderVerdict("critical", "No answer", [{
+    severity: UNKNOWN,
+    message: `${lastSummary?.controller ?? "this controller"} does not answer (${error.message}); ` +
+      "try another controller",
+  }]);
+  updateContent("control", "Leader unknown",
+    lastSummary ? `, last answer ${formatTime(lastSummaryTime)}` : "");
+  if (lastSummary) renderControllers(false);
+  renderFigures(null);
+  addSample(UNKNOWN_SAMPLE);
+  document.body.classList.add("stale");
+}
+
+async function pollSummary() {
+  try {
+    if (Date.now() - lastSummaryTime > MAX_SAMPLE_GAP_MS) await loadHistory();
+    renderSummary(await fetchJson("api/summary"));
+  } catch (error) {
+    renderFailure(error);
+  }
+  setTimeout(pollSummary, POLL_INTERVAL_MS);
+}
+
+async function pollVolumes() {
+  await refreshVolumes();
+  setTimeout(pollVolumes, VOLUME_POLL_INTERVAL_MS);
+}
+
+searchField.addEventListener("input", () => {
+  renderServerTable();
+  refreshVolumes();
+});
+pollSummary();
+setTimeout(pollVolumes, VOLUME_POLL_INTERVAL_MS);

@@ -43,16 +43,19 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void route_request() {
     const auto& request = parser_.get();
-    const auto route =
-        routes_.find(std::string(request.target().substr(0, request.target().find('?'))));
+    const std::string target(request.target());
+    const size_t path_size = std::min(target.find('?'), target.size());
+    const auto route = routes_.find(target.substr(0, path_size));
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       respond({.status = 405, .body = "this endpoint is read-only\n"});
     } else if (route == routes_.end()) {
       respond({.status = 404, .body = "no such path\n"});
     } else {
-      route->second([weak = weak_from_this()](HttpResponse response) {
-        if (const auto connection = weak.lock()) connection->respond(std::move(response));
-      });
+      route->second(target.substr(std::min(path_size + 1, target.size())),
+                    [weak = weak_from_this()](HttpResponse response) {
+                      if (const auto connection = weak.lock())
+                        connection->respond(std::move(response));
+                    });
     }
   }
 

@@ -17,8 +17,10 @@ struct HttpResponse {
 
 // Call it once, on the event loop. It does nothing if the connection has closed meanwhile.
 using HttpResponder = std::function<void(HttpResponse)>;
-// By exact path, without the query.
-using HttpRoutes = std::map<std::string, std::function<void(HttpResponder)>>;
+// `query` is the undecoded text after the '?', and is valid during the call.
+using HttpHandler = std::function<void(std::string_view query, HttpResponder)>;
+// By exact path.
+using HttpRoutes = std::map<std::string, HttpHandler>;
 
 inline constexpr size_t kMaxHttpConnections = 64;
 inline constexpr Duration kHttpConnectionTimeout = 10s;

@@ -25,8 +25,11 @@ class HttpServerTest : public testing::Test {
 
   HttpServerTest() {
     const HttpRoutes routes = {
-        {"/now", [](const HttpResponder& respond) { respond({.body = "content"}); }},
-        {"/later", [this](HttpResponder respond) { deferred_responder_ = std::move(respond); }}};
+        {"/now", [](std::string_view /*query*/,
+                    const HttpResponder& respond) { respond({.body = "content"}); }},
+        {"/later", [this](std::string_view /*query*/, HttpResponder respond) {
+           deferred_responder_ = std::move(respond);
+         }}};
     server_ = start_http_server(host_, "0.0.0.0:80", routes).value();
   }
 

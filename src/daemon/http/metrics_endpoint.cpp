@@ -44,7 +44,8 @@ Result<std::unique_ptr<Listener>> start_metrics_endpoint(Runtime& runtime,
                                                          const std::string& address,
                                                          MetricCollector collect) {
   if (address.empty()) return nullptr;
-  const auto serve_metrics = [collect = std::move(collect)](HttpResponder respond) {
+  const auto serve_metrics = [collect = std::move(collect)](std::string_view /*query*/,
+                                                            HttpResponder respond) {
     collect([respond = std::move(respond)](MetricList metrics) {
       respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
                .body = format_metrics(std::move(metrics))});
