@@ -39,7 +39,11 @@ def test_init_gives_each_host_only_its_keys_and_keeps_them(scratch_directory):
     shutil.copy(REPOSITORY / "packaging/topology.toml", topology)
     output = scratch_directory / "output"
     run_buddy("init", topology, "--output", output)
-    assert all(path.stat().st_mode & 0o077 == 0 for path in output.rglob("*") if path.is_file())
+    assert [path.name for path in output.rglob("*") if path.stat().st_mode & 0o077
+            and path.is_file()] == ["prometheus_targets.json"]
+    groups = json.loads((output / "prometheus_targets.json").read_text())
+    assert groups[0]["targets"] == ["control-a.example.com:7022"]
+    assert all(".example.com:" in group["targets"][0] for group in groups)
 
     def get_entries(host):
         return {path.name for path in (output / f"hosts/{host}.example.com").iterdir()}
@@ -90,6 +94,8 @@ def test_debian_package_runs_a_generated_deployment(scratch_directory):
     assert "libprotobuf" in run_tool("dpkg-deb", "--field", package, "Depends")
     root = scratch_directory / "root"
     run_tool("dpkg-deb", "--extract", package, root)
+    assert (root / "usr/share/man/man1/buddy-volume-create.1").is_file()
+    assert (root / "usr/share/bash-completion/completions/buddy.bash").is_file()
 
     def run_installed(*arguments, **options):
         return run_buddy(*arguments, executable=root / "usr/bin/buddy",

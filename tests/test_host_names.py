@@ -1,28 +1,17 @@
-"""Clusters whose hosts have names, with nameservers of the test's own.
+"""Clusters whose hosts have names, with nameservers of the test's own."""
 
-Each test runs this file again in private network, mount and PID namespaces.
-"""
-
-import os
 import signal
 import subprocess
-import sys
 import time
-from pathlib import Path
 
-import pytest
-
-from harness import SECTOR, Cluster, wait_until
+from harness import SECTOR, wait_until
+from namespaces import in_private_namespaces, run_tool
 
 # One host has only an IPv6 address.
 ADDRESSES = {"a": "10.9.0.1", "b": "fd00::2", "c": "10.9.0.3"}
 NAMESERVERS = ["127.0.0.53", "127.0.0.54"]
 ETCD_PEER_PORTS = "{ 7121, 7221, 7321 }"
 VOLUME_NAMES = [f"volume-{index}" for index in range(12)]
-
-
-def run_tool(*command):
-    subprocess.run(list(map(str, command)), check=True)
 
 
 def start_nameservers(directory):
@@ -44,7 +33,7 @@ def start_nameservers(directory):
     return nameservers
 
 
-def start_cluster(directory):
+def start_cluster(create_cluster):
     text = '[defaults]\ndata_directory = "../../data/{name}"\n[defaults.server]\ncapacity = "1G"\n'
     for number, zone in enumerate(ADDRESSES, 1):
         port = 7000 + 100 * number
@@ -53,9 +42,8 @@ def start_cluster(directory):
         for index in (1, 2):
             text += f'[[server]]\nhost = "store{index}-{zone}.test"\nzone = "{zone}"\n'
             text += f'rack = "{zone}1"\nport = {port + 40 + 10 * index}\n'
-    cluster = Cluster(directory / "cluster")
+    cluster = create_cluster("--no-start")
     text += f'[[gateway]]\nhost = "127.0.0.1"\nlisten = ["unix:{cluster.socket}"]\n'
-    cluster.up("--no-start")
     (cluster.directory / "topology.toml").write_text(text)
     cluster.up()
     for name in VOLUME_NAMES:
@@ -87,8 +75,11 @@ def reset_etcd_peer_connections():
     run_tool("nft", "delete table inet reset_peers")
 
 
-def lose_every_nameserver_with_the_leaders_zone(cluster, nameservers):
+@in_private_namespaces
+def test_failover_without_any_nameserver(create_cluster, scratch_directory):
     """The gateway has not connected to any server yet, and etcd must connect again."""
+    nameservers = start_nameservers(scratch_directory)
+    cluster = start_cluster(create_cluster)
     lost_names = get_zone_processes(cluster, get_leader_zone(cluster))
     for nameserver in nameservers:
         nameserver.send_signal(signal.SIGSTOP)
@@ -99,8 +90,11 @@ def lose_every_nameserver_with_the_leaders_zone(cluster, nameservers):
         assert cluster.read_volume(name, len(SECTOR)) == SECTOR
 
 
-def restart_etcd_without_the_first_nameserver(cluster, nameservers):
+@in_private_namespaces
+def test_etcd_restarts_without_the_first_nameserver(create_cluster, scratch_directory):
     """The restarted member is needed for a majority, and knows no address."""
+    nameservers = start_nameservers(scratch_directory)
+    cluster = start_cluster(create_cluster)
     lost_zone = get_leader_zone(cluster)
     member = next(name for name, process in cluster.get_processes("etcd").items()
                   if process["zone"] != lost_zone)
@@ -109,23 +103,3 @@ def restart_etcd_without_the_first_nameserver(cluster, nameservers):
     cluster.start(member)
     for name in VOLUME_NAMES:
         cluster.write_volume(name, SECTOR)
-
-
-SCENARIOS = {scenario.__name__: scenario for scenario in (
-    lose_every_nameserver_with_the_leaders_zone, restart_etcd_without_the_first_nameserver)}
-
-
-@pytest.mark.parametrize("scenario", SCENARIOS)
-def test_failover_needs_no_dns(scratch_directory, scenario):
-    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
-    # The shell reaps the orphaned daemons, and the kernel ends them all when it exits.
-    result = subprocess.run(["timeout", "--signal=KILL", "120", "unshare", *user_options, "--net",
-                             "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit',
-                             "sh", sys.executable, __file__, scratch_directory, scenario])
-    Cluster(scratch_directory / "cluster").print_logs()
-    assert result.returncode == 0
-
-
-if __name__ == "__main__":
-    running_nameservers = start_nameservers(Path(sys.argv[1]))
-    SCENARIOS[sys.argv[2]](start_cluster(Path(sys.argv[1])), running_nameservers)

@@ -1,8 +1,27 @@
 # Alert rules for a scrape job named "buddy". The cluster-wide series come from the leader only, so
 # `max` hides a change of leader. docs/runbook.md says what to do.
+#
+# buddy_cluster_finding has a series for each reason of the verdict of `buddy status`. Every one of
+# them alerts, except for volumes_moving: by a rule of its own, or by one of the first two.
 groups:
   - name: buddy
     rules:
+      - alert: BuddyClusterCritical
+        expr: max by (code) (buddy_cluster_finding{code!~"volumes_unavailable|log_rolled_back"}) == 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "`buddy status` reports {{ $labels.code }}."
+
+      - alert: BuddyClusterWarning
+        expr: >
+          max by (code) (buddy_cluster_finding{
+            code!~"volumes_degraded|volumes_moving|recopy_paused|space_low|blocks_damaged"}) == 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "`buddy status` reports {{ $labels.code }}."
+
       - alert: BuddyVolumesUnavailable
         expr: max(buddy_volumes{state="unavailable"}) > 0
         for: 30s
@@ -31,13 +50,11 @@ groups:
           summary: "{{ $value }} volumes lack two complete copies."
 
       - alert: BuddyRecopyPaused
-        expr: >
-          min(buddy_recopy_budget_bytes_per_second) == 0
-          and max(buddy_volumes{state="degraded"}) > 0
+        expr: max(buddy_cluster_finding{code="recopy_paused"})
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Volumes are degraded, and a budget of 0 keeps them from healing.
+          summary: A budget of 0 keeps volumes from healing.
 
       - alert: BuddyProcessDown
         expr: up{job="buddy"} == 0 and on() (count(up{job="buddy"} == 0) <= 5)
@@ -69,11 +86,11 @@ groups:
           summary: "{{ $value }} damaged blocks have not been repaired."
 
       - alert: BuddySpaceLow
-        expr: max(buddy_fleet_reserved_bytes) / max(buddy_fleet_capacity_bytes) > 0.8
+        expr: max(buddy_cluster_finding{code="space_low"})
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the capacity is reserved."
+          summary: There is little or no space for a new volume.
 
       - alert: BuddyWriteLatencyHigh
         expr: max(buddy_fleet_write_p99_seconds) > 0.005

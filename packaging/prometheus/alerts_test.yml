@@ -53,3 +53,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 1 volumes lack two complete copies.}
+
+  - name: A finding without a rule of its own alerts by its severity, across a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'buddy_cluster_finding{instance="c1",code="etcd_down"}', values: 2x2 stale}
+      - {series: 'buddy_cluster_finding{instance="c2",code="etcd_down"}', values: _x3 2x5}
+      - {series: 'buddy_cluster_finding{instance="c2",code="volumes_moving"}', values: 2x8}
+      - {series: 'buddy_cluster_finding{instance="c2",code="etcd_error"}', values: 3x8}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: BuddyClusterWarning
+        exp_alerts:
+          - exp_labels: {severity: warning, code: etcd_down}
+            exp_annotations: {summary: "`buddy status` reports etcd_down."}
+      - eval_time: 6m
+        alertname: BuddyClusterCritical
+        exp_alerts:
+          - exp_labels: {severity: critical, code: etcd_error}
+            exp_annotations: {summary: "`buddy status` reports etcd_error."}

@@ -16,7 +16,8 @@ void print_servers(const proto::ServerList& list) {
                                  "USED", "RESERVED", "CAPACITY", "VERSION"}};
   for (const proto::ServerSummary& server : list.servers()) {
     std::string state = server.state();
-    if (state == "down") state += " " + format_duration(from_seconds(server.absent_seconds()));
+    if (state == "down" || state == "disconnected")
+      state += " " + format_duration(from_seconds(server.absent_seconds()));
     rows.push_back({server.name(), server.zone(), server.rack(), state,
                     format_enum_name(proto::ServerMode_Name(server.mode())),
                     std::to_string(server.copy_count()), std::to_string(server.primary_count()),

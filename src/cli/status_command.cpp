@@ -24,8 +24,8 @@ std::string format_volume_counts(const proto::ClusterStatus& status) {
 
 std::string format_traffic(const proto::TrafficStatus& traffic) {
   if (!traffic.is_known()) return "unknown";
-  const std::string rates = fmt::format("{:.0f} reads/s, {:.0f} writes/s",
-                                        traffic.reads_per_second(), traffic.writes_per_second());
+  std::string rates = fmt::format("{:.0f} reads/s, {:.0f} writes/s", traffic.reads_per_second(),
+                                  traffic.writes_per_second());
   if (traffic.write_p99_seconds() == 0) return rates;
   return fmt::format("{}, write p50 {}, p99 {}", rates,
                      format_duration(from_seconds(traffic.write_p50_seconds())),

@@ -8,6 +8,7 @@
 #include "cli/admin_command.h"
 #include "cli/volume_traffic.h"
 #include "command_line/output.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -20,7 +21,8 @@ constexpr Duration kInspectionTimeout = 500ms;
 Result<uint64_t> parse_volume_size(const std::string& text) {
   return parse_size(text).map([&](uint64_t size_bytes) {
     const bool has_unit = text.find_first_of("KMGTPEkmgtpe") != std::string::npos;
-    return has_unit ? divide_rounding_up(size_bytes, kSectorBytes) * kSectorBytes : size_bytes;
+    return has_unit ? divide_rounding_up(size_bytes, kVolumeSizeUnitBytes) * kVolumeSizeUnitBytes
+                    : size_bytes;
   });
 }
 
@@ -314,8 +316,8 @@ class ResizeCommand : public VolumeCommand {
     if (status) return {};
     return make_error(
         status.error().code,
-        "the volume is resized, but its clients were not told; repeat with --size {}: {}", size_bytes_,
-        status.error().message);
+        "the volume is resized, but its clients were not told; repeat with --size {}: {}",
+        size_bytes_, status.error().message);
   }
 
   uint64_t size_bytes_ = 0;

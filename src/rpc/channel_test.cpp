@@ -90,6 +90,24 @@ TEST_F(ChannelTest, ClientKeyDoesNotGiveClusterAccess) {
   EXPECT_TRUE(server_.numbers.empty());
 }
 
+TEST_F(ChannelTest, BothSidesRefuseAnotherProtocolVersion) {
+  const HandshakeHello hello{.version = 1};
+  EXPECT_EQ(send_raw(EncodedFrameHead(HandshakeHello::kType, encode_struct(hello), {}).get_bytes()),
+            kVersionMismatchCode);
+
+  std::unique_ptr<Stream> accepted;
+  const auto listener = server_host_.listen("server:2", [&](std::unique_ptr<Stream> stream) {
+    const HandshakeChallenge challenge{.version = 1};
+    accepted = std::move(stream);
+    accepted->set_handlers({.on_data = [](ByteSpan) {}, .on_closed = [](const Error&) {}});
+    accepted->send_copy(
+        EncodedFrameHead(HandshakeChallenge::kType, encode_struct(challenge), {}).get_bytes());
+  });
+  client_.channel = connect_channel(client_host_, "server:2", kCredential, client_.make_handlers());
+  world_.run_for(1s);
+  EXPECT_EQ(client_.error_code, kVersionMismatchCode);
+}
+
 TEST_F(ChannelTest, RefusesAReplayedSession) {
   std::vector<std::byte> recorded;
   world_.get_network().set_link_observer([&](const StreamIdentity& stream, ByteSpan bytes) {
@@ -151,7 +169,7 @@ std::vector<std::byte> encode_example_frame() {
 TEST(FrameCodecTest, MatchesGoldenBytes) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_example_frame(), "")),
             "adda5be403e76aeb1e5d7dd53f94b7e404000000040026000700000064617461");
-  const HandshakeProofs proofs = compute_proofs(kCredential, {}, {});
+  const HandshakeProofs proofs = compute_proofs(kCredential, {.version = 1}, {.version = 1});
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_struct(proofs), "")),
             "3d2f052e4526fd1684b02d18ed8b0b2e64436f31d1a78891c7cc82e38d0de1bc");
 }

@@ -7,7 +7,6 @@
 namespace buddy {
 namespace {
 
-constexpr uint64_t kSectorBytes = 512;
 constexpr uint64_t kMaxOperationsPerSecond = 1'000'000'000;
 constexpr size_t kMaxAddressBytes = 300;
 constexpr uint32_t kMaxLoopCount = 1024;
@@ -42,11 +41,12 @@ Result<> validate_name(std::string_view kind, std::string_view name) {
 }
 
 Result<> validate_volume_size(uint64_t size_bytes) {
-  if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kSectorBytes == 0) return {};
+  if (size_bytes > 0 && size_bytes <= kMaxVolumeBytes && size_bytes % kVolumeSizeUnitBytes == 0)
+    return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "invalid volume size {}: expected a multiple of {} bytes, from {} bytes to {} TiB",
-      size_bytes, kSectorBytes, kSectorBytes, kMaxVolumeBytes / kTiB);
+      size_bytes, kVolumeSizeUnitBytes, kVolumeSizeUnitBytes, kMaxVolumeBytes / kTiB);
 }
 
 Result<> validate_volume_limits(uint64_t max_operations_per_second, uint64_t max_bytes_per_second) {

@@ -9,6 +9,7 @@
 namespace buddy {
 
 inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr uint64_t kVolumeSizeUnitBytes = 512;
 
 // Shortens and escapes untrusted text for a message.
 std::string quote_text(std::string_view text);

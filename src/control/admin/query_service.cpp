@@ -104,7 +104,8 @@ QueryService::QueryService(const Sources& sources, const LeaderSources* leader)
       monitor_(sources.monitor),
       presence_(sources.presence),
       processes_(sources.processes),
-      connections_(sources.connections), leader_(leader) {}
+      connections_(sources.connections),
+      leader_(leader) {}
 
 void QueryService::refresh_presence() {
   presence_.refresh(leader_ != nullptr ? &leader_->traffic : nullptr);
@@ -368,6 +369,7 @@ void QueryService::add_server_evidence(HealthEvidence& evidence) const {
     for (const DiskId id : server.disks) {
       const Disk& disk = *state_.disks.find(id);
       if (!monitor_.is_alive(disk) || server.mode != proto::MODE_ACTIVE) continue;
+      evidence.usable_capacity_bytes += disk.capacity_bytes;
       evidence.largest_disk_bytes = std::max(evidence.largest_disk_bytes, disk.capacity_bytes);
       free_bytes = std::max(
           free_bytes, compute_reservable_bytes(state_.settings, disk, monitor_.get_status(disk)));

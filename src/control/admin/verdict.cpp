@@ -134,7 +134,7 @@ void assess_space(const HealthEvidence& evidence, proto::ClusterStatus& status) 
         fmt::format("a volume needs 2 servers, but {} have registered", fleet.server_count()));
   }
   const uint64_t size_bytes = evidence.largest_new_volume_bytes;
-  const bool is_mostly_reserved = fleet.reserved_bytes() > fleet.capacity_bytes() / 2;
+  const bool is_mostly_reserved = fleet.free_bytes() < evidence.usable_capacity_bytes / 2;
   if (fleet.up_server_count() >= 2 &&
       (size_bytes < evidence.largest_disk_bytes / 100 * kLowSpacePercent ||
        (is_mostly_reserved && size_bytes < evidence.smallest_volume_bytes))) {

@@ -25,6 +25,8 @@ struct HealthEvidence {
   uint64_t same_zone_volume_count = 0;
   std::string same_zone_example;  // "NAME on SERVER and SERVER"
   uint64_t smallest_volume_bytes = 0;
+  // Of the disks that can take new copies.
+  uint64_t usable_capacity_bytes = 0;
   uint64_t largest_disk_bytes = 0;
   uint64_t largest_new_volume_bytes = 0;
 };

@@ -22,7 +22,8 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
   for (const proto::CopyReport& report : message.copy_reports()) {
     const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
     if (volume == nullptr || !volume->is_complete(sender.id)) continue;
-    entries_[volume->id].used_bytes = report.stored_bytes();
+    // An overwritten block counts twice until the store's next checkpoint.
+    entries_[volume->id].used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
   }
   const proto::Statistics& statistics = message.statistics();
   if (statistics.volume_window_microseconds() == 0) return;
