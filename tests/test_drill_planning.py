@@ -33,7 +33,7 @@ def find_exempt_periods(*events, healthy_times=()):
 
 
 def test_every_shipped_scenario_loads():
-    paths = list((ROOT / "scenarios").glob("*.toml"))
+    paths = list((ROOT / "scenarios").glob("*.toml")) + list((ROOT / "scenarios/heal").iterdir())
     assert paths
     for path in paths:
         assert load_scenario(path, []).events

@@ -105,7 +105,7 @@ def draw_control_requests(axes: Axes, measurements: Measurements) -> None:
         # The counts restart with each term.
         counts = status.get_series(key)
         increments = np.where(is_new_term, counts[1:], np.diff(counts))
-        rates = increments / np.maximum(np.diff(status.times), 1)
+        rates = increments / np.maximum(np.diff(status.times), 0.1)
         axes.plot(status.times[1:], rates, color=color, label=label)
 
 

@@ -24,7 +24,10 @@ from .stall_conditions import ExemptPeriod, Placement, find_affected_volumes, fi
 from .topology import Process, TargetSelector
 
 VOLUME_PREFIX = "drill-"
-STATUS_INTERVAL_SECONDS = 1
+# The interval bounds the error of the heal time. A large cluster's status takes longer than that.
+STATUS_INTERVAL_SECONDS = 0.25
+LARGE_STATUS_INTERVAL_SECONDS = 1
+LARGE_SERVER_COUNT = 100
 LINK_INTERVAL_SECONDS = 0.5
 # Covers the first samples and the threads' wake-up.
 START_DELAY_SECONDS = 1.5
@@ -202,8 +205,10 @@ class DrillRunner:
     @contextlib.contextmanager
     def _record_cluster_samples(self) -> Iterator[None]:
         counters = network.FillCounters(self._cluster.servers, self._cluster.fill_ports)
+        is_large = self._scenario.cluster.servers >= LARGE_SERVER_COUNT
+        status_interval = LARGE_STATUS_INTERVAL_SECONDS if is_large else STATUS_INTERVAL_SECONDS
         samplers = [
-            ("status.jsonl", lambda: read_status(self._admin), STATUS_INTERVAL_SECONDS),
+            ("status.jsonl", lambda: read_status(self._admin), status_interval),
             (
                 "links.jsonl",
                 LinkSampler(counters.read_totals).read_increments,

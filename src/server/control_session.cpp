@@ -179,6 +179,11 @@ proto::LogPosition ControlSession::get_seen_position() const {
   return position;
 }
 
+void ControlSession::save_scrub_position(ScrubPosition position) {
+  record_.scrub_position = position;
+  save_record();
+}
+
 void ControlSession::save_record() {
   is_position_saved_ = true;
   next_save_time_ = runtime_.get_time() + kSaveInterval;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "replication/repair/scrubber.h"
 #include "rpc/control.pb.h"
 #include "rpc/controller_connection.h"
 #include "server/server_options.h"
@@ -46,6 +47,10 @@ class ControlSession {
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
 
+  // The owner record has room for this, too. Saving it requires is_accepted().
+  ScrubPosition get_scrub_position() const { return record_.scrub_position; }
+  void save_scrub_position(ScrubPosition position);
+
  private:
   // The format of the store's owner record. Fields that a shorter record lacks are 0.
   struct DurableRecord {
@@ -55,6 +60,7 @@ class ControlSession {
     uint64_t index = 0;
     uint64_t term_nonce = 0;
     uint64_t incarnation = 0;
+    ScrubPosition scrub_position;
   };
 
   void fill_heartbeat(proto::Heartbeat& heartbeat);

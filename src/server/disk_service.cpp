@@ -34,7 +34,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
       fill_receiver_(*this),
-      scrubber_(*this),
+      scrubber_(*this, baseline_.get_limits(), control_.get_scrub_position(),
+                [this](ScrubPosition position) { control_.save_scrub_position(position); }),
       copy_reporter_(*this),
       acceptor_(runtime, options.credential,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
@@ -179,7 +180,8 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   }
   if (message.has_settings()) {
     links_.set_partners(message.settings().partners());
-    scrubber_.set_rate_limit(message.settings().scrub_bytes_per_second());
+    scrubber_.set_rate_limit(
+        divide_rounding_up(message.settings().scrub_bytes_per_second(), options_.loop_count));
     fill_sender_.set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
     is_recopy_paused_ = message.settings().is_recopy_paused();
     update_fill_port();

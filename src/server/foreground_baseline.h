@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "common/latency_histogram.h"
-#include "server/background_window.h"
+#include "replication/background_window.h"
 
 namespace buddy {
 

@@ -123,6 +123,7 @@ TEST_F(FleetSimulationTest, RepeatedOutagesOfAFullFleetLeaveNothingBehind) {
 
 TEST_F(FleetSimulationTest, UnbudgetedFullCopiesCauseAStorm) {
   scenario_.settings.set_recovery_policy(proto::POLICY_UNBUDGETED_FULL_COPY);
+  scenario_.settings.set_server_bytes_per_second(100 * kMiB);
   scenario_.settings.set_is_latency_feedback_enabled(false);
   scenario_.zone_bytes_per_second = 200 * kMiB;
   scenario_.run_time = 30s;

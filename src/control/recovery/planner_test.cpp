@@ -352,6 +352,8 @@ TEST_F(PlannerTest, CancelledDrainReleasesItsPreCopy) {
 }
 
 TEST_F(PlannerTest, AdmitsAFewFullCopiesAtATime) {
+  state.settings.set_server_bytes_per_second(100 * kMiB);
+  planner->on_settings_changed();
   for (int count = 0; count < 20; ++count) reconfigure(add_volume(kA, kB), kA, kC, 900);
   replace_buddy();
   lose_disk(kB);

@@ -44,8 +44,9 @@ Result<> validate_settings(const proto::ClusterSettings& settings) {
 
 proto::ClusterSettings make_default_settings() {
   proto::ClusterSettings settings;
-  settings.set_server_bytes_per_second(100 * kMiB);
-  settings.set_rack_bytes_per_second(1 * kGiB);
+  // With these, 16 partners replace a server of 41 TB within 2 hours.
+  settings.set_server_bytes_per_second(640 * kMiB);
+  settings.set_rack_bytes_per_second(2 * kGiB);
   settings.set_zone_bytes_per_second(10 * kGiB);
   settings.set_budget_scope(proto::SCOPE_SERVER_RACK_ZONE);
   settings.set_is_latency_feedback_enabled(true);
@@ -58,7 +59,8 @@ proto::ClusterSettings make_default_settings() {
   settings.set_partner_count(16);
   settings.set_space_floor_percent(5);
   settings.set_space_reserve_percent(5);
-  settings.set_scrub_bytes_per_second(8 * kMiB);
+  // A pass over 41 TB takes 11.3 days.
+  settings.set_scrub_bytes_per_second(40 * kMiB);
   settings.set_is_rebalance_enabled(true);
   return settings;
 }

@@ -14,59 +14,77 @@ constexpr uint64_t kChunkBytes = 128 * kKiB;
 constexpr Duration kMinimumPassDuration = 10min;
 constexpr uint64_t kMinimumRate = 32 * kKiB;
 constexpr Duration kIdleInterval = 10s;
+// A busy disk still gives the scrub this part of its rate.
+constexpr uint64_t kBusyRateDivisor = 8;
+constexpr Duration kSaveInterval = 30s;
 
 }  // namespace
 
-Scrubber::Scrubber(ReplicaHost& host)
-    : host_(host), timer_(host.get_runtime().create_timer([this] { scan_next_chunk(); })) {
+Scrubber::Scrubber(ReplicaHost& host, const BackgroundLimits& limits, ScrubPosition position,
+                   std::function<void(ScrubPosition)> save_position)
+    : host_(host),
+      limits_(limits),
+      position_(position),
+      save_position_(std::move(save_position)),
+      timer_(host.get_runtime().create_timer([this] { scan_next_chunk(); })),
+      save_time_(host.get_runtime().get_time()) {
   timer_->start(add_jitter(host_.get_runtime(), kIdleInterval));
 }
 
-// Each pass starts at a random volume, so that frequent restarts starve none.
-void Scrubber::start_pass() {
-  remaining_volumes_ = host_.get_store().list_copies();
-  if (remaining_volumes_.empty()) return;
-  const uint64_t shift = host_.get_runtime().generate_random() % remaining_volumes_.size();
-  std::rotate(remaining_volumes_.begin(), remaining_volumes_.begin() + static_cast<int64_t>(shift),
-              remaining_volumes_.end());
+bool Scrubber::find_next_copy() {
+  const CopyState* copy = host_.get_store().find_copy(position_.volume);
+  if (copy != nullptr && copy->exists && position_.next_block < kMaxVolumeBlocks) return true;
+  const std::vector<VolumeId> volumes = host_.get_store().list_copies();
+  const auto next = std::ranges::upper_bound(volumes, position_.volume);
+  position_ = {next == volumes.end() ? VolumeId{} : *next};
+  return next != volumes.end();
 }
 
 void Scrubber::scan_next_chunk() {
-  if (remaining_volumes_.empty()) start_pass();
-  if (rate_limit_ == 0 || remaining_volumes_.empty() || is_slow_or_hung(host_.get_condition())) {
+  if (rate_limit_ == 0 || is_slow_or_hung(host_.get_condition()) || !find_next_copy()) {
     return timer_->start(kIdleInterval);
   }
-  const VolumeId volume = remaining_volumes_.back();
-  if (!host_.get_store().find_copy(volume)->exists) {
-    return handle_scan(volume, {.next_block = kMaxVolumeBlocks});
+  const MonotonicTime now = host_.get_runtime().get_time();
+  if (now >= save_time_ + kSaveInterval) {
+    save_time_ = now;
+    save_position_(position_);
   }
   host_.get_store().scan_blocks(
-      volume,
+      position_.volume,
       {.versions = SequenceRanges::make_complete(),
-       .first_block = next_block_,
+       .first_block = position_.next_block,
        .max_data_bytes = kChunkBytes},
-      [this, volume](const ScanResult& result) { handle_scan(volume, result); });
+      [this, now](const ScanResult& result) { handle_scan(result, now); });
 }
 
-void Scrubber::handle_scan(VolumeId volume, const ScanResult& result) {
-  next_block_ = result.next_block % kMaxVolumeBlocks;
-  if (next_block_ == 0) remaining_volumes_.pop_back();
+void Scrubber::handle_scan(const ScanResult& result, MonotonicTime start_time) {
+  position_.next_block = result.next_block;
   const uint64_t scanned_bytes = count_data_bytes(result.extents);
   scrubbed_bytes_ += scanned_bytes;
 
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
-  host_.get_damage_tracker().record_damage(volume, damaged);
-  schedule_next_chunk(scanned_bytes + damaged.size() * kBlockBytes);
+  host_.get_damage_tracker().record_damage(position_.volume, damaged);
+  schedule_next_chunk(std::max(scanned_bytes + damaged.size() * kBlockBytes, kBlockBytes),
+                      start_time);
 }
 
-void Scrubber::schedule_next_chunk(uint64_t scanned_bytes) {
+void Scrubber::schedule_next_chunk(uint64_t scanned_bytes, MonotonicTime start_time) {
   const uint64_t used_bytes = host_.get_store().get_space_usage().used_bytes;
   const uint64_t rate = std::min(
       std::max<uint64_t>(used_bytes / (kMinimumPassDuration / 1s), kMinimumRate), rate_limit_);
   if (rate == 0) return timer_->start(kIdleInterval);
-  const Duration delay = from_seconds(static_cast<double>(std::max(scanned_bytes, kBlockBytes)) /
-                                      static_cast<double>(rate));
-  timer_->start(remaining_volumes_.empty() ? std::max(delay, kIdleInterval) : delay);
+  const MonotonicTime now = host_.get_runtime().get_time();
+  window_.record_send(scanned_bytes, start_time);
+  // The delays of short chunks would make every whole one seem late. The foreground's median is no
+  // base either, since the scrub always runs and so is part of it.
+  if (scanned_bytes > kChunkBytes / 2) {
+    window_.record_reply(
+        scanned_bytes, now - start_time,
+        {.allowed_delay = limits_.allowed_delay, .min_bytes_per_second = rate / kBusyRateDivisor});
+  }
+  const MonotonicTime paced_time =
+      start_time + from_seconds(static_cast<double>(scanned_bytes) / static_cast<double>(rate));
+  timer_->start(std::max(paced_time - now, window_.get_send_delay(0, now)));
 }
 
 }  // namespace buddy

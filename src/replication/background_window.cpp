@@ -1,4 +1,4 @@
-#include "server/background_window.h"
+#include "replication/background_window.h"
 
 #include <algorithm>
 #include <cmath>
