@@ -45,7 +45,8 @@ uint64_t CongestionWindow::get_size_bytes(uint64_t other_bytes) const {
   if (!is_contended_) return std::max(size_bytes_, kMinUncontendedBytes);
   const bool may_burst = bottleneck_ == Bottleneck::kNone && size_bytes_ >= kInitialBytes &&
                          other_bytes < kClientBurstBytes;
-  return round_down_to_blocks(std::max(size_bytes_, may_burst ? kClientBurstBytes - other_bytes : 0));
+  return round_down_to_blocks(
+      std::max(size_bytes_, may_burst ? kClientBurstBytes - other_bytes : 0));
 }
 
 uint64_t CongestionWindow::get_part_bytes(uint64_t other_bytes) const {
@@ -81,7 +82,8 @@ void CongestionWindow::handle_sample(const Sample& sample) {
   const Duration latency = sample.get_latency();
   mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
   const Duration disk_time = sample.server_time - sample.buddy_round_trip.value_or(0s);
-  mean_disk_time_ += (std::clamp<Duration>(disk_time, 0s, kMaxDiskTimeTolerance) - mean_disk_time_) / 16;
+  mean_disk_time_ +=
+      (std::clamp<Duration>(disk_time, 0s, kMaxDiskTimeTolerance) - mean_disk_time_) / 16;
 
   const MonotonicTime now = sample.reply_time;
   Duration network_delay = stages_[kClientNetwork].add_sample(now, latency - sample.server_time);

@@ -57,8 +57,7 @@ void PrimaryLog::handle_join_reply(const JoinReply& reply) {
 
 void PrimaryLog::handle_append_reply(const AppendReply& reply) {
   // The two clocks' rates differ.
-  buddy_load_ = {std::max(runtime_.get_time() - reply.echo_time, Duration::zero()),
-                 reply.advice};
+  buddy_load_ = {std::max(runtime_.get_time() - reply.echo_time, Duration::zero()), reply.advice};
   record_buddy_progress(reply.durable_sequence);
 }
 

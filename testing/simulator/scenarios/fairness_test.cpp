@@ -1,5 +1,5 @@
-// A tenant offers more than the disks or the links can carry, beside quiet volumes. Each test prints
-// its figures. See journal/overload.md.
+// A tenant offers more than the disks or the links can carry, beside quiet volumes. Each test
+// prints its figures. See journal/overload.md.
 
 #include <iostream>
 
@@ -17,7 +17,9 @@ struct Tenant {
   size_t queue_depth = 16;
 
   // Reads may overlap, so they need only one request's data.
-  uint64_t get_span_bytes() const { return request_bytes * (kind == Kind::kRead ? 1 : queue_depth); }
+  uint64_t get_span_bytes() const {
+    return request_bytes * (kind == Kind::kRead ? 1 : queue_depth);
+  }
 };
 
 struct Figures {
@@ -41,7 +43,8 @@ class FairnessTest : public ScenarioTest {
   void start_volumes(const Tenant& new_tenant, uint32_t server_count = 3) {
     tenant = new_tenant;
     is_closed_loop = false;
-    const ClusterOptions options{.server_count = server_count, .client_count = 4, .io_timeout = 30min};
+    const ClusterOptions options{
+        .server_count = server_count, .client_count = 4, .io_timeout = 30min};
     start_cluster(options);
     cluster->set_sample_probabilities(0, 0);
     quiet_volumes.clear();
@@ -49,7 +52,8 @@ class FairnessTest : public ScenarioTest {
     while (quiet_volumes.size() < 24) {
       ASSERT_TRUE(cluster->write_blocks(quiet_volumes.emplace_back(cluster->create_volume()), 0));
     }
-    const uint64_t prefilled_bytes = tenant.kind == Kind::kRead ? tenant.request_bytes : kBlockBytes;
+    const uint64_t prefilled_bytes =
+        tenant.kind == Kind::kRead ? tenant.request_bytes : kBlockBytes;
     for (size_t index = 0; index < tenant.volume_count; ++index) {
       const TenantVolume& entry = tenant_volumes.emplace_back(
           TenantVolume{cluster->create_volume(), index % options.client_count});
@@ -67,7 +71,8 @@ class FairnessTest : public ScenarioTest {
 
   void limit_clients_uplink(uint64_t bytes_per_second) {
     std::vector<const SimulatedHost*> hosts;
-    for (const SimulatedClient& client : cluster->get_clients()) hosts.push_back(&client.get_host());
+    for (const SimulatedClient& client : cluster->get_clients())
+      hosts.push_back(&client.get_host());
     get_network().add_uplink(hosts, bytes_per_second);
   }
 
@@ -76,7 +81,8 @@ class FairnessTest : public ScenarioTest {
         entry.submitted_count++ * tenant.request_bytes % tenant.get_span_bytes();
     get_client(entry.client_index)
         .submit_request(entry.id, tenant.kind, offset_bytes / kSectorBytes,
-                        tenant.request_bytes / kSectorBytes, [this, &entry](const Result<>& result) {
+                        tenant.request_bytes / kSectorBytes,
+                        [this, &entry](const Result<>& result) {
                           EXPECT_TRUE(result);
                           ++entry.finished_count;
                           if (is_closed_loop) submit_tenant_request(entry);
@@ -183,7 +189,8 @@ TEST_F(FairnessTest, FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
     start_volumes({40, kind, 64 * kKiB}, /*server_count=*/9);
     get_network().set_conditions({.bytes_per_second = 25 * kMiB, .is_queue_shared = true});
     // A write crosses the queue twice.
-    EXPECT_GE(measure_overload(3s).tenant_mib_per_second, 0.85 * (kind == Kind::kWrite ? 12.5 : 25));
+    EXPECT_GE(measure_overload(3s).tenant_mib_per_second,
+              0.85 * (kind == Kind::kWrite ? 12.5 : 25));
   }
 }
 
@@ -206,7 +213,9 @@ TEST_F(FairnessTest, ReadsSaturateDiskOperations) {
   constexpr uint64_t kOperationsPerSecond = 3000;
   for (const size_t volume_count : {1, 40}) {
     start_volumes({volume_count, Kind::kRead, kBlockBytes, 128});
-    limit_disks({.minimum_latency = 300us, .maximum_latency = 800us, .operations_per_second = kOperationsPerSecond});
+    limit_disks({.minimum_latency = 300us,
+                 .maximum_latency = 800us,
+                 .operations_per_second = kOperationsPerSecond});
     const Figures figures = measure_overload(2s);
     EXPECT_LE(figures.p99, 4 * figures.idle_p99);
     EXPECT_GE(figures.tenant_mib_per_second * kMiB / kBlockBytes,
@@ -231,16 +240,20 @@ TEST_F(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
   const auto submit_next = [&] {
     submit_tenant_request(tenant_volumes[request_count++ % tenant_volumes.size()]);
   };
-  const auto get_backlog = [&] { return request_count - sum_counts(&TenantVolume::finished_count); };
+  const auto get_backlog = [&] {
+    return request_count - sum_counts(&TenantVolume::finished_count);
+  };
   measure_quiet_volumes(2s, 2 * kRequestsPerSecond, submit_next);
   const uint64_t initial_backlog = get_backlog();
 
   for (const size_t index : {0, 3}) cluster->isolate_process(cluster->get_servers()[index]);
   cluster->isolate_process(cluster->get_controllers()[0]);
   const Duration stall = measure_quiet_volumes(3s, 3 * kRequestsPerSecond, submit_next).back();
-  const Duration later_stall = measure_quiet_volumes(3s, 3 * kRequestsPerSecond, submit_next).back();
+  const Duration later_stall =
+      measure_quiet_volumes(3s, 3 * kRequestsPerSecond, submit_next).back();
   std::cout << fmt::format("stall_ms={:.0f} later_stall_ms={:.0f} backlog={} initial_backlog={}\n",
-                           1e3 * to_seconds(stall), 1e3 * to_seconds(later_stall), get_backlog(), initial_backlog);
+                           1e3 * to_seconds(stall), 1e3 * to_seconds(later_stall), get_backlog(),
+                           initial_backlog);
   EXPECT_LE(stall, 1500ms);
   EXPECT_LE(later_stall, 250ms);
   ASSERT_GT(get_backlog(), initial_backlog + kRequestsPerSecond);
