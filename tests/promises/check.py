@@ -9,16 +9,16 @@ exempt or competing recorder may be fenced. No fault exempts a wrong read or a s
 """
 
 import argparse
-import bisect
 import collections
-import gzip
 import json
+import math
 import multiprocessing
 import sys
 from pathlib import Path
 
 import budget_windows
 import linearizability
+from history import History, is_acknowledged_write
 from record import SAMPLE_SECONDS
 from sector_values import SECTOR_BYTES
 
@@ -28,61 +28,47 @@ IO_TIMEOUT_SECONDS = 5
 TIMEOUT_TOLERANCE_SECONDS = 0.1
 # Applies whatever the recorder's scheduling delay, which the library itself can cause.
 MAX_NATIVE_REPLY_SECONDS = 6
+MAX_QEMU_BACKOFF_SECONDS = 16
 MAX_PRINTED_VIOLATIONS = 8
 
 Verdict = collections.namedtuple("Verdict", "summary violations")
-
-
-class History:
-    """The merged records, in Unix time. Records of one machine share one clock offset."""
-
-    def __init__(self, paths):
-        self.attaches = collections.defaultdict(list)
-        self.requests = {}
-        self.samples = []
-        self.truncated_paths = []
-        self.clock_offsets = {}
-        for path in paths:
-            self.add_record(Path(path))
-
-    def add_record(self, path):
-        with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:
-            header, *entries = (json.loads(line) for line in file if line.endswith("\n"))
-        if entries and entries[-1]["kind"] == "footer":
-            entries.pop()
-        else:
-            self.truncated_paths.append(path)
-        header["record"] = path.name.removesuffix(".gz")
-        offset = self.clock_offsets.setdefault(header["clock"], header["unix_offset"])
-        for volume in header["volumes"]:
-            self.requests.setdefault(volume, [])
-        for line_number, entry in enumerate(entries, 2):
-            entry.update(start=entry["start"] + offset, end=entry["end"] + offset, header=header,
-                         source=f"{path.name}:{line_number}")
-            if entry["kind"] == "sample":
-                self.samples.append(entry)
-            else:
-                table = self.attaches if entry["kind"] == "attach" else self.requests
-                table[entry["volume"]].append(entry)
-
-    def list_entries(self, volume):
-        return sorted(self.attaches[volume] + self.requests[volume],
-                      key=lambda entry: entry["start"])
 
 
 def overlaps(interval, start, end):
     return interval["start"] <= end and start <= interval["end"]
 
 
+def add_qemu_backoff(fault):
+    """QEMU's delay between attempts to reconnect to a stopped gateway doubles, from 1 s."""
+    if "closed" not in fault.get("errors", []):
+        return fault
+    return fault | {"end": fault["end"] + min(fault["end"] - fault["start"] + 1,
+                                              MAX_QEMU_BACKOFF_SECONDS)}
+
+
 def get_exempt_faults(faults, entry):
     record = entry["header"]["record"]
+    if entry["header"].get("is_qemu"):
+        faults = map(add_qemu_backoff, faults)
     return [fault for fault in faults if fault.get("record", record) == record
             and (fault.get("exempt") == "all" or entry["volume"] in fault.get("exempt", []))]
 
 
+def limit_failed_requests(history, volume):
+    """Yields the requests. Those that fail must take effect before their session is fenced."""
+    fencing_writes = history.find_fencing_writes(volume)
+    for request in history.requests[volume]:
+        if "error" not in request or not (write := fencing_writes.get(request["session"])):
+            yield request
+        elif request["start"] < write["end"]:
+            yield request | {"deadline": write["end"]}
+
+
 def check_linearizability(history):
     with multiprocessing.Pool(min(6, multiprocessing.cpu_count())) as pool:
-        results = pool.map(linearizability.check_volume, history.requests.values())
+        results = pool.map(linearizability.check_volume,
+                           [list(limit_failed_requests(history, volume))
+                            for volume in history.requests])
     requests = [request for requests in history.requests.values() for request in requests]
     counts = collections.Counter("failed" if "error" in request else request["kind"]
                                  for request in requests)
@@ -96,9 +82,12 @@ def check_final_reads(history):
     """Without a complete read after the last write, a lost write could go unnoticed."""
     violations = [f"{path} is truncated" for path in history.truncated_paths]
     scan_counts = []
+    deleted_volumes = {operation["volume"] for operation in history.list_operations("delete")}
     for volume, requests in history.requests.items():
-        write_end = max((request["end"] for request in requests
-                         if request["kind"] != "read" and "error" not in request), default=None)
+        if volume in deleted_volumes:
+            continue
+        write_end = max((write["end"] for write in filter(is_acknowledged_write, requests)),
+                        default=None)
         if write_end is None:
             violations.append(f"{volume} has no acknowledged write")
             continue
@@ -119,23 +108,14 @@ def check_single_writer(history):
     violations = []
     change_count = 0
     for volume, requests in history.requests.items():
-        writes = sorted((request for request in requests
-                         if request["kind"] != "read" and "error" not in request),
-                        key=lambda request: request["start"])
-        starts = [write["start"] for write in writes]
+        writes = sorted(filter(is_acknowledged_write, requests), key=lambda write: write["start"])
         clients = [write["header"]["client"] for write in writes]
         change_count += sum(first != second for first, second in zip(clients, clients[1:]))
         last_writes = {write["session"]: write for write in writes}
-        for attach in history.attaches[volume]:
-            if not (last_write := last_writes.get(attach.get("session"))):
-                continue
-            for index in range(bisect.bisect(starts, attach["end"]),
-                               bisect.bisect(starts, last_write["start"])):
-                if (clients[index] != attach["header"]["client"]
-                        and writes[index]["end"] < last_write["start"]):
-                    violations.append(f"{volume}: the write at {last_write['source']} succeeded "
-                                      f"after another client's at {writes[index]['source']}")
-                    break
+        violations += [f"{volume}: the write at {last_writes[session]['source']} succeeded after "
+                       f"another client's at {write['source']}"
+                       for session, write in history.find_fencing_writes(volume).items()
+                       if session in last_writes and write["end"] < last_writes[session]["start"]]
     return Verdict(f"{change_count} changes of the writing client", violations)
 
 
@@ -185,12 +165,17 @@ def check_stalls(history, faults):
                              if stall[0] > STALL_BOUND_SECONDS])
 
 
-def has_other_client_attached(history, request, start):
+def has_lost_volume(history, request, start):
     """An attach without a definite reply may have taken effect."""
-    return any(attach["header"]["client"] != request["header"]["client"]
-               and attach.get("error") in (None, "timeout", "unfinished")
-               and overlaps(attach, start, request["end"])
-               for attach in history.attaches[request["volume"]])
+    attaches = [attach | {"end": attach.get("takeover_end", attach["end"])}
+                for attach in history.attaches[request["volume"]]
+                if attach["header"]["client"] != request["header"]["client"]
+                and attach.get("error") in (None, "timeout", "unfinished")
+                and attach.get("takeover_end") != math.inf]
+    deletions = [operation for operation in history.list_operations("delete")
+                 if operation["volume"] == request["volume"]]
+    return (any(overlaps(attach, start, request["end"]) for attach in attaches)
+            or any(deletion["start"] <= request["end"] for deletion in deletions))
 
 
 def is_error_expected(history, faults, request, previous_start, success_start):
@@ -203,10 +188,11 @@ def is_error_expected(history, faults, request, previous_start, success_start):
     exempt_faults = get_exempt_faults(faults, request)
     may_be_fenced = request["header"]["is_competing"] or any(
         overlaps(fault, previous_start, request["end"]) for fault in exempt_faults)
-    if (error == ("fenced" if is_native else "closed") and may_be_fenced
-            and has_other_client_attached(history, request, success_start)):
+    is_qemu = request["header"].get("is_qemu")
+    if (error == ("fenced" if is_native else "EIO" if is_qemu else "closed") and may_be_fenced
+            and has_lost_volume(history, request, success_start)):
         return True
-    if error != ("timeout" if is_native else "closed"):
+    if is_qemu or error != ("timeout" if is_native else "closed"):
         return False
     if is_native and (request["end"] - request["start"]
                       < IO_TIMEOUT_SECONDS - TIMEOUT_TOLERANCE_SECONDS):

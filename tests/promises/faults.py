@@ -12,7 +12,9 @@ from pathlib import Path
 from budget_windows import LOWERING_SECONDS, WINDOW_SECONDS
 from check import STALL_BOUND_SECONDS
 from harness import BUDDY, wait_until
+from private_gateway import PrivateGateway
 from private_network import ROUTER_ADDRESS, run_tool
+from recorders import stop_recorders, wait_for_results
 from store_files import flip_bits
 from testbed import BUDGETS, ZONES
 
@@ -58,24 +60,11 @@ def disable_rebalancing(testbed):
     testbed.cluster.run("settings", "set", "is_rebalance_enabled=true")
 
 
-@contextlib.contextmanager
-def run_second_gateway(testbed, is_forced):
-    """Yields the recorder's options for it."""
-    socket_path = testbed.work_directory / "second.sock"
-    config = testbed.cluster.config.with_name("second-gateway.toml")
-    config.write_text(f"{testbed.cluster.config.read_text()}\n[gateway]\n"
-                      f"listen = ['unix:{socket_path}']\nforce_attach = {str(is_forced).lower()}\n")
-    with open(testbed.cluster.directory / "logs/second-gateway.log", "a") as log:
-        gateway = subprocess.Popen([BUDDY, "gateway", "--config", config], stderr=log)
-    yield ["--nbd", f"nbd+unix:///?socket={socket_path}"]
-    gateway.terminate()
-    gateway.wait()
-
-
 def run_competitor(testbed, options, volumes):
     """Returns the number of its attaches that succeeded."""
-    testbed.start_recorder(options, volumes, "--competing", "--duration", OUTAGE_SECONDS).wait()
-    return testbed.record_paths[-1].read_text().count('"size"')
+    recorder = testbed.start_recorder(options, volumes, "--competing", "--duration", OUTAGE_SECONDS)
+    recorder.wait()
+    return recorder.count_results("attach")
 
 
 def roll_back_process(testbed, name):
@@ -104,9 +93,8 @@ def partition_primary_with_client(testbed, volume):
     outside = testbed.get_hosts(testbed.processes) - inside | {ROUTER_ADDRESS}
     first_client = testbed.start_recorder(testbed.native_options, [volume], "--probe",
                                           host=min(inside))
-    first_record = testbed.record_paths[-1]
-    wait_until(lambda: first_record.exists() and '"write"' in first_record.read_text(),
-               "the first client has written")
+    first_record = first_client.path
+    wait_for_results([first_client], 1, kind="write")
     with testbed.log_fault("the first client is cut off", [volume], record=first_record.name):
         with testbed.network.drop_packets(inside, outside):
             second_client = testbed.start_recorder([*testbed.native_options, "--force"], [volume],
@@ -114,11 +102,9 @@ def partition_primary_with_client(testbed, volume):
             time.sleep(LONG_OUTAGE_SECONDS)
     with testbed.log_fault("the second client holds the volume", [volume],
                            record=first_record.name, errors=[]):
-        wait_until(lambda: '"fenced"' in first_record.read_text(), "the first client is fenced",
+        wait_until(lambda: first_client.count_results(error="fenced"), "the first client is fenced",
                    STALL_BOUND_SECONDS)
-        for client in (first_client, second_client):
-            client.terminate()
-            client.wait()
+        stop_recorders([first_client, second_client])
 
 
 def restart_with_clock_rate(testbed, rate, *names):
@@ -283,8 +269,8 @@ def restart_gateway(testbed):
 @register_fault
 def attach_competing_clients(testbed):
     volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0]]
-    with run_second_gateway(testbed, is_forced=False) as options:
-        for client_options in (options, testbed.native_options):
+    with PrivateGateway(testbed.cluster) as gateway:
+        for client_options in (["--nbd", gateway.uris["unix"]], testbed.native_options):
             assert run_competitor(testbed, client_options, volumes) == 0
 
 
@@ -294,7 +280,8 @@ def force_attach(testbed):
     volumes = testbed.nbd_volumes[:3] + testbed.native_volumes[:3]
     with testbed.log_fault("other clients hold the volumes", volumes, errors=[]):
         assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
-        with run_second_gateway(testbed, is_forced=True) as options:
+        with PrivateGateway(testbed.cluster, force_attach=True) as gateway:
+            options = ["--nbd", gateway.uris["unix"]]
             with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
                   pause_processes(testbed, "gateway-1")):
                 assert run_competitor(testbed, options, volumes) > 0
@@ -305,8 +292,10 @@ def force_attach(testbed):
 def kill_every_process(testbed):
     with testbed.log_fault("every process is down", testbed.volumes, errors=["timeout", "closed"]):
         testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
+        testbed.guest_gateway.stop(signal.SIGKILL)
         testbed.cluster.kill(*testbed.processes)
         testbed.cluster.up()
+        testbed.guest_gateway.start()
 
 
 @register_fault

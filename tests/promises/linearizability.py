@@ -1,7 +1,7 @@
 """An exact linearizability check of each sector as a register that starts at zero.
 
 A failed write is optional. If it takes effect, it precedes every successful request to the sector
-that started after the failure, as the client library documents.
+that started after the failure, as the client library documents, and its "deadline" if it has one.
 """
 
 import collections
@@ -9,7 +9,8 @@ import math
 
 from sector_values import ZERO_VALUE
 
-Access = collections.namedtuple("Access", "start end is_write value has_failed source")
+Access = collections.namedtuple("Access", "start end is_write value has_failed source deadline",
+                                defaults=[math.inf])
 
 
 def split_into_sectors(requests):
@@ -23,7 +24,8 @@ def split_into_sectors(requests):
         sector = request["sector"]
         for value, count in [(request["value"], request["count"])] if is_write else request["runs"]:
             end = math.inf if request.get("error") == "unfinished" else request["end"]
-            access = Access(request["start"], end, is_write, value, has_failed, request["source"])
+            access = Access(request["start"], end, is_write, value, has_failed, request["source"],
+                            request.get("deadline", math.inf))
             for index in range(sector, sector + count):
                 sectors[index].append(access)
             sector += count
@@ -40,7 +42,7 @@ def resolve_failed_writes(accesses):
             next_start = min((other.start for other in accesses
                               if not other.has_failed and other.start > access.end),
                              default=math.inf)
-            yield access._replace(end=math.nextafter(next_start, 0))
+            yield access._replace(end=min(math.nextafter(next_start, 0), access.deadline))
 
 
 def complete_access(states, pending, index):

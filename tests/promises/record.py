@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Sends requests to volumes and records each with its result, as JSON lines for check.py.
 
-The volumes must be new, or written only by recorders whose records are checked together. SIGTERM
+The volumes must be new, or written only by recorders whose records are checked together. NAME#TEXT
+opens NAME, but is recorded as another volume: use it for a name that was created again. SIGTERM
 ends the load early. The record does not survive a power loss of the recorder's own machine.
 """
 
@@ -15,6 +16,7 @@ import threading
 import time
 from pathlib import Path
 
+from qemu_session import QemuSession
 from sector_values import SECTOR_BYTES, ZERO_VALUE, decode_sectors, encode_sectors
 from transports import NativeClient, NativeSession, NbdOpener, RequestError
 
@@ -56,6 +58,11 @@ class RecordFile:
             if not self.file.closed:
                 self.file.write(json.dumps(fields) + "\n")
 
+    def append_header(self, **fields):
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        self.append(kind="header", clock=f"{socket.gethostname()}/{boot_id}", **fields,
+                    unix_offset=time.time() - time.monotonic(), client=create_identifier())
+
     def close(self):
         with self.lock:
             for request in self.pending_requests.values():
@@ -66,7 +73,7 @@ class RecordFile:
 
 
 class Attachment:
-    """Opens a session on demand, and again after it ends. Native workers share one."""
+    """Opens a session on demand, and again after it ends. Native and QEMU workers share one."""
 
     def __init__(self, record, volume, open_session):
         self.record = record
@@ -81,7 +88,7 @@ class Attachment:
             if self.session is None:
                 self.record.begin_request(kind="attach", volume=self.volume, worker=worker)
                 try:
-                    self.session = self.open_session(self.volume)
+                    self.session = self.open_session(self.volume.partition("#")[0])
                     self.session.identifier = create_identifier()
                     result = {"session": self.session.identifier, "size": self.session.size_bytes}
                 except RequestError as error:
@@ -99,8 +106,9 @@ class Attachment:
 class Worker:
     """Has one request outstanding at a time."""
 
-    def __init__(self, attachment, stop_event):
+    def __init__(self, attachment, stop_event, write_event):
         self.attachment = attachment
+        self.write_event = write_event
         self.stop_event = stop_event
         self.identifier = create_identifier()
 
@@ -115,7 +123,7 @@ class Worker:
         """Returns whether the request succeeded."""
         record, volume = self.attachment.record, self.attachment.volume
         value = create_identifier() if kind == "write" else ZERO_VALUE
-        data = encode_sectors(volume, first_sector, sector_count, value) if value else b""
+        data = encode_sectors(first_sector, sector_count, value) if value else b""
         record.begin_request(kind=kind, volume=volume, worker=self.identifier, value=value,
                              session=session.identifier, sector=first_sector, count=sector_count)
         try:
@@ -129,7 +137,7 @@ class Worker:
             return False
         result = {"end": time.monotonic()}
         if kind == "read":
-            result["runs"] = decode_sectors(volume, first_sector, data)
+            result["runs"] = decode_sectors(first_sector, data)
         record.end_request(**result)
         return True
 
@@ -153,6 +161,7 @@ class Worker:
         while session := self.wait_for_session():
             volume_sector_count = session.size_bytes // SECTOR_BYTES
             (kind,) = random.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())
+            kind = kind if self.write_event.is_set() else "read"
             (count,) = random.choices(list(SECTOR_COUNT_WEIGHTS), SECTOR_COUNT_WEIGHTS.values())
             first_sector = random.randrange(
                 min_sector, random.choice([min_sector + HOT_SECTOR_COUNT, volume_sector_count]))
@@ -171,6 +180,11 @@ def parse_arguments():
     target.add_argument("--nbd", metavar="URI",
                         help="nbd+unix:///?socket=PATH or nbd://HOST:PORT, without an export")
     target.add_argument("--config", help="a cluster.toml, for the native client library")
+    parser.add_argument("--qemu", action="store_true",
+                        help="with --nbd: send the requests through one QEMU process per volume")
+    parser.add_argument("--reconnect-delay", type=int, default=120, help="QEMU's, in seconds")
+    parser.add_argument("--standby", action="store_true",
+                        help="the destination of a handover, which only reads until SIGUSR1")
     parser.add_argument("--binding", help="with --config: the output of build_native_binding")
     parser.add_argument("--force", action="store_true", help="with --config: force the attach")
     parser.add_argument("--mode", choices=["load", "write-all", "read-all"], default="load")
@@ -190,12 +204,18 @@ def parse_arguments():
     arguments = parser.parse_args()
     if arguments.config and not arguments.binding:
         parser.error("--config needs --binding")
+    if arguments.qemu and not arguments.nbd:
+        parser.error("--qemu needs --nbd")
     return arguments
 
 
 def create_attachments(arguments, record):
     """Returns one entry for each worker, beginning with each volume's first."""
     worker_count = arguments.workers if arguments.mode == "load" else 1
+    if arguments.qemu:
+        return [Attachment(record, volume,
+                           lambda name: QemuSession(arguments.nbd, name, arguments.reconnect_delay))
+                for volume in arguments.volumes] * worker_count
     if arguments.nbd:
         opener = NbdOpener(arguments.nbd)
         return [Attachment(record, volume, opener.open_session)
@@ -229,16 +249,17 @@ def join_threads(threads, timeout_seconds):
 def main():
     arguments = parse_arguments()
     record = RecordFile(arguments.output)
-    host = socket.gethostname()
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    record.append(kind="header", clock=f"{host}/{boot_id}", mode=arguments.mode,
-                  unix_offset=time.time() - time.monotonic(), volumes=arguments.volumes,
-                  client=f"{host}/{arguments.nbd or os.getpid()}", is_native=not arguments.nbd,
-                  is_competing=arguments.competing)
+    record.append_header(mode=arguments.mode, volumes=arguments.volumes,
+                         is_native=not arguments.nbd, is_qemu=arguments.qemu,
+                         is_competing=arguments.competing, is_standby=arguments.standby)
+    write_event = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: write_event.set())
+    if not arguments.standby:
+        write_event.set()
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     attachments = create_attachments(arguments, record)
-    threads = [start_thread(run_worker, Worker(attachment, stop_event),
+    threads = [start_thread(run_worker, Worker(attachment, stop_event, write_event),
                             index < len(arguments.volumes), arguments)
                for index, attachment in enumerate(attachments)]
     deadline = time.monotonic() + arguments.duration

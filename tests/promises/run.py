@@ -17,8 +17,10 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 
+import guest_faults  # noqa: E402, F401
 from check import Verdict, check_promises, print_verdicts  # noqa: E402
 from faults import FAULTS  # noqa: E402
+from recorders import stop_recorders  # noqa: E402
 from testbed import Testbed  # noqa: E402
 
 MAX_LOAD_SECONDS = 3600
@@ -71,18 +73,14 @@ def inject_fault(testbed, name):
 
 def run_faults(testbed, names):
     testbed.scan_volumes("write-all")
-    recorders = testbed.start_recorders("--duration", MAX_LOAD_SECONDS,
-                                        "--rate", REQUESTS_PER_SECOND)
+    recorders = testbed.start_load("--duration", MAX_LOAD_SECONDS, "--rate", REQUESTS_PER_SECOND)
     time.sleep(1)
     violations = []
     for name in names:
         # A fault that fails may not have undone itself.
         if violations := inject_fault(testbed, name):
             break
-    for recorder in recorders:
-        recorder.terminate()
-    for recorder in recorders:
-        recorder.wait()
+    stop_recorders(recorders)
     try:
         testbed.read_both_copies()
     except AssertionError as error:
@@ -102,6 +100,7 @@ def main():
         recovery_verdict = run_faults(testbed, arguments.faults)
     finally:
         capture = testbed.stop_capture()
+        testbed.operations.close()
         testbed.cluster.down()
         shutil.copytree(testbed.cluster.directory / "logs", output_directory / "logs")
         (output_directory / "faults.json").write_text(json.dumps(testbed.faults, indent=1))

@@ -1,4 +1,4 @@
-"""Sector contents that identify the write, the volume and the position that they belong to."""
+"""Sector contents that identify their write, and so its volume, and their position."""
 
 import hashlib
 import itertools
@@ -13,25 +13,24 @@ ZERO_SECTOR = bytes(SECTOR_BYTES)
 VALUE_FORMAT = struct.Struct("<Q")
 
 
-def encode_sector(volume, sector_index, value):
-    content = hashlib.shake_128(f"{volume}/{sector_index}/{value}".encode())
+def encode_sector(sector_index, value):
+    content = hashlib.shake_128(f"{sector_index}/{value}".encode())
     return VALUE_FORMAT.pack(value) + content.digest(SECTOR_BYTES - VALUE_FORMAT.size)
 
 
-def encode_sectors(volume, first_sector, sector_count, value):
-    return b"".join(encode_sector(volume, first_sector + index, value)
-                    for index in range(sector_count))
+def encode_sectors(first_sector, sector_count, value):
+    return b"".join(encode_sector(first_sector + index, value) for index in range(sector_count))
 
 
-def decode_sector(volume, sector_index, content):
+def decode_sector(sector_index, content):
     if content == ZERO_SECTOR:
         return ZERO_VALUE
     (value,) = VALUE_FORMAT.unpack_from(content)
-    return value if content == encode_sector(volume, sector_index, value) else CORRUPT_VALUE
+    return value if content == encode_sector(sector_index, value) else CORRUPT_VALUE
 
 
-def decode_sectors(volume, first_sector, data):
+def decode_sectors(first_sector, data):
     """Returns the values of `data` as [value, sector_count] runs."""
-    values = (decode_sector(volume, first_sector + index, data[offset:offset + SECTOR_BYTES])
+    values = (decode_sector(first_sector + index, data[offset:offset + SECTOR_BYTES])
               for index, offset in enumerate(range(0, len(data), SECTOR_BYTES)))
     return [[value, len(list(run))] for value, run in itertools.groupby(values)]

@@ -156,6 +156,62 @@ def test_fencing_needs_an_exemption_and_an_attach_since_the_last_success(
     assert list_broken_promises(paths, faults) == expected
 
 
+def write_operations(write_record, *operations):
+    """Unlike a client's record, this has no attach."""
+    path = write_record(operations, mode="operations", volumes=[])
+    header, _, *entries = path.read_text().splitlines(keepends=True)
+    path.write_text("".join([header, *entries]))
+    return path
+
+
+@pytest.mark.parametrize("write_start, final_value, expected", [
+    (2.5, 8, []), (2.5, 9, ["linearizability"]), (7, 9, ["linearizability"])])
+def test_failed_write_takes_no_effect_after_fencing(write_record, write_start, final_value,
+                                                    expected):
+    paths = [write_record([make_write(1, 2, 7), make_write(write_start, 10, 9, error="EIO")],
+                          is_qemu=True, is_competing=True),
+             write_record([make_write(3, 4, 6), make_write(5, 6, 8)]),
+             write_record([make_read(20, 21, final_value)], mode="read-all")]
+    assert list_broken_promises(paths) == expected
+
+
+# The source's and the standby's requests, and the broken promises.
+HANDOVERS = {
+    "abandoned": ([make_write(5, 6, 9)], [], []),
+    "completed": ([make_write(4, 4.5, 8), make_write(7, 8, 5, error="EIO")],
+                  [make_write(5, 6, 9)], []),
+    "source writes on": ([make_write(7, 8, 9)], [make_write(5, 6, 8)], ["one writer"]),
+    "source fenced by a read": ([make_write(4, 4.5, 9), make_write(7, 8, 5, error="EIO")], [],
+                                ["errors"]),
+}
+
+
+@pytest.mark.parametrize("source, standby, expected", HANDOVERS.values(), ids=HANDOVERS)
+def test_standby_takes_the_volume_with_its_first_write(write_record, source, standby, expected):
+    paths = [write_record([make_write(1, 2, 7), *source], is_qemu=True, is_competing=True),
+             write_record([make_read(3, 3.5, 7), *standby], is_qemu=True, is_standby=True),
+             write_record([make_read(20, 21, 9)], mode="read-all")]
+    assert list_broken_promises(paths) == expected
+
+
+@pytest.mark.parametrize("entry, expected", [
+    (make_write(3, 11.4, 7), []), (make_write(3, 11.6, 7), ["stall bound"]),
+    (make_write(3, 4, 7, error="EIO"), ["errors"]), (FAILED_WRITE, ["errors"])])
+def test_guest_resumes_after_its_backoff_and_without_an_error(write_record, entry, expected):
+    paths = [write_record([make_write(1, 2, 7), entry], is_qemu=True),
+             write_record([make_read(20, 21, 7)], mode="read-all")]
+    assert list_broken_promises(paths, GATEWAY_FAULT) == expected
+
+
+@pytest.mark.parametrize("entry, expected", [
+    (make_read(5, 6, 0), ["linearizability"]), (make_write(5, 6, 8, error="EIO"), []),
+    (make_write(2.1, 2.9, 8, error="EIO"), ["errors"])])
+def test_guest_of_deleted_volume_gets_only_errors(write_record, entry, expected):
+    paths = [write_record([make_write(1, 2, 7), entry], is_qemu=True, is_competing=True),
+             write_operations(write_record, {"kind": "delete", "start": 3, "end": 4})]
+    assert list_broken_promises(paths) == expected
+
+
 def make_packet(time, length, source="a", target="c", direction="out"):
     return [time, length, direction, source, target]
 
@@ -201,12 +257,11 @@ def test_rejects_incomplete_capture():
 
 
 def test_misplaced_and_damaged_sectors_decode_as_corrupt():
-    data = encode_sectors("disk", 5, 2, 7)
-    assert decode_sectors("disk", 5, data + bytes(512)) == [[7, 2], [0, 1]]
-    assert decode_sectors("disk", 6, data) == [[CORRUPT_VALUE, 2]]
-    assert decode_sectors("other", 5, data) == [[CORRUPT_VALUE, 2]]
+    data = encode_sectors(5, 2, 7)
+    assert decode_sectors(5, data + bytes(512)) == [[7, 2], [0, 1]]
+    assert decode_sectors(6, data) == [[CORRUPT_VALUE, 2]]
     damaged = data[:-1] + bytes([data[-1] ^ 1])
-    assert decode_sectors("disk", 5, damaged) == [[7, 1], [CORRUPT_VALUE, 1]]
+    assert decode_sectors(5, damaged) == [[7, 1], [CORRUPT_VALUE, 1]]
 
 
 def is_legal_order(accesses):

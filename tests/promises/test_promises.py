@@ -27,3 +27,8 @@ def test_promises_hold_and_a_corrupted_record_fails(scratch_directory):
 def test_promises_hold_under_gray_failures(scratch_directory):
     run_faults(scratch_directory, "partition_clients_from_primary", "saturate_slow_link",
                "starve_server")
+
+
+def test_promises_hold_for_reconnecting_guests(scratch_directory):
+    run_faults(scratch_directory, "interrupt_guest_gateway", "start_second_guests",
+               "replace_guests_of_paused_gateway", "recreate_volumes_of_guests")

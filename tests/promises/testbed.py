@@ -2,19 +2,22 @@
 
 import contextlib
 import random
-import subprocess
-import sys
 import time
 from pathlib import Path
 
 from fill_capture import FillCapture
 from harness import MIB, Cluster, wait_until
+from operations import OperationLog
+from private_gateway import TRANSPORTS, PrivateGateway
 from private_network import NAMESPACE_DIRECTORY, PrivateNetwork, run_tool
+from recorders import Recorder
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 VOLUME_SIZE = "8M"
 VOLUME_COUNT_PER_PROTOCOL = 9
 ZONES = ("zone-1", "zone-2", "zone-3")
+# No fault cuts these off from the router.
+GUEST_HOSTS = ("10.254.0.1", "10.254.0.2")
 # Low enough that replays and full copies reach each of them.
 BUDGETS = {"server": MIB, "rack": 3 * MIB // 2, "zone": 2 * MIB}
 
@@ -26,10 +29,13 @@ class Testbed:
         self.random = random.Random(seed)
         self.faults = []
         self.budgets = []
-        self.record_paths = []
+        self.operations = OperationLog(output_directory / "operations.jsonl")
+        self.record_paths = [self.operations.path]
         self.nbd_volumes = [f"nbd{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
-        self.volumes = self.nbd_volumes + self.native_volumes
+        self.guest_volumes = [f"guest{index}" for index in range(len(TRANSPORTS))]
+        self.volumes = self.nbd_volumes + self.native_volumes + self.guest_volumes
+        self.guests = []  # The recorders of guest_volumes.
         self.added_volumes = []  # Those that faults create and load themselves.
         self.cluster = Cluster(work_directory / "cluster")
         binding_directory = work_directory / "binding"
@@ -45,13 +51,15 @@ class Testbed:
                         "--set", "settings.max_hold_down_seconds=5")
         self.processes = self.cluster.get_processes()
         self.servers = self.cluster.get_processes("server")
-        self.network = PrivateNetwork(self.get_hosts(self.processes))
+        self.network = PrivateNetwork(self.get_hosts(self.processes).union(GUEST_HOSTS))
         (fill_port,) = {port for server in self.servers.values() for port in server["fill_ports"]}
         self.capture = FillCapture(fill_port)
         self.cluster.up()
         self.set_budgets(BUDGETS)
         for prefix in ("nbd", "native"):
             self.cluster.create_volume(prefix, VOLUME_SIZE, "--count", VOLUME_COUNT_PER_PROTOCOL)
+        self.cluster.create_volume("guest", "1M", "--count", len(self.guest_volumes))
+        self.guest_gateway = PrivateGateway(self.cluster)
 
     def set_budgets(self, rates):
         start = time.time()
@@ -71,6 +79,16 @@ class Testbed:
         assert self.start_recorder(self.native_options, [name], "--mode", "write-all").wait() == 0
         self.added_volumes.append(name)
         return name
+
+    def add_guest_volumes(self):
+        """Creates a volume for each transport, and includes them in the final reads."""
+        prefix = f"added{len(self.added_volumes)}-"
+        self.cluster.create_volume(prefix, "1M", "--count", len(TRANSPORTS))
+        self.added_volumes += [f"{prefix}{index}" for index in range(len(TRANSPORTS))]
+        return self.added_volumes[-len(TRANSPORTS):]
+
+    def get_names(self):
+        return self.volumes + self.added_volumes
 
     def get_hosts(self, names):
         return {self.processes[name]["host"] for name in names}
@@ -110,18 +128,25 @@ class Testbed:
         """The recorder runs on `host`, or on the router."""
         path = self.output_directory / f"record-{len(self.record_paths):02}.jsonl"
         self.record_paths.append(path)
-        prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
-        command = [*prefix, sys.executable, SOURCE_DIRECTORY / "record.py", *options, *arguments,
-                   "--output", path, *volumes]
-        return subprocess.Popen(list(map(str, command)))
+        return Recorder(path, [*options, *arguments, *volumes], host)
 
-    def start_recorders(self, *arguments):
+    def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0]):
+        """Starts one guest per transport and volume. The remote one runs on `host`."""
+        return [self.start_recorder(["--nbd", gateway.uris[transport], "--qemu"], [volume],
+                                    *arguments, host=host if transport == "remote" else None)
+                for transport, volume in zip(TRANSPORTS, volumes, strict=True)]
+
+    def start_load(self, *arguments):
+        self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments)
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
-                self.start_recorder(self.native_options, self.native_volumes + self.added_volumes,
-                                    *arguments)]
+                self.start_recorder(self.native_options, self.native_volumes, *arguments),
+                *self.guests]
 
     def scan_volumes(self, mode):
-        for recorder in self.start_recorders("--mode", mode):
+        for recorder in [self.start_recorder(options, volumes, "--mode", mode)
+                         for options, volumes in [
+                             (self.nbd_options, self.nbd_volumes + self.guest_volumes),
+                             (self.native_options, self.native_volumes + self.added_volumes)]]:
             assert recorder.wait() == 0, f"record.py --mode {mode} did not finish"
 
     def read_both_copies(self):
@@ -129,7 +154,8 @@ class Testbed:
 
         Killing a primary makes the buddy serve its own copy, which no fill has touched.
         """
-        self.cluster.run("settings", "set", "is_rebalance_enabled=false")
+        self.cluster.run("settings", "set", "is_rebalance_enabled=false", "hold_down_seconds=1",
+                         "max_hold_down_seconds=1")
         self.wait_until_healthy()
         unread = {(name, volume[role]) for name, volume in self.get_volumes().items()
                   for role in ("primary", "buddy")}

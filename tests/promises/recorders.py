@@ -1,0 +1,57 @@
+"""Running record.py processes."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import wait_until
+from private_network import NAMESPACE_DIRECTORY
+
+PROGRESS_TIMEOUT_SECONDS = 15
+
+
+class Recorder(subprocess.Popen):
+    """Runs on `host`, or on the router, in a process group with its QEMU processes."""
+
+    def __init__(self, path, arguments, host=None):
+        self.path = path
+        prefix = ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{host}"] if host else []
+        command = [*prefix, sys.executable, Path(__file__).with_name("record.py"), "--output", path,
+                   *arguments]
+        super().__init__(list(map(str, command)), process_group=0)
+
+    def count_results(self, kind=None, error=None):
+        """Counts the entries of `kind` that have ended with `error`, or successfully."""
+        lines = self.path.read_text().split("\n")[:-1] if self.path.exists() else []
+        return sum(kind in (None, entry["kind"]) and entry.get("error") == error
+                   for entry in map(json.loads, lines))
+
+
+def wait_for_results(recorders, count, **fields):
+    """Waits until each recorder has `count` further entries that match count_results(**fields)."""
+    for recorder, start in [(recorder, recorder.count_results(**fields)) for recorder in recorders]:
+        wait_until(lambda: recorder.count_results(**fields) >= start + count,
+                   f"{recorder.path.name} has {count} more entries with {fields}",
+                   PROGRESS_TIMEOUT_SECONDS)
+
+
+def stop_recorders(recorders):
+    for recorder in recorders:
+        recorder.terminate()
+    for recorder in recorders:
+        recorder.wait()
+
+
+@contextlib.contextmanager
+def pause_recorders(recorders):
+    for recorder in recorders:
+        os.killpg(recorder.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for recorder in recorders:
+            os.killpg(recorder.pid, signal.SIGCONT)
