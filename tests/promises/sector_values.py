@@ -1,5 +1,6 @@
 """Sector contents that identify their write, and so its volume, and their position."""
 
+import functools
 import hashlib
 import itertools
 import struct
@@ -10,12 +11,17 @@ ZERO_VALUE = 0
 CORRUPT_VALUE = -1
 
 ZERO_SECTOR = bytes(SECTOR_BYTES)
-VALUE_FORMAT = struct.Struct("<Q")
+# The value and the sector's index.
+HEADER_FORMAT = struct.Struct("<QQ")
+
+
+@functools.lru_cache(maxsize=4096)
+def generate_padding(value):
+    return hashlib.shake_128(str(value).encode()).digest(SECTOR_BYTES - HEADER_FORMAT.size)
 
 
 def encode_sector(sector_index, value):
-    content = hashlib.shake_128(f"{sector_index}/{value}".encode())
-    return VALUE_FORMAT.pack(value) + content.digest(SECTOR_BYTES - VALUE_FORMAT.size)
+    return HEADER_FORMAT.pack(value, sector_index) + generate_padding(value)
 
 
 def encode_sectors(first_sector, sector_count, value):
@@ -25,7 +31,7 @@ def encode_sectors(first_sector, sector_count, value):
 def decode_sector(sector_index, content):
     if content == ZERO_SECTOR:
         return ZERO_VALUE
-    (value,) = VALUE_FORMAT.unpack_from(content)
+    value, _ = HEADER_FORMAT.unpack_from(content)
     return value if content == encode_sector(sector_index, value) else CORRUPT_VALUE
 
 
