@@ -60,8 +60,8 @@ class Gateway:
             return bool(probe.recv(1))
         return False
 
-    def start(self):
-        self.process = subprocess.Popen([BUDDY, "gateway", "--config", self.config])
+    def start(self, prefix=()):
+        self.process = subprocess.Popen([*prefix, BUDDY, "gateway", "--config", self.config])
         wait_until(self.is_listening, "the gateway listens")
 
     def stop(self):

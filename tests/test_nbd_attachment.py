@@ -124,6 +124,23 @@ def test_process_that_disconnected_starts_afresh_with_several_connections(cluste
         assert first.pread(KIB, 0) == b"2" * 512 + b"3" * 512
 
 
+def test_unknown_processes_behind_one_address_are_kept_apart(cluster, gateway):
+    gateway.stop()
+    # From its own pid namespace, the gateway sees its clients as it sees remote ones.
+    gateway.start(["unshare", "--map-current-user", "--pid", "--mount-proc", "--kill-child"])
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x11)
+        with pytest.raises(nbd.Error, match="policy"), connect_uri(gateway.get_uri("disk")):
+            pass
+        with connect_uri(gateway.get_uri("disk+reader")) as reader:
+            assert reader.is_read_only() and not reader.can_multi_conn()
+        assert qemu.write(0x12)
+    wait_until(lambda: try_write(cluster, 0x22), "the gateway has detached")
+    wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the other")
+    with start_qemu(gateway) as qemu:
+        assert qemu.write(0x33)
+
+
 def test_tcp_gateway_needs_a_writable_state_directory(cluster):
     gateway = Gateway(cluster, "tcp", state_directory=str(cluster.config / "state"))
     assert str(cluster.config) in cluster.run_failing("gateway", "--config", gateway.config)

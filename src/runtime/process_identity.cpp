@@ -6,7 +6,9 @@
 #include <netdb.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -21,6 +23,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kParentField = 2;
+constexpr int kStartTimeField = 20;
+
 // Empty if the file cannot be read.
 std::string read_first_line(const std::string& path) {
   std::string line;
@@ -29,15 +34,26 @@ std::string read_first_line(const std::string& path) {
   return line;
 }
 
-// The start time and the boot distinguish processes with the same pid. /proc may hide the former.
-std::string make_process_id(pid_t pid) {
-  constexpr int kStartTimeIndex = 20;  // After the command name.
-  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+// A field of /proc/PID/stat, counted from 1 after the command name. Empty if /proc hides it.
+std::string read_status_field(pid_t pid, int field_number) {
   const std::string status = read_first_line(fmt::format("/proc/{}/stat", pid));
   std::istringstream fields(status.substr(status.rfind(')') + 1));
-  std::string start_time;
-  for (int index = 0; index < kStartTimeIndex; ++index) fields >> start_time;
-  return fmt::format("{}/{}/{}", pid, start_time, boot_id);
+  std::string field;
+  for (int index = 0; index < field_number; ++index) fields >> field;
+  return field;
+}
+
+// 0 unless `text` starts with a number.
+pid_t parse_pid(const std::string& text) {
+  pid_t pid = 0;
+  std::from_chars(text.data(), text.data() + text.size(), pid);
+  return pid;
+}
+
+// The start time and the boot distinguish processes with the same pid.
+std::string make_process_id(pid_t pid) {
+  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  return fmt::format("{}/{}/{}", pid, read_status_field(pid, kStartTimeField), boot_id);
 }
 
 std::string describe_process(pid_t pid) {
@@ -60,7 +76,8 @@ void copy_endpoint(const SocketAddress& address, void* host, __be16& port) {
   }
 }
 
-// The inode of the connection's other socket, or 0 if that is not in this network namespace.
+// The inode of the connection's other socket, or 0 if that is not in this network namespace or
+// belongs to a user whose processes this one cannot inspect.
 uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
   struct {
     nlmsghdr header;
@@ -85,22 +102,44 @@ uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
                         recv(kernel.get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
                         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
   // Without a connection of these addresses, the kernel describes a listener on the peer's port.
-  return is_found && reply.body.id.idiag_dport == id.idiag_dport ? reply.body.idiag_inode : 0;
+  if (!is_found || reply.body.id.idiag_dport != id.idiag_dport) return 0;
+  return geteuid() == 0 || geteuid() == reply.body.idiag_uid ? reply.body.idiag_inode : 0;
 }
 
-std::optional<pid_t> find_socket_owner(uint32_t inode) {
-  const fs::path target = fmt::format("socket:[{}]", inode);
+bool has_descriptor(pid_t pid, const fs::path& target) {
   std::error_code error;
-  for (fs::directory_iterator process("/proc", error), end; process != end;
-       process.increment(error)) {
-    pid_t pid = 0;
-    if (!(std::istringstream(process->path().filename()) >> pid)) continue;
-    for (fs::directory_iterator descriptor(process->path() / "fd", error); descriptor != end;
-         descriptor.increment(error)) {
-      if (fs::read_symlink(descriptor->path(), error) == target) return pid;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+       entry.increment(error)) {
+    if (fs::read_symlink(entry->path(), error) == target) return true;
+  }
+  return false;
+}
+
+// Linux can only be searched for this, which blocks the caller. So the likeliest processes come
+// first: the previous result, and then the most recently started ones.
+std::optional<pid_t> find_socket_owner(uint32_t inode) {
+  static thread_local pid_t previous_owner = 0;
+  const fs::path target = fmt::format("socket:[{}]", inode);
+  std::vector<pid_t> pids;
+  if (has_descriptor(previous_owner, target)) {
+    pids.push_back(previous_owner);
+  } else {
+    std::error_code error;
+    for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+      if (const pid_t pid = parse_pid(entry->path().filename())) pids.push_back(pid);
     }
   }
-  return std::nullopt;
+  const pid_t last_pid = parse_pid(read_first_line("/proc/sys/kernel/ns_last_pid"));
+  std::ranges::sort(pids, {}, [&](pid_t pid) { return static_cast<uint32_t>(last_pid - pid); });
+  const auto found =
+      std::ranges::find_if(pids, [&](pid_t pid) { return has_descriptor(pid, target); });
+  if (found == pids.end()) return std::nullopt;
+  // A child that has just been forked has its parent's descriptors.
+  for (pid_t pid = *found; pid == *found || has_descriptor(pid, target);
+       pid = parse_pid(read_status_field(pid, kParentField))) {
+    previous_owner = pid;
+  }
+  return previous_owner;
 }
 
 }  // namespace
@@ -129,8 +168,7 @@ PeerIdentity identify_socket_peer(int socket) {
 }
 
 bool is_process_running(const std::string& id) {
-  pid_t pid = 0;
-  std::istringstream(id) >> pid;
+  const pid_t pid = parse_pid(id);
   return pid > 0 && (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid) == id;
 }
 

@@ -50,6 +50,10 @@ void ExportOpener::open_export(Request request) {
   SessionRecord record{.volume_name = get_volume_name(request.export_name),
                        .peer_id = peer.id,
                        .is_process = peer.is_process};
+  if (record.volume_name.size() > kMaxSessionNameBytes) {
+    return request.callback(make_error(ErrorCode::kNotFound, "no volume has a name of {} bytes",
+                                       record.volume_name.size()));
+  }
   if (record.volume_name != request.export_name) {
     record.tag = request.export_name.substr(record.volume_name.size() + 1);
     if (!is_valid_tag(record.tag)) {
@@ -62,7 +66,9 @@ void ExportOpener::open_export(Request request) {
   const std::string volume_name = record.volume_name;
   std::deque<Opening>& queue = queues_[volume_name];
   queue.push_back({.request = std::move(request), .record = std::move(record), .peer = peer});
-  if (queue.size() == 1) start_next_opening(volume_name);
+  if (queue.size() > 1) return;
+  queue.front().start_time = runtime_.get_time();
+  start_opening(queue.front());
 }
 
 void ExportOpener::retry_requests() {
@@ -79,7 +85,9 @@ void ExportOpener::start_next_opening(const std::string& volume_name) {
     return;
   }
   queue.front().start_time = runtime_.get_time();
-  start_opening(queue.front());
+  // From the timer, because a long queue would otherwise recurse.
+  postponed_names_.insert(volume_name);
+  retry_timer_->start(0s);
 }
 
 void ExportOpener::start_opening(Opening& opening) {

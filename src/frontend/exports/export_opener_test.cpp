@@ -246,7 +246,8 @@ TEST_F(ExportOpenerTest, UnwritableSessionFileRefusesOnlyNewClients) {
   open_as("second");
 }
 
-TEST_F(ExportOpenerTest, RejectsInvalidTag) {
+TEST_F(ExportOpenerTest, RejectsInvalidNames) {
+  EXPECT_THAT(connect().request_export(std::string(300, 'x')).back().data, HasSubstr("300 bytes"));
   EXPECT_THAT(connect().request_export("disk+").back().data, HasSubstr("invalid tag \"\""));
   EXPECT_EQ(connect().request_export("disk+" + std::string(65, 'x')).back().type,
             nbd::kReplyUnknown);

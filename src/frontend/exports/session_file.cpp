@@ -22,7 +22,7 @@ struct StoredRecord {
   SessionRole role{};
   uint32_t is_process = 0;
   ResumeToken token;
-  std::array<char, 272> volume_name{};
+  std::array<char, kMaxSessionNameBytes + 1> volume_name{};
   std::array<char, 128> peer_id{};
   std::array<char, 80> tag{};
 };

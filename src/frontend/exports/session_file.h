@@ -23,6 +23,8 @@ enum class SessionRole : uint16_t {
   kRevoked,
 };
 
+inline constexpr size_t kMaxSessionNameBytes = 271;
+
 struct SessionRecord {
   std::string volume_name;
   // PeerIdentity::id and is_process.
