@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kReconnectDelay = 1s;
 constexpr Duration kSilenceTimeout = 4s;
 constexpr Duration kOpenTimeout = 30s;
+constexpr int kMaxRefusalCount = 8;
 constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
 constexpr uint64_t kKeepaliveCookie = 0;
 
@@ -212,7 +213,8 @@ class GuestVolume final : public AttachedVolume {
       });
     }
     if (error.code == ErrorCode::kAttachedElsewhere &&
-        error.message.find("cannot resume") != std::string::npos) {
+        error.message.find("cannot resume") != std::string::npos &&
+        ++refusal_count_ == kMaxRefusalCount) {
       return close({ErrorCode::kFenced, error.message});
     }
     if (requests_.empty()) return;
@@ -240,6 +242,7 @@ class GuestVolume final : public AttachedVolume {
   Result<> state_;
   std::list<Request> requests_;
   uint64_t last_cookie_ = 0;
+  int refusal_count_ = 0;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;

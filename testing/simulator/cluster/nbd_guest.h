@@ -20,7 +20,7 @@ struct GuestOptions {
 };
 
 // Reaches volumes through a gateway as QEMU does: after a close it reconnects by name and resends
-// its unanswered requests, for as long as the gateway's policy does not refuse it. It ignores
+// its unanswered requests, until the gateway's policy has refused it several times. It ignores
 // `is_forced`, and an export that is read-only counts as attached elsewhere.
 std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options);
 

@@ -1,4 +1,4 @@
-// Guests behind gateways: reconnects that must succeed, and handovers.
+// Guests behind gateways: reconnects and handovers.
 
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -92,6 +92,29 @@ TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
   fail_primary();
   restart_gateway(1);
   EXPECT_EQ(read_sector(guest), 'a');
+}
+
+TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
+  const Handle old_guest = open_export(0).value();
+  const std::string name = cluster->get_volume(volume).name;
+  cluster->get_observations().deleted_volumes.emplace(volume, name);
+  ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
+  ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
+  volume = cluster->get_state().volume_ids.at(name);
+  // The old guest was the second owner too, so only the volume's identifier tells them apart.
+  ASSERT_TRUE(open_export(1));
+  cluster->run_for(1s);
+  const Handle new_guest = open_export(1).value();
+  EXPECT_TRUE(write_sector(new_guest, 'a'));
+  restart_gateway(0);
+  expect_fenced(old_guest);
+  EXPECT_EQ(read_sector(new_guest), 'a');
+}
+
+TEST_F(MigrationTest, SecondGuestOfAGatewayCannotWrite) {
+  const Handle first = open_export(0).value();
+  EXPECT_FALSE(open_export(0));
+  EXPECT_TRUE(write_sector(first, 'a'));
 }
 
 TEST_F(MigrationTest, FirstWriteTakesOverWithoutTheControlPlaneOrANewEpoch) {

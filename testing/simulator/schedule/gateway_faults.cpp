@@ -41,12 +41,26 @@ FaultRepair request_reconnect(const FaultTarget& target) {
   return {};
 }
 
+FaultRepair start_competing_guest(const FaultTarget& target) {
+  const auto& volumes = target.cluster.get_state().volumes;
+  if (volumes.size() == 0) return {};
+  const Volume& volume = target.random.select_element(volumes).second;
+  for (SimulatedClient& client : target.cluster.get_clients()) {
+    if (client.is_guest() && client.is_responsive() && volume.has_started() &&
+        !client.get_attachments().contains(volume.id)) {
+      client.attach_volume(volume.id, volume.name, /*is_forced=*/false);
+    }
+  }
+  return {};
+}
+
 // None of them can stall a native client.
 constexpr FaultKind kFaults[] = {
     {"gateway_stop", 2, interrupt_gateway<shut_down_gateway>, false},
     {"gateway_kill", 3, interrupt_gateway<kill_gateway>, false},
     {"gateway_power_loss", 2, interrupt_gateway<cut_gateway_power>, false},
     {"gateway_pause", 3, pause_gateway, false},
+    {"competing_guest", 5, start_competing_guest, false},
     {"reconnect_request", 1, request_reconnect, false},
 };
 

@@ -1,0 +1,80 @@
+# Who may resume a volume
+
+## The problem
+
+QEMU reconnects by export name and resends. With real `qemu-io`, the released gateway let the guest of
+a deleted volume read 0x42 from its successor and overwrite it with 0xaa, let a write that waited in a
+paused gateway replace a later acknowledged one, and let two processes write one export. The
+replication layer fenced correctly each time, and the gateway then attached again for the same guest.
+
+Two things were missing: an identity for the NBD client, and a number that says "nobody has attached
+since" and that survives the gateway.
+
+## The number
+
+1. Remember the attach generation. Each resume changes it, so a crash between the attach and the
+   gateway's record would lock the guest out for good.
+2. Split the generation's 64 bits into fields. No format change, but the handover needed five fields,
+   each with an overflow.
+3. A separate owner number in the attachment (chosen). Only a fresh attach raises it, so the gateway
+   writes its record once, before it answers the handshake.
+
+## Where the gateway keeps it
+
+| option | judgment |
+| --- | --- |
+| In the export name (`disk@17`) | Exact, but plain names must be safe too. |
+| In the control log | Survives the host. Costs two appends per open, and an open export would stop accepting connections without a leader. Not built. |
+| A file per listen address (chosen) | Beside a Unix socket it lasts exactly as long as the processes that can reconnect, and needs no setting. |
+
+A file that is deleted while the gateway is stopped cannot be told from a first start, so that case is
+unprotected. Comparing a process's start time with the file's does not help: a QEMU that hot-plugs a
+disk looks the same as one that reconnects.
+
+## Broken, or disconnected?
+
+Counting only `NBD_CMD_DISC` locks out fio, which never sends it, and a crashed remote VM that returns
+later. Counting every end of stream lets a client that gave up on a request start afresh and resend it.
+The rule is an orderly close with no request outstanding and no reply unacknowledged (`SIOCOUTQ`), on a
+connection that is not an unused reconnect. A proxy can imitate that, so `multi_connection = "never"`
+counts only `DISC`.
+
+## Wrong guesses
+
+- "A process whose connections are all open cannot be reconnecting, so it may start afresh." The
+  promise check got `EPERM`: one worker of a fenced process opened a connection in the loop iteration
+  in which the others were being closed, and took the volume. Now that holds only if the volume was deleted.
+- Finding a loopback client's process means searching `/proc`. In pid order an open took 72 to 175 ms
+  among 1,500 processes, most of it blocking the event loop. Searching the previous result and the newest
+  processes first gave 7 to 28 ms.
+- Closing a remote address's older connection, as before, makes two guests there take turns for ever.
+  A keepalive probe tells the cases apart. Between network namespaces, a second client was refused
+  within 1 s, and replaced an unplugged host's after 3.0 s.
+
+Not built: attaching again for an idle guest when the gateway starts. It would protect that guest
+from a reader's attach, but also keep a hung one's volume from everyone else.
+
+## Handover
+
+A permit in the primary's memory is lost in a failover, so it is a log entry. Servers share no clock,
+so each epoch restarts its timeout. A standby needs no state of its own: it gets the next owner
+number, and every number from the holder's upward is valid. A first design let each permit revoke the
+previous standby. That fences a migrated guest that has not written yet when it migrates again.
+
+Taking over when the source detaches was rejected too: a restart of the source's gateway is a detach.
+Making the first write carry the takeover would save one commit, but a delayed write of a dead gateway
+could then take the volume. The separate commit makes that write take 3.4 ms instead of 0.7 ms, and 15 ms at worst
+in 400 handovers (`benchmarks/handover.py`, load average 50 on 32 cores). With real guests under software
+emulation, QEMU's downtime was 80 ms, and 193 and 422 ms with the primary's zone killed or paused.
+
+## Resize
+
+QEMU learns a size only in a handshake. Closing connections at every resize would be an I/O error for
+clients that do not reconnect, and NBD does not say which those are. So it is a flag of the command.
+
+## Checking it
+
+The simulator's guest implements the client interface over NBD, so the workload and the history checker
+apply unchanged. With the old behaviour seeded, 181 of 2,500 schedules fail, 101 of them with wrong data or
+a second writer; with a restart that forgets its sessions, 57 do. Name reuse and a second process were
+at first not detected in 1,200 schedules: the guest gave up at its first refusal, and rarely met another.
