@@ -1,7 +1,5 @@
 #include "frontend/exports/export_handle.h"
 
-#include "common/seeded_bug.h"
-
 namespace buddy {
 
 ExportHandle::ExportHandle(SessionTable& sessions, std::shared_ptr<Session> session,
@@ -16,7 +14,7 @@ ExportHandle::ExportHandle(SessionTable& sessions, std::shared_ptr<Session> sess
 
 void ExportHandle::leave_session(bool is_voluntary) {
   if (std::erase(session_->sockets, &socket_) == 0) return;
-  session_->is_broken |= !is_voluntary || is_bug_seeded("disconnect_keeps_session");
+  session_->is_broken |= !is_voluntary;
   if (session_->sockets.empty() && !session_->is_broken) sessions_.remove_session(*session_);
 }
 

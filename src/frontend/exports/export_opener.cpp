@@ -192,8 +192,7 @@ void ExportOpener::join_attachment(Opening& opening) {
              session->record.role != SessionRole::kReader;
     };
     const bool is_in_use = std::ranges::any_of(sessions_.list_sessions(opening.record.volume_name),
-                                               is_connected_writer) &&
-                           !is_bug_seeded("second_process_writes");
+                                               is_connected_writer);
     add_session(opening, is_in_use ? SessionRole::kReader : SessionRole::kWriter);
   });
 }
@@ -290,6 +289,7 @@ void ExportOpener::close_connections(const std::string& volume_name) const {
 }
 
 bool ExportOpener::is_shared(const std::string& volume_name) const {
+  if (is_bug_seeded("second_process_writes")) return true;
   return std::ranges::any_of(options_.shared_exports, [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), volume_name.c_str(), 0) == 0;
   });
