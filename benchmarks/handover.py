@@ -91,7 +91,8 @@ def main() -> int:
             with run_in_background(options.buddy, "gateway", "--config", config):
                 wait_until(sockets[1].exists, "second gateway")
                 for label, size in (("64m", 64 << 20), ("500g", 500 * 10**9)):
-                    for name, times in measure_volume(cluster, sockets, size, options.count).items():
+                    durations = measure_volume(cluster, sockets, size, options.count)
+                    for name, times in durations.items():
                         print_figures(f"{name}_{label}",
                                       {"p50_ms": statistics.median(times), "max_ms": max(times)})
     except BenchmarkError as error:
