@@ -48,7 +48,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
   return client;
 }
 
-Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
+Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
   request.set_request_id(loop_->generate_random() | 1);
   request_ = std::move(request);
   reply_.reset();
@@ -66,9 +66,9 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request) {
                is_refusal(connection_->get_last_error())) {
       error = connection_->get_last_error();
     }
-    if (now - start_time > kReplyTimeout) {
+    if (now - start_time > timeout) {
       error = Error{ErrorCode::kTimeout,
-                    "the leader has not answered within " + format_duration(kReplyTimeout)};
+                    "the leader has not answered within " + format_duration(timeout)};
     }
   }
   const bool is_change_sent = std::exchange(request_, {})->has_ticket();

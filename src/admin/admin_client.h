@@ -27,7 +27,7 @@ class AdminClient {
 
   // Repeats the request in each new session; the controller applies it once. A refusal becomes an
   // Error.
-  Result<proto::AdminReply> call(proto::AdminRequest request);
+  Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
 
   // Asks the volume's primary. Fails with kTimeout if none answers within `timeout`.
   Result<AttachmentStatus> control_attachment(const std::string& name,

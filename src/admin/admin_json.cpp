@@ -20,6 +20,8 @@ Json convert_value(const Message& message, const FieldDescriptor* field, int ind
       return BUDDY_GET_VALUE(Bool);
     case FieldDescriptor::TYPE_DOUBLE:
       return BUDDY_GET_VALUE(Double);
+    case FieldDescriptor::TYPE_INT64:
+      return BUDDY_GET_VALUE(Int64);
     case FieldDescriptor::TYPE_UINT32:
       return BUDDY_GET_VALUE(UInt32);
     case FieldDescriptor::TYPE_UINT64:

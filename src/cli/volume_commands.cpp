@@ -93,6 +93,15 @@ void print_volume(const proto::VolumeDescription& volume,
       {"Limits:", format_limits(volume.limits())}};
   rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
   std::ranges::move(format_usage_rows(volume), std::back_inserter(rows));
+  if (!volume.snapshots().empty()) {
+    rows.push_back(
+        {"Snapshots:", fmt::format("{}, which reserve {} on each server", volume.snapshots_size(),
+                                   format_size(volume.snapshot_reserved_bytes()))});
+  }
+  if (!volume.parent().empty())
+    rows.push_back({"Parent:", volume.parent() + ", until it is copied"});
+  if (!volume.rollback_snapshot().empty())
+    rows.push_back({"Rolling back to:", volume.rollback_snapshot()});
   if (volume.state() != proto::VOLUME_HEALTHY) {
     rows.push_back({"Reason:", volume.reason()});
     rows.push_back({"Waiting for:", volume.waiting_for()});
@@ -248,7 +257,8 @@ class ListCommand : public AdminCommand {
     auto& entry = entries_.emplace_back(convert_to_json(volume));
     // Only `volume show` has these.
     for (const char* key :
-         {"fill_estimated_bytes", "fill_sent_bytes", "copies", "seconds_to_heal", "waiting_for"}) {
+         {"fill_estimated_bytes", "fill_sent_bytes", "copies", "seconds_to_heal", "waiting_for",
+          "snapshots", "snapshot_reserved_bytes", "parent", "rollback_snapshot"}) {
       entry.erase(key);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "client/client_context.h"
 #include "client/client_timing.h"
+#include "client/read_sessions.h"
 #include "client/volume_session.h"
 #include "common/seeded_bug.h"
 
@@ -14,7 +15,7 @@ namespace buddy {
 namespace {
 
 // The application's reference to a session, which outlives it to detach in the background.
-class VolumeHandle final : public AttachedVolume {
+class VolumeHandle final : public AttachedVolume, public ReadSession {
  public:
   VolumeHandle(Runtime& runtime, std::shared_ptr<VolumeSession> session)
       : completions_(runtime, run_callback), session_(std::move(session)) {}
@@ -23,6 +24,9 @@ class VolumeHandle final : public AttachedVolume {
   void start(const AttachOptions& options, VolumeRequest request) {
     session_->start(completions_, options, std::move(request));
   }
+
+  void start_reading() { session_->start_reading(completions_); }
+  void submit(VolumeRequest request) override { session_->submit(std::move(request)); }
 
   VolumeInfo get_info() const override { return session_->get_info(); }
 
@@ -86,7 +90,7 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
   }
 }
 
-class NativeClient final : public Client {
+class NativeClient final : public Client, public ReadSessionSource {
  public:
   NativeClient(Runtime& runtime, ClientOptions options)
       : context_(runtime, std::move(options),
@@ -149,6 +153,24 @@ class NativeClient final : public Client {
 
   void list_volumes(Callback<std::vector<std::string>> callback) override {
     context_.directory.list_names(std::move(callback));
+  }
+
+  void look_up_route(const std::string& name, RouteDirectory::RouteCallback callback) override {
+    context_.directory.look_up(name, std::move(callback));
+  }
+
+  std::shared_ptr<ReadSession> open_read_session(VolumeId volume) override {
+    // The session subscribes to the rest of the route. Each snapshot has its own size.
+    proto::Route route;
+    route.set_volume(to_integer(volume));
+    route.set_name(fmt::format("#{}", volume));
+    route.set_size_bytes(kMaxVolumeBytes);
+    std::shared_ptr<VolumeSession>& session = sessions_[volume];
+    if (session != nullptr) session->unlink();
+    session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
+    const auto handle = std::make_shared<VolumeHandle>(context_.runtime, session);
+    handle->start_reading();
+    return handle;
   }
 
   void collect_metrics(MetricList& metrics) const override {
@@ -248,6 +270,11 @@ class NativeClient final : public Client {
 };
 
 }  // namespace
+
+std::unique_ptr<ReadSessionSource> create_read_session_source(Runtime& runtime,
+                                                              ClientOptions options) {
+  return std::make_unique<NativeClient>(runtime, std::move(options));
+}
 
 std::unique_ptr<Client> create_client(Runtime& runtime, ClientOptions options) {
   return std::make_unique<NativeClient>(runtime, std::move(options));

@@ -24,6 +24,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
     {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
     {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
+    {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
 });
 
 StatusMeaning get_meaning(ReplyStatus status) {

@@ -25,6 +25,7 @@ struct VolumeRequest {
       callback;
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;
+  SnapshotSelection snapshots;
   MonotonicTime deadline{};
   std::optional<Error> error;
   // The result of a read: one piece per part, in order.

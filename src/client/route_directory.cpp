@@ -125,6 +125,7 @@ void RouteDirectory::handle_frame(Frame& frame) {
 void RouteDirectory::handle_route(const proto::Route& route) {
   const VolumeId volume{route.volume()};
   if (!route.name().empty()) finish_lookup(route.name(), route);
+  if (route.has_snapshot()) return;
   if (subscriptions_.contains(volume)) return handlers_.on_route(route);
   // A lookup has subscribed the session. An attach subscribes again.
   mark_changed(volume);

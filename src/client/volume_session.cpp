@@ -253,6 +253,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .connection_number = connection_number_,
                        .offset_bytes = part.offset_bytes,
                        .length_bytes = part.length_bytes + part.request->argument,
+                       .snapshots = part.request->snapshots,
                        .operation = part.operation};
   attach_.authorize_request(header);
   primary->send_request(header, part.get_payload(), *this);

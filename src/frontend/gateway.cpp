@@ -27,10 +27,12 @@ class NbdGateway final : public Gateway {
  public:
   NbdGateway(Runtime& runtime, const GatewayOptions& options, std::unique_ptr<Client> client)
       : client_(std::move(client)),
+        snapshot_client_(create_snapshot_client(runtime, options.client)),
         context_{
             runtime,
             options,
-            ExportTable(*client_, options.is_attach_forced, [this] { stop_if_drained(); }),
+            ExportTable(*client_, *snapshot_client_, options.is_attach_forced,
+                        [this] { stop_if_drained(); }),
             SessionTable(runtime, context_.options, [this] { context_.opener.retry_requests(); }),
             ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
             MemoryBudget(runtime, options.max_total_buffer_bytes,
@@ -108,6 +110,7 @@ class NbdGateway final : public Gateway {
   }
 
   std::unique_ptr<Client> client_;
+  std::unique_ptr<SnapshotClient> snapshot_client_;
   GatewayContext context_;
   std::map<uint64_t, NbdConnection> connections_;
   uint64_t last_connection_number_ = 0;

@@ -1,1 +1,1 @@
-add_component(replication buddy_storage buddy_rpc)
+add_component(replication buddy_client buddy_storage)

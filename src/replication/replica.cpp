@@ -34,6 +34,8 @@ VolumeView decode_view(const proto::VolumeView& message) {
                   .is_buddy_complete = message.is_buddy_complete(),
                   .is_partner_lost = message.is_partner_lost(),
                   .size_bytes = message.size_bytes()};
+  if (message.has_lineage())
+    view.lineage = std::make_shared<const proto::Lineage>(message.lineage());
   for (const uint64_t disk : message.retained()) view.retained.push_back(DiskId{disk});
   return view;
 }
@@ -78,6 +80,7 @@ void Replica::handle_store_progress() {
 }
 
 void Replica::poll() {
+  if (view_.lineage) drop_deleted_snapshots(host_.get_store(), volume_, *view_.lineage);
   if (waiting_prepare_) try_accept_prepare();
   if (host_.get_condition() == proto::CONDITION_FAILED_DISK) {
     requester_.cancel_request();
@@ -240,8 +243,9 @@ void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prep
   if (auto* buddy = find_role<BuddyLog>(*link, prepare.epoch))
     return buddy->handle_repeated_prepare();
   if (waiting_prepare_ && waiting_prepare_->header.epoch > prepare.epoch) return;
-  waiting_prepare_ =
-      std::make_unique<ReceivedPrepare>(ReceivedPrepare{std::move(link), prepare, std::move(tail)});
+  SnapshotList snapshots = take_snapshot_list(tail, prepare.start_sequence);
+  waiting_prepare_ = std::make_unique<ReceivedPrepare>(
+      ReceivedPrepare{std::move(link), prepare, std::move(snapshots), std::move(tail)});
   poll();
 }
 
@@ -416,6 +420,11 @@ void Replica::try_accept_prepare() {
     return host_.notify_when_writable(volume_);
   }
 
+  // The list precedes the watermark, which claims that it is complete.
+  if (!is_bug_seeded("prepare_omits_snapshots") &&
+      !merge_snapshots(store, volume_, received->snapshots)) {
+    return refuse(PrepareOutcome::kRefused);
+  }
   end_role();
   requester_.cancel_request();
   while (is_bug_seeded("prepare_keeps_higher_watermark") && copy != nullptr &&

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "replication/lineage/snapshot_list.h"
 #include "replication/reconfiguration/grant_requester.h"
 #include "replication/reconfiguration/proposal.h"
 #include "replication/role/buddy_log.h"
@@ -63,6 +64,7 @@ class Replica {
   struct ReceivedPrepare {
     std::shared_ptr<PeerLink> link;
     Prepare header;
+    SnapshotList snapshots;
     std::vector<LogEntry> tail;
   };
 

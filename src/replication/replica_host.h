@@ -11,6 +11,7 @@
 
 namespace buddy {
 
+class SnapshotClient;
 class BlockRepairer;
 class DiskScheduler;
 class DamageTracker;
@@ -32,6 +33,8 @@ class ReplicaHost {
   virtual Runtime& get_runtime() = 0;
   virtual Store& get_store() = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
+  // For the parents of clones.
+  virtual SnapshotClient& get_snapshot_client() = 0;
   virtual BlockRepairer& get_repairer() = 0;
   virtual DamageTracker& get_damage_tracker() = 0;
   virtual proto::ServerCondition get_condition() const = 0;

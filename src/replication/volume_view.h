@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "rpc/lineage.pb.h"
 
 namespace buddy {
 
@@ -16,7 +18,11 @@ struct VolumeView {
   bool is_partner_lost = false;
   uint64_t size_bytes = 0;
   std::vector<DiskId> retained;
+  std::shared_ptr<const proto::Lineage> lineage;  // Null if the message has none.
 
+  const proto::Lineage& get_lineage() const {
+    return lineage ? *lineage : proto::Lineage::default_instance();
+  }
   bool has_member(DiskId disk) const { return disk == primary || disk == buddy; }
   DiskId get_partner(DiskId member) const { return member == primary ? buddy : primary; }
 

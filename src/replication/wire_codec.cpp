@@ -5,6 +5,9 @@
 namespace buddy {
 namespace {
 
+// An ExtentHeader of this kind lists the snapshot `version`, and has known_through as first_block.
+constexpr uint64_t kSnapshotExtentKind = 16;
+
 bool is_valid_block_range(uint64_t first_block, uint64_t block_count, uint64_t max_block_count) {
   return block_count > 0 && block_count <= max_block_count &&
          first_block <= kMaxVolumeBlocks - block_count;
@@ -49,6 +52,10 @@ std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
     if (!consume_struct(bytes, entry.attachment) || !bytes.empty()) return std::nullopt;
     return entry;
   }
+  if (header.kind == to_integer(EntryKind::kSnapshot)) {
+    if (header.first_block != 0 || header.block_count != 0 || !data.empty()) return std::nullopt;
+    return LogEntry{.sequence = header.sequence, .kind = EntryKind::kSnapshot};
+  }
   const bool is_write = header.kind == to_integer(EntryKind::kWrite);
   const uint64_t block_count = header.block_count;
   if ((!is_write && header.kind != to_integer(EntryKind::kZero)) ||
@@ -80,12 +87,18 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
   if (start_sequence >= kMaxSequence - kMaxTailEntries) return std::nullopt;
   std::vector<LogEntry> tail;
   ByteSpan remainder = payload.span();
+  Sequence previous = 0;
   while (!remainder.empty()) {
     EntryHeader header;
-    if (tail.size() == kMaxTailEntries || !consume_struct(remainder, header) ||
-        header.sequence != start_sequence + tail.size() + 1) {
-      return std::nullopt;
-    }
+    if (!consume_struct(remainder, header)) return std::nullopt;
+    const bool is_valid =
+        header.sequence > start_sequence
+            ? header.sequence == std::max(previous, start_sequence) + 1 &&
+                  header.sequence <= start_sequence + kMaxTailEntries
+            : header.kind == to_integer(EntryKind::kSnapshot) && header.sequence > previous &&
+                  header.sequence <= kMaxStoredSequence && tail.size() < kMaxSnapshots;
+    if (!is_valid) return std::nullopt;
+    previous = header.sequence;
     auto data = consume_entry_payload(header, payload, remainder);
     auto entry = data ? decode_entry(header, std::move(*data)) : std::nullopt;
     if (!entry) return std::nullopt;
@@ -95,11 +108,18 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
   return tail;
 }
 
-Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents) {
+Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents,
+                           const SnapshotList& snapshots) {
   const ByteSpan range_bytes = std::as_bytes(ranges.get_ranges());
-  Buffer payload = Buffer::allocate(range_bytes.size() + extents.size() * sizeof(ExtentHeader) +
-                                    count_data_bytes(extents));
+  Buffer payload = Buffer::allocate(
+      range_bytes.size() + (snapshots.sequences.size() + extents.size()) * sizeof(ExtentHeader) +
+      count_data_bytes(extents));
   std::byte* cursor = copy_bytes(range_bytes, payload.data());
+  for (const Sequence snapshot : snapshots.sequences) {
+    cursor = copy_bytes(
+        encode_struct(ExtentHeader{snapshots.known_through, 0, snapshot, kSnapshotExtentKind}),
+        cursor);
+  }
   for (const Extent& extent : extents) {
     const ExtentHeader header{extent.first_block, extent.block_count, extent.version,
                               to_integer(extent.kind)};
@@ -121,7 +141,18 @@ std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t r
   uint64_t minimum_block = 0;
   while (!remainder.empty()) {
     ExtentHeader header;
-    if (!consume_struct(remainder, header) || header.kind < to_integer(ExtentKind::kData) ||
+    if (!consume_struct(remainder, header)) return std::nullopt;
+    if (header.kind == kSnapshotExtentKind) {
+      std::vector<Sequence>& listed = decoded.snapshots.sequences;
+      if (header.version <= (listed.empty() ? 0 : listed.back()) ||
+          header.version > kMaxStoredSequence) {
+        return std::nullopt;
+      }
+      listed.push_back(header.version);
+      decoded.snapshots.known_through = header.first_block;
+      continue;
+    }
+    if (header.kind < to_integer(ExtentKind::kData) ||
         header.kind > to_integer(ExtentKind::kDamaged)) {
       return std::nullopt;
     }
@@ -133,7 +164,8 @@ std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t r
                               kind == ExtentKind::kZero ? kMaxVolumeBlocks : kMaxEntryBlocks)) {
       return std::nullopt;
     }
-    minimum_block = header.first_block + header.block_count;
+    // Extents of different versions may overlap.
+    minimum_block = header.first_block;
     decoded.extents.push_back(
         {kind, header.first_block, header.block_count, header.version, std::move(*data)});
   }

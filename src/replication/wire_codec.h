@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/lineage/snapshot_list.h"
 #include "rpc/fill_messages.h"
 #include "rpc/peer_messages.h"
 #include "storage/store.h"
@@ -18,15 +19,18 @@ Buffer encode_entry_payload(const LogEntry& entry);
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data);
 
 Buffer encode_tail(const std::deque<LogEntry>& tail);
-// The entries must be consecutive from start_sequence + 1, and within the tail limits.
+// The entries must be consecutive from start_sequence + 1, and within the tail limits. Ascending
+// snapshot entries with lower sequences may precede them.
 std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence);
 
 struct FillPayload {
   SequenceRanges ranges;
   std::vector<Extent> extents;
+  SnapshotList snapshots;
 };
 
-Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents);
+Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents,
+                           const SnapshotList& snapshots = {});
 std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t range_count);
 
 uint64_t count_data_bytes(const auto& entries_or_extents) {

@@ -65,7 +65,7 @@ TEST(WireCodecTest, RejectsExtentsThatOverlapOrLieOutsideTheRanges) {
   const SequenceRanges ranges{{0, 5}};
   EXPECT_FALSE(decode_fill_payload(encode_fill_payload(ranges, {{ExtentKind::kZero, 0, 1, 6}}), 1));
   EXPECT_FALSE(decode_fill_payload(
-      encode_fill_payload(ranges, {{ExtentKind::kZero, 0, 2, 1}, {ExtentKind::kZero, 1, 1, 2}}),
+      encode_fill_payload(ranges, {{ExtentKind::kZero, 1, 2, 1}, {ExtentKind::kZero, 0, 1, 2}}),
       1));
 }
 

@@ -76,6 +76,14 @@ inline constexpr uint32_t kTakeOverFlag = 4;
 // attach_generation, authorizes the request, which must not modify data.
 inline constexpr uint32_t kStandbyFlag = 8;
 
+// What a read or a block status request refers to. Both are 0 for the volume's current content.
+struct SnapshotSelection {
+  // The snapshot's sequence. Such a request needs no attachment.
+  Sequence selected = 0;
+  // kBlockStatus: a run is zero if it was not written between this sequence and `selected`.
+  Sequence earlier = 0;
+};
+
 struct ClientRequest {
   static constexpr FrameType kType = FrameType::kClientRequest;
   uint64_t request_id = 0;  // Unique per attempt.
@@ -88,6 +96,7 @@ struct ClientRequest {
   uint64_t connection_number = 0;
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
+  SnapshotSelection snapshots;
   Operation operation{};
   uint32_t flags = 0;
 };
@@ -117,6 +126,7 @@ enum class ReplyStatus : uint64_t {
   kNoSpace = 19,
   // A block fails its checksum and no other copy holds it.
   kDamaged = 20,
+  kSnapshotDeleted = 24,
 };
 
 struct ClientReply {

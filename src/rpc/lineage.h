@@ -21,6 +21,10 @@ struct SnapshotPath {
   std::string snapshot;
 };
 
+inline bool is_snapshot_path(std::string_view name) {
+  return name.find('@') != std::string_view::npos;
+}
+
 // Splits VOLUME@SNAPSHOT. Empty if `text` has no '@', which no volume name contains.
 inline std::optional<SnapshotPath> split_snapshot_path(std::string_view text) {
   const size_t separator = text.find('@');

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "client/snapshot_client.h"
 #include "replication/disk_scheduler.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/repair/scrubber.h"
@@ -42,6 +43,7 @@ class DiskService final : private ReplicaHost {
   Runtime& get_runtime() override { return runtime_; }
   Store& get_store() override { return store_; }
   DiskScheduler& get_disk_scheduler() override { return disk_scheduler_; }
+  SnapshotClient& get_snapshot_client() override { return *snapshot_client_; }
   BlockRepairer& get_repairer() override { return repairer_; }
   DamageTracker& get_damage_tracker() override { return damage_; }
   proto::ServerCondition get_condition() const override { return condition_; }
@@ -89,6 +91,10 @@ class DiskService final : private ReplicaHost {
   DiskScheduler disk_scheduler_{runtime_};
   BlockRepairer repairer_;
   DamageTracker damage_;
+  std::unique_ptr<SnapshotClient> snapshot_client_ =
+      create_snapshot_client(runtime_, {.controller_addresses = options_.controller_addresses,
+                                        .credential = derive_client_credential(options_.credential),
+                                        .io_timeout = kServerHoldTimeout});
   ReplicaTable replicas_;
   FillSender fill_sender_;
   FillReceiver fill_receiver_;

@@ -1,5 +1,6 @@
 #include "server/fill_sender.h"
 
+#include "client/snapshot_client.h"
 #include "replication/disk_scheduler.h"
 #include "storage/testing/store_fixture.h"
 
@@ -8,6 +9,7 @@ namespace {
 
 class MockHost : public ReplicaHost {
  public:
+  MOCK_METHOD(SnapshotClient&, get_snapshot_client, (), (override));
   MOCK_METHOD(Runtime&, get_runtime, (), (override));
   MOCK_METHOD(Store&, get_store, (), (override));
   MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));

@@ -30,7 +30,7 @@ Result<RecoveredCopy::Range> identify_range(uint64_t first_block, uint64_t block
 
 Result<> scan_stored_ranges(SimulatedWorld& world, Store& store, VolumeId volume,
                             RecoveredCopy& copy) {
-  ScanRequest request{.versions = SequenceRanges::make_complete()};
+  ScanRequest request{.versions = SequenceRanges::make_complete(), .as_of = kMaxSequence};
   while (request.first_block < request.end_block) {
     std::optional<ScanResult> result;
     store.scan_blocks(volume, request, [&](ScanResult scanned) { result = std::move(scanned); });

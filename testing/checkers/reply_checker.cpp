@@ -23,7 +23,8 @@ void ReplyChecker::record_primaries() {
 void ReplyChecker::handle_frame(const ObservedFrame& frame) {
   const uint64_t connection = frame.stream.connection_number;
   if (const auto request = frame.decode_header<ClientRequest>()) {
-    if (request->operation > Operation::kBlockStatus) return;
+    // Any copy that has a snapshot may serve it. LineageWorkload checks the content.
+    if (request->operation > Operation::kBlockStatus || request->snapshots.selected != 0) return;
     const auto write = frame.payload.empty()
                            ? std::nullopt
                            : identify_sector(frame.payload, request->offset_bytes / kSectorBytes);

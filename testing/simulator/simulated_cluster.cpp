@@ -6,6 +6,7 @@
 #include "checkers/durability_checker.h"
 #include "checkers/violation.h"
 #include "common/check.h"
+#include "simulator/schedule/lineage_workload.h"
 
 namespace buddy {
 namespace {
@@ -252,6 +253,7 @@ Result<> SimulatedCluster::verify_convergence(Duration timeout) {
   }
   stop_guests();
   for (const auto& [name, volume] : std::map(get_state().volume_ids)) {
+    if (LineageWorkload::owns_volume(get_volume(volume))) continue;
     // The client learns only from a request that an earlier attach has fenced it.
     Result<> result = execute_io(volume, VolumeHistory::Kind::kRead, 0, 1);
     if (result || result.error().code == ErrorCode::kFenced) result = read_written_blocks(volume);

@@ -161,7 +161,9 @@ std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volu
                                                                       const FillPlan& plan) const {
   const Volume* parent =
       context_.state.volumes.find(VolumeId{clone.get_lineage().parent().volume()});
-  if (parent == nullptr || !clone.is_complete(plan.target)) return {};
+  // With a lower start_sequence, a buddy that joins empty would be recorded as having the blocks.
+  if (parent == nullptr || !clone.is_complete(plan.target) || clone.start_sequence < kParentVersion)
+    return {};
   const bool is_valid =
       plan.target == clone.primary
           ? parent->is_complete(plan.source) && !parent->is_unconfirmed &&

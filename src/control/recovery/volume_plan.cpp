@@ -320,8 +320,16 @@ class VolumePlanner {
     return plan;
   }
 
-  // A healthy clone copies its parent's blocks: to the primary, and from there to the buddy.
+  // A healthy clone copies its parent's blocks: to the primary, and from there to the buddy. It
+  // first renews its pair once, so that its history includes kParentVersion.
   VolumePlan plan_parent_copy() const {
+    if (volume_.start_sequence < kParentVersion) {
+      return {.step = PlanStep::kReconfigure,
+              .source = volume_.primary,
+              .target = volume_.buddy,
+              .candidate = volume_.buddy,
+              .priority = FillPriority::kClone};
+    }
     const Volume* parent =
         context_.get_state().volumes.find(VolumeId{volume_.get_lineage().parent().volume()});
     if (parent == nullptr || parent->get_lineage().has_parent())

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -101,6 +102,7 @@ void ExportOpener::start_opening(Opening& opening) {
     if (!retry_timer_->is_started()) retry_timer_->start(kProbeCheckInterval);
     return;
   }
+  if (is_snapshot_path(opening.record.volume_name)) return open_snapshot(opening);
   opening.volume = exports_.find_volume(opening.record.volume_name);
   if (const auto session = find_session(opening)) return continue_session(opening, session);
   if (opening.volume != nullptr) return join_attachment(opening);
@@ -176,6 +178,22 @@ void ExportOpener::continue_session(Opening& opening, const std::shared_ptr<Sess
                             volume_name, opening.peer.description));
   }
   finish_opening(opening, session);
+}
+
+void ExportOpener::open_snapshot(Opening& opening) {
+  exports_.open_snapshot(opening.record.volume_name,
+                         [this, &opening](Result<std::shared_ptr<AttachedVolume>> snapshot) {
+                           if (!snapshot)
+                             return finish_opening(opening, tl::unexpected(snapshot.error()));
+                           opening.volume = std::move(*snapshot);
+                           const std::shared_ptr<Session> session = find_session(opening);
+                           if (session == nullptr)
+                             return add_session(opening, SessionRole::kReader);
+                           if (session->record.token == opening.volume->get_info().get_token())
+                             return finish_opening(opening, session);
+                           refuse_resume(opening,
+                                         "the snapshot has been deleted, and its name used again");
+                         });
 }
 
 void ExportOpener::join_attachment(Opening& opening) {

@@ -7,6 +7,8 @@
 // - Any other client starts a session. It is the writer, unless another writer is connected: then
 //   it is a standby if a handover is allowed, and else a reader.
 //
+// A snapshot has only readers, and its token is its volume and sequence.
+//
 // A session is durable before its client learns that the export is open.
 
 #include <deque>
@@ -61,6 +63,7 @@ class ExportOpener {
   // A process whose connections are all open is not, so it may open the next volume of a name.
   bool may_be_reconnecting(const Session& session) const;
   void continue_session(Opening& opening, const std::shared_ptr<Session>& session);
+  void open_snapshot(Opening& opening);
   void join_attachment(Opening& opening);
   // Resumes `session` if it is not null.
   void attach_volume(Opening& opening, const std::shared_ptr<Session>& session);

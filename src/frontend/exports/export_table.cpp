@@ -1,11 +1,16 @@
 #include "frontend/exports/export_table.h"
 
 #include "common/log.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 
-ExportTable::ExportTable(Client& client, bool is_attach_forced, std::function<void()> on_detached)
-    : client_(client), is_attach_forced_(is_attach_forced), on_detached_(std::move(on_detached)) {}
+ExportTable::ExportTable(Client& client, SnapshotClient& snapshots, bool is_attach_forced,
+                         std::function<void()> on_detached)
+    : client_(client),
+      snapshots_(snapshots),
+      is_attach_forced_(is_attach_forced),
+      on_detached_(std::move(on_detached)) {}
 
 std::shared_ptr<AttachedVolume> ExportTable::find_volume(const std::string& name) const {
   const auto entry = volumes_.find(name);
@@ -25,8 +30,23 @@ void ExportTable::attach_volume(const std::string& name, const std::optional<Res
   client_.attach_volume(name, is_attach_forced_, std::move(on_attached));
 }
 
+void ExportTable::open_snapshot(const std::string& path, VolumeCallback callback) {
+  look_up_snapshot(path, [this, callback = std::move(callback)](Result<SnapshotInfo> info) {
+    if (!info) return callback(tl::unexpected(std::move(info.error())));
+    callback(snapshots_.open_snapshot(std::move(*info)));
+  });
+}
+
 void ExportTable::look_up_export(const std::string& name, Client::Callback<VolumeInfo> callback) {
   if (const auto volume = find_volume(name)) return callback(volume->get_info());
+  if (is_snapshot_path(name)) {
+    return look_up_snapshot(name,
+                            [callback = std::move(callback)](const Result<SnapshotInfo>& snapshot) {
+                              callback(snapshot.map([](const SnapshotInfo& info) {
+                                return VolumeInfo{info.volume, info.size_bytes};
+                              }));
+                            });
+  }
   client_.look_up_volume(name, std::move(callback));
 }
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/client.h"
+#include "client/snapshot_client.h"
 
 namespace buddy {
 
@@ -18,7 +18,8 @@ class ExportTable {
   using VolumeCallback = Client::Callback<std::shared_ptr<AttachedVolume>>;
 
   // `on_detached` runs after each detach, and must not destroy the table.
-  ExportTable(Client& client, bool is_attach_forced, std::function<void()> on_detached);
+  ExportTable(Client& client, SnapshotClient& snapshots, bool is_attach_forced,
+              std::function<void()> on_detached);
 
   // Null unless the volume is attached, and not known to be fenced or deleted.
   std::shared_ptr<AttachedVolume> find_volume(const std::string& name) const;
@@ -26,6 +27,11 @@ class ExportTable {
   // attach of the name is in progress. The table must outlive the volume.
   void attach_volume(const std::string& name, const std::optional<ResumeToken>& token,
                      VolumeCallback callback);
+  // `path` is VOLUME@NAME. Each call returns its own object.
+  void open_snapshot(const std::string& path, VolumeCallback callback);
+  void look_up_snapshot(const std::string& path, Client::Callback<SnapshotInfo> callback) {
+    snapshots_.look_up_snapshot(path, std::move(callback));
+  }
   // Does not attach. An open export is answered inside this call, without the control plane.
   void look_up_export(const std::string& name, Client::Callback<VolumeInfo> callback);
   void list_exports(Client::Callback<std::vector<std::string>> callback);
@@ -38,6 +44,7 @@ class ExportTable {
   void detach_volume(const std::string& name, std::shared_ptr<AttachedVolume> volume);
 
   Client& client_;
+  SnapshotClient& snapshots_;
   const bool is_attach_forced_;
   const std::function<void()> on_detached_;
   std::map<std::string, std::weak_ptr<AttachedVolume>> volumes_;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "frontend/gateway.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -10,7 +11,6 @@ namespace {
 constexpr size_t kMaxOptionBytes = 64 * kKiB;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr uint32_t kMinimumBlockBytes = 512;
-constexpr std::string_view kAllocationContext = "base:allocation";
 constexpr std::string_view kMalformedOption = "the option's data is malformed";
 
 std::string to_string(ByteSpan bytes) {
@@ -134,9 +134,11 @@ void NbdHandshake::handle_info_or_go() {
   }
   if (option_.option == nbd::kOptionGo) return open_export(name);
   context_.exports.look_up_export(
-      get_volume_name(name), wait_for_cluster<VolumeInfo>([this](const VolumeInfo& info) {
-        send_export_info(describe_export(info.size_bytes, /*is_read_only=*/false));
-      }));
+      get_volume_name(name),
+      wait_for_cluster<VolumeInfo>(
+          [this, is_snapshot = is_snapshot_path(get_volume_name(name))](const VolumeInfo& info) {
+            send_export_info(describe_export(info.size_bytes, is_snapshot));
+          }));
 }
 
 void NbdHandshake::handle_structured_reply() {
@@ -147,7 +149,7 @@ void NbdHandshake::handle_structured_reply() {
 
 void NbdHandshake::handle_meta_context() {
   const bool is_selection = option_.option == nbd::kOptionSetMetaContext;
-  if (is_selection) allocation_context_name_.reset();
+  if (is_selection) context_names_.clear();
   if (is_selection && !has_structured_replies_) {
     return send_reply(nbd::kReplyInvalid, {}, "metadata contexts require structured replies");
   }
@@ -155,24 +157,39 @@ void NbdHandshake::handle_meta_context() {
   std::string name;
   nbd::Big32 query_count = 0;
   bool is_valid = consume_string(data, name) && consume_struct(data, query_count);
-  bool is_matched = !is_selection && query_count == 0;
-  for (uint32_t index = 0; is_valid && index < query_count; ++index) {
-    std::string query;
-    is_valid = consume_string(data, query);
-    is_matched |= query == kAllocationContext || (!is_selection && query == "base:");
-  }
+  std::vector<std::string> queries;
+  while (is_valid && queries.size() < query_count)
+    is_valid = consume_string(data, queries.emplace_back());
   if (!is_valid || !data.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
 
-  if (is_matched) {
-    const nbd::Big32 context_id = is_selection ? nbd::kAllocationContextId : 0;
-    send_reply(nbd::kReplyMetaContext, encode_struct(context_id), kAllocationContext);
-    if (is_selection) allocation_context_name_ = name;
+  if (is_selection) context_export_name_ = name;
+  const std::string path = get_volume_name(name);
+  if (!is_snapshot_path(path))
+    return send_meta_contexts(match_meta_contexts(nullptr, queries, !is_selection));
+  context_.exports.look_up_snapshot(
+      path, wait_for_cluster<SnapshotInfo>([this, queries, is_selection](const SnapshotInfo& info) {
+        send_meta_contexts(match_meta_contexts(&info, queries, !is_selection));
+      }));
+}
+
+void NbdHandshake::send_meta_contexts(const std::vector<std::string>& names) {
+  const bool is_selection = option_.option == nbd::kOptionSetMetaContext;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const nbd::Big32 context_id = is_selection ? nbd::kFirstContextId + index : 0;
+    send_reply(nbd::kReplyMetaContext, encode_struct(context_id), names[index]);
   }
+  if (is_selection) context_names_ = names;
   send_reply(nbd::kReplyAck);
 }
 
 void NbdHandshake::open_export(const std::string& name) {
   const auto finish_handshake = [this, name](std::shared_ptr<ExportHandle> handle) {
+    if (name != context_export_name_) context_names_.clear();
+    auto contexts = resolve_meta_contexts(handle->get_volume(), context_names_);
+    if (!contexts) {
+      handle->leave_session(/*is_voluntary=*/true);
+      return send_cluster_error(contexts.error());
+    }
     const uint64_t size_bytes = handle->get_volume().get_info().size_bytes;
     const nbd::ExportDescription description = describe_export(size_bytes, handle->is_read_only());
     if (option_.option == nbd::kOptionGo) {
@@ -187,7 +204,7 @@ void NbdHandshake::open_export(const std::string& name) {
     result_ = {.handle = std::move(handle),
                .size_bytes = size_bytes,
                .has_structured_replies = has_structured_replies_,
-               .has_allocation_context = allocation_context_name_ == name};
+               .meta_contexts = std::move(*contexts)};
   };
   const auto is_waiting = [this, lifetime = std::weak_ptr(lifetime_)] {
     return !lifetime.expired() && socket_.is_accepting_input();

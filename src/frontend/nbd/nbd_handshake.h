@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "frontend/gateway_context.h"
+#include "frontend/nbd/nbd_meta_contexts.h"
 #include "frontend/nbd/nbd_protocol.h"
 #include "frontend/nbd/nbd_socket.h"
 
@@ -16,7 +17,7 @@ struct NegotiatedExport {
   // As advertised. It stays fixed when the volume grows.
   uint64_t size_bytes = 0;
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  std::vector<MetaContext> meta_contexts;
 };
 
 // The server side of the fixed newstyle handshake. It handles one option at a time.
@@ -42,6 +43,7 @@ class NbdHandshake {
   void handle_info_or_go();
   void handle_structured_reply();
   void handle_meta_context();
+  void send_meta_contexts(const std::vector<std::string>& names);
   void open_export(const std::string& name);
 
   // Wraps `handler` as the callback of a request to the cluster.
@@ -65,8 +67,9 @@ class NbdHandshake {
   std::vector<std::byte> option_data_;
 
   bool has_structured_replies_ = false;
-  // The export for which "base:allocation" has been selected.
-  std::optional<std::string> allocation_context_name_;
+  // The selected metadata contexts, and the export for which they were selected.
+  std::vector<std::string> context_names_;
+  std::string context_export_name_;
   std::optional<NegotiatedExport> result_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

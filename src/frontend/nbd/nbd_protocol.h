@@ -102,7 +102,9 @@ inline constexpr uint32_t kSimpleReplyMagic = 0x67446698;
 inline constexpr uint32_t kChunkMagic = 0x668e33ef;
 
 // The identifier that this server gives to the "base:allocation" context.
-inline constexpr uint32_t kAllocationContextId = 1;
+// Selected contexts are numbered from here.
+inline constexpr uint32_t kFirstContextId = 1;
+inline constexpr uint32_t kDirtyState = 1;
 inline constexpr uint32_t kHoleAndZeroState = 3;
 
 enum Command : uint16_t {

@@ -35,7 +35,7 @@ std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExpo
     case nbd::kWriteZeroes:
       return nbd::kFua | nbd::kNoHole | nbd::kFastZero;
     case nbd::kBlockStatus:
-      if (!negotiated.has_allocation_context) return std::nullopt;
+      if (negotiated.meta_contexts.empty()) return std::nullopt;
       return nbd::kFua | nbd::kRequestOne;
     default:
       return std::nullopt;
@@ -178,8 +178,8 @@ void NbdTransmission::submit_command() {
     case nbd::kWrite:
       return volume.write(offset_bytes, std::move(payload_), make_callback<void>());
     case nbd::kBlockStatus:
-      return volume.get_block_status(offset_bytes, length_bytes,
-                                     make_callback<std::vector<BlockStatus>>());
+      return query_meta_contexts(volume, negotiated_.meta_contexts, offset_bytes, length_bytes,
+                                 make_callback<ContextStatuses>());
     default:
       if ((header_.flags & nbd::kNoHole) != 0) {
         return volume.provision_zeroes(offset_bytes, length_bytes, make_callback<void>());
@@ -226,17 +226,22 @@ void NbdTransmission::send_result(const nbd::RequestHeader& command, BufferList 
 }
 
 void NbdTransmission::send_result(const nbd::RequestHeader& command,
-                                  const std::vector<BlockStatus>& statuses) {
-  const size_t max_count = (command.flags & nbd::kRequestOne) != 0 ? 1 : kMaxExtentCount;
-  const size_t extent_count = std::min(statuses.size(), max_count);
-  socket_.send_struct(
-      nbd::ChunkHeader{.type = nbd::kChunkBlockStatus,
-                       .cookie = command.cookie,
-                       .length_bytes = sizeof(nbd::Big32) + extent_count * sizeof(nbd::Extent)});
-  socket_.send_struct(nbd::Big32(nbd::kAllocationContextId));
-  for (const BlockStatus& status : std::span(statuses).first(extent_count)) {
-    socket_.send_struct(nbd::Extent{.length_bytes = status.length_bytes,
-                                    .state = status.is_zero ? nbd::kHoleAndZeroState : 0});
+                                  const ContextStatuses& contexts) {
+  const size_t max_count =
+      (command.flags & nbd::kRequestOne) != 0 ? 1 : kMaxExtentCount / contexts.size();
+  for (size_t index = 0; index < contexts.size(); ++index) {
+    const size_t extent_count = std::min(contexts[index].size(), max_count);
+    socket_.send_struct(
+        nbd::ChunkHeader{.flags = index + 1 == contexts.size() ? nbd::kDoneFlag : uint16_t{0},
+                         .type = nbd::kChunkBlockStatus,
+                         .cookie = command.cookie,
+                         .length_bytes = sizeof(nbd::Big32) + extent_count * sizeof(nbd::Extent)});
+    socket_.send_struct(nbd::Big32(nbd::kFirstContextId + index));
+    for (const BlockStatus& status : std::span(contexts[index]).first(extent_count)) {
+      socket_.send_struct(
+          nbd::Extent{.length_bytes = status.length_bytes,
+                      .state = get_extent_state(negotiated_.meta_contexts[index], status)});
+    }
   }
 }
 

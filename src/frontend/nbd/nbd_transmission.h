@@ -49,7 +49,7 @@ class NbdTransmission {
 
   void send_result(const nbd::RequestHeader& command);
   void send_result(const nbd::RequestHeader& command, BufferList pieces);
-  void send_result(const nbd::RequestHeader& command, const std::vector<BlockStatus>& statuses);
+  void send_result(const nbd::RequestHeader& command, const ContextStatuses& contexts);
   void send_error(const nbd::RequestHeader& command, nbd::ErrorNumber error,
                   std::string_view message);
 

@@ -12,6 +12,11 @@ namespace buddy {
 bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) {
   const VolumeId volume{order.volume()};
   Store& store = host.get_store();
+  if (order.has_parent()) {
+    const CopyState* parent = store.find_copy(VolumeId{order.parent().volume()});
+    return parent != nullptr && Epoch{order.number()} >= parent->promise &&
+           has_snapshot(*parent, order.parent().sequence());
+  }
   const CopyState* copy = store.find_copy(volume);
   if (copy != nullptr && Epoch{order.number()} < copy->promise &&
       !is_bug_seeded("fill_source_is_not_fenced"))
@@ -35,6 +40,9 @@ FillSource::FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_
                        std::function<void()> on_chunk_ready)
     : host_(host),
       volume_(VolumeId{order.volume()}),
+      source_volume_(order.has_parent() ? VolumeId{order.parent().volume()} : volume_),
+      parent_snapshot_(order.has_parent() ? std::optional(order.parent().sequence())
+                                          : std::nullopt),
       number_(Epoch{order.number()}),
       ranges_(decode_ranges(order.ranges())),
       on_chunk_ready_(std::move(on_chunk_ready)),
@@ -46,30 +54,72 @@ Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
 
 void FillSource::read_chunk(uint64_t max_data_bytes) {
   // The target has every block already, and an empty last frame makes it report that again.
-  if (next_block_ == kMaxVolumeBlocks) return set_chunk({}, kMaxVolumeBlocks);
+  if (next_block_ == kMaxVolumeBlocks) scan_ = {.next_block = kMaxVolumeBlocks};
+  if (scan_) return set_chunk(max_data_bytes);
   is_reading_ = true;
   host_.get_store().scan_blocks(
-      volume_, {.versions = ranges_, .first_block = next_block_, .max_data_bytes = max_data_bytes},
-      lifetime_.guard([this](const ScanResult& result) { handle_scan(result); }));
+      source_volume_,
+      {.versions = parent_snapshot_ ? SequenceRanges::make_complete() : ranges_,
+       .first_block = next_block_,
+       .max_data_bytes = max_data_bytes,
+       .as_of = parent_snapshot_},
+      lifetime_.guard([this, max_data_bytes](ScanResult result) {
+        handle_scan(std::move(result), max_data_bytes);
+      }));
 }
 
 void FillSource::advance() {
-  if (!chunk_) return;
+  if (!chunk_ || !scan_) return;
   next_block_ = chunk_->header.next_block;
   is_finished_ = next_block_ == kMaxVolumeBlocks;
+  std::vector<Extent>& extents = scan_->extents;
+  extents.erase(extents.begin(), extents.begin() + static_cast<ptrdiff_t>(chunk_extent_count_));
+  is_scan_partly_sent_ = !extents.empty();
+  discard_chunk();
+}
+
+void FillSource::discard_chunk() {
   chunk_.reset();
+  if (!is_scan_partly_sent_) scan_.reset();
 }
 
-void FillSource::handle_scan(const ScanResult& result) {
-  host_.get_damage_tracker().record_damage(volume_, list_damaged_blocks(result.extents));
-  set_chunk(result.extents, result.next_block);
+void FillSource::handle_scan(ScanResult result, uint64_t max_data_bytes) {
+  host_.get_damage_tracker().record_damage(source_volume_, list_damaged_blocks(result.extents));
+  // The controller finds the fill stalled, and orders it again from another source.
+  if (parent_snapshot_ && !convert_parent_blocks(result)) return;
+  scan_ = std::move(result);
+  set_chunk(max_data_bytes);
 }
 
-void FillSource::set_chunk(const std::vector<Extent>& extents, uint64_t next_block) {
+bool FillSource::convert_parent_blocks(ScanResult& result) const {
+  std::erase_if(result.extents,
+                [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
+  for (Extent& extent : result.extents) extent.version = kParentVersion;
+  return has_snapshot(*host_.get_store().find_copy(source_volume_), parent_snapshot_.value_or(0)) &&
+         std::ranges::count(result.extents, ExtentKind::kDamaged, &Extent::kind) == 0;
+}
+
+void FillSource::set_chunk(uint64_t max_data_bytes) {
   is_reading_ = false;
+  if (!scan_) return;
+  std::vector<Extent> extents;
+  uint64_t data_bytes = 0;
+  for (const Extent& extent : scan_->extents) {
+    if (data_bytes > 0 && data_bytes + extent.data.size() > max_data_bytes) break;
+    data_bytes += extents.emplace_back(extent).data.size();
+  }
+  chunk_extent_count_ = extents.size();
+  const uint64_t next_block =
+      extents.size() == scan_->extents.size() ? scan_->next_block : next_block_;
+  // The target's progress includes this list, so a resumed fill need not repeat it.
+  SnapshotList snapshots;
+  if (next_block_ == 0 && !parent_snapshot_) {
+    const CopyState& copy = *host_.get_store().find_copy(volume_);
+    snapshots = {copy.snapshots, copy.watermark};
+  }
   chunk_ = Chunk{{volume_, number_, next_block_, next_block, ranges_.get_ranges().size()},
-                 encode_fill_payload(ranges_, extents),
-                 count_data_bytes(extents)};
+                 encode_fill_payload(ranges_, extents, snapshots),
+                 data_bytes};
   on_chunk_ready_();
 }
 

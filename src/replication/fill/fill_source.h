@@ -12,6 +12,7 @@ namespace buddy {
 
 // The source's side of one fill: turns the copy's blocks into FillData frames, one at a time.
 // A damaged block is sent as a marker with its version, which source and target then repair.
+// For a clone's parent the fill stops there instead, because the clone could not repair it.
 class FillSource {
  public:
   struct Chunk {
@@ -38,21 +39,29 @@ class FillSource {
   // The chunk has been sent; the next one follows it.
   void advance();
   // The chunk will be read again.
-  void discard_chunk() { chunk_.reset(); }
+  void discard_chunk();
   bool is_finished() const { return is_finished_; }
 
  private:
-  void handle_scan(const ScanResult& result);
-  void set_chunk(const std::vector<Extent>& extents, uint64_t next_block);
+  void handle_scan(ScanResult result, uint64_t max_data_bytes);
+  // Returns false if the result must not be sent.
+  bool convert_parent_blocks(ScanResult& result) const;
+  void set_chunk(uint64_t max_data_bytes);
 
   ReplicaHost& host_;
   const VolumeId volume_;
+  const VolumeId source_volume_;  // The parent, if `volume_` is a clone that copies it.
+  const std::optional<Sequence> parent_snapshot_;
   const Epoch number_;
   const SequenceRanges ranges_;
   std::function<void()> on_chunk_ready_;
   uint64_t next_block_;
   bool is_reading_ = false;
   bool is_finished_ = false;
+  // What remains to be sent. The versions of one block may need several chunks.
+  std::optional<ScanResult> scan_;
+  bool is_scan_partly_sent_ = false;
+  size_t chunk_extent_count_ = 0;
   std::optional<Chunk> chunk_;
   Lifetime lifetime_;
 };

@@ -20,6 +20,9 @@ bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload pay
   if (!resume_block || header.first_block > *resume_block || header.next_block > kMaxVolumeBlocks) {
     return false;
   }
+  if (!is_bug_seeded("fill_omits_snapshots") &&
+      !merge_snapshots(store, header.volume, payload.snapshots))
+    return false;
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(payload.extents);
   if (!damaged.empty() && !is_bug_seeded("fill_target_ignores_damage_markers")) {
     // Creates the copy, so that the damage is recorded before the progress that includes it.

@@ -27,6 +27,7 @@ inline Sequence find_last_damaged_sequence(const CopyState& copy) {
 struct ProposedLog {
   Sequence start_sequence = 0;
   Attachment attachment;
+  // Preceded by the entries of the snapshots through start_sequence.
   std::deque<LogEntry> tail;
 };
 
@@ -38,8 +39,11 @@ inline Sequence choose_start_sequence(const CopyState& copy) {
 
 inline ProposedLog make_proposed_log(const CopyState& copy) {
   ProposedLog log{choose_start_sequence(copy), copy.attachment};
+  for (const Sequence snapshot : copy.snapshots) {
+    if (snapshot <= copy.watermark) log.tail.push_back({snapshot, EntryKind::kSnapshot});
+  }
   for (const LogEntry& entry : copy.tail) {
-    if (entry.sequence > log.start_sequence) {
+    if (entry.sequence > log.start_sequence || entry.kind == EntryKind::kSnapshot) {
       log.tail.push_back(entry);
     } else if (entry.kind == EntryKind::kAttach) {
       log.attachment = entry.attachment;

@@ -64,7 +64,12 @@ void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
         (result.extents.empty() && may_be_in_tail)) {
       reply.outcome = BlockOutcome::kUnknown;
     } else if (!result.extents.empty() && result.extents[0].version > request.version) {
-      reply.outcome = BlockOutcome::kSuperseded;
+      // A version in a later snapshot interval replaces nothing.
+      const std::vector<Sequence>& snapshots = store.find_copy(request.volume)->snapshots;
+      if (std::ranges::lower_bound(snapshots, request.version) ==
+          std::ranges::lower_bound(snapshots, result.extents[0].version)) {
+        reply.outcome = BlockOutcome::kSuperseded;
+      }
     } else if (!result.extents.empty() && result.extents[0].kind == ExtentKind::kData) {
       reply.outcome = BlockOutcome::kFound;
       return link->send(reply, result.extents[0].data);

@@ -87,6 +87,30 @@ Attachment AttachFence::expire_permit() {
   return newest_ = remove_permit(newest_);
 }
 
+// Clients have odd identifiers, so an even one can name a snapshot.
+AttachFence::Decision AttachFence::begin_rollback(Sequence snapshot) {
+  if (is_change_in_flight()) return ReplyStatus::kUnavailable;
+  if (const ReplyStatus status = check_other_users(ClientId{}); status != ReplyStatus::kOk)
+    return status;
+  const uint64_t owner = newest_.last_owner + 1;
+  standbys_.clear();
+  return newest_ = {.generation = newest_.generation + 1,
+                    .client = ClientId{2 * snapshot},
+                    .owner = owner,
+                    .last_owner = owner};
+}
+
+Attachment AttachFence::end_rollback() {
+  ++newest_.generation;
+  newest_.client = {};
+  return newest_;
+}
+
+Sequence AttachFence::get_rollback_snapshot() const {
+  const uint64_t client = to_integer(newest_.client);
+  return client % 2 == 0 ? client / 2 : 0;
+}
+
 ClientReply AttachFence::make_reply(const ClientRequest& request, ReplyStatus status,
                                     Epoch epoch) const {
   const bool is_admission =

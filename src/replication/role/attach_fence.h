@@ -38,6 +38,14 @@ class AttachFence {
   // Returns the attachment that the caller must append.
   Attachment expire_permit();
 
+  // A rollback holds the volume like a client that cannot be displaced. It starts like an unforced
+  // attach. The caller must append the returned attachments.
+  Decision begin_rollback(Sequence snapshot);
+  Attachment end_rollback();
+  // The snapshot of the rollback that holds the volume, or 0.
+  Sequence get_rollback_snapshot() const;
+  bool is_change_in_flight() const { return newest_ != copy_.attachment; }
+
   ClientReply make_reply(const ClientRequest& request, ReplyStatus status, Epoch epoch) const;
   // The payload of a successful reply to a control operation.
   Buffer make_report(const ClientRequest& request) const;
@@ -67,7 +75,6 @@ class AttachFence {
   std::vector<ClientId> list_standbys(uint64_t owner) const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
-  bool is_change_in_flight() const { return newest_ != copy_.attachment; }
 
   Runtime& runtime_;
   const CopyState& copy_;

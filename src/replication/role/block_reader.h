@@ -19,12 +19,12 @@ class BlockReader {
 
   // Calls callback(status, data). The status is kOk, kUnavailable or kDamaged.
   template <typename Callback>
-  void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback) {
+  void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback, Sequence as_of) {
     auto on_read = [=, this, callback = std::move(callback)](ReadResult result) {
       if (result.damaged_blocks.empty()) return callback(ReplyStatus::kOk, std::move(result.data));
       auto on_repaired = [=, this](const RepairResult& repair) {
         if (repair.outcome == RepairOutcome::kRepaired) {
-          return read_blocks(first_block, block_count, callback);
+          return read_blocks(first_block, block_count, callback, as_of);
         }
         host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
         callback(is_final(repair) ? ReplyStatus::kDamaged : ReplyStatus::kUnavailable, Buffer());
@@ -34,17 +34,30 @@ class BlockReader {
                                          lifetime_.guard(std::move(on_repaired)));
     };
     const auto start = [=, this](auto on_finished) {
-      host_.get_store().read_blocks(volume_, first_block, block_count, std::move(on_finished));
+      host_.get_store().read_blocks(volume_, first_block, block_count, std::move(on_finished),
+                                    as_of);
     };
     queue_.submit(block_count * kBlockBytes, start, std::move(on_read));
   }
 
   template <typename Callback>
-  void get_allocation(uint64_t first_block, uint64_t block_count, Callback callback) {
+  void get_allocation(uint64_t first_block, uint64_t block_count, Callback callback,
+                      Sequence as_of) {
     const auto start = [=, this](auto on_finished) {
-      host_.get_store().get_allocation(volume_, first_block, block_count, std::move(on_finished));
+      host_.get_store().get_allocation(volume_, first_block, block_count, std::move(on_finished),
+                                       as_of);
     };
     queue_.submit(DiskScheduler::estimate_index_bytes(block_count), start, std::move(callback));
+  }
+
+  // `request` is metadata-only.
+  template <typename Callback>
+  void scan_blocks(const ScanRequest& request, Callback callback) {
+    const auto start = [=, this](auto on_finished) {
+      host_.get_store().scan_blocks(volume_, request, std::move(on_finished));
+    };
+    queue_.submit(DiskScheduler::estimate_index_bytes(request.end_block - request.first_block),
+                  start, std::move(callback));
   }
 
  private:

@@ -80,7 +80,8 @@ void MergeCache::load_base(uint64_t block, Base& base) {
   base.status.reset();
   base.read_number = ++read_count_;
   reader_.read_blocks(
-      block, 1, [this, block, number = read_count_](ReplyStatus status, Buffer data) {
+      {block, 1}, kMaxSequence,
+      [this, block, number = read_count_](ReplyStatus status, Buffer data) {
         const auto found = bases_.find(block);
         // An entry that was appended in the meantime has supplied newer content.
         if (found == bases_.end() || found->second.read_number != number || found->second.status)

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "replication/role/block_reader.h"
+#include "replication/lineage/volume_reader.h"
 
 namespace buddy {
 
@@ -13,7 +13,7 @@ namespace buddy {
 class MergeCache {
  public:
   // `on_loaded` runs whenever a read finishes.
-  MergeCache(BlockReader& reader, const CopyState& copy, std::function<void()> on_loaded)
+  MergeCache(VolumeReader& reader, const CopyState& copy, std::function<void()> on_loaded)
       : reader_(reader), copy_(copy), on_loaded_(std::move(on_loaded)) {}
 
   // Every write is acquired when it is queued, and released when it leaves the queue.
@@ -39,7 +39,7 @@ class MergeCache {
   static void set_content(Base& base, uint64_t block, const LogEntry& entry);
   void load_base(uint64_t block, Base& base);
 
-  BlockReader& reader_;
+  VolumeReader& reader_;
   const CopyState& copy_;
   std::function<void()> on_loaded_;
   std::map<uint64_t, Base> bases_;

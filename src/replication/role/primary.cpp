@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/seeded_bug.h"
 #include "replication/block_range.h"
+#include "replication/lineage/snapshot_list.h"
 
 namespace buddy {
 namespace {
@@ -21,6 +22,7 @@ bool is_well_formed(const PendingRequest& request) {
   if (request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
     return false;
   }
+  if (header.snapshots.selected != 0 && !is_query(header.operation)) return false;
   if (AttachFence::is_control_operation(header.operation)) return true;
   if (header.length_bytes == 0 || header.length_bytes > kMaxVolumeBytes ||
       header.offset_bytes > kMaxVolumeBytes - header.length_bytes) {
@@ -56,7 +58,8 @@ Primary::Primary(ReplicaHost& host, VolumeId volume, const VolumeView& view,
       log_(host, volume, view, std::move(link), joined_session, [this] { advance_queues(); }),
       fence_(host.get_runtime(), log_.get_copy(), host.get_clients()),
       reader_(host, volume, view),
-      merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }) {}
+      merge_cache_(reader_, log_.get_copy(), [this] { advance_queues(); }),
+      lineage_(host, view, log_, fence_, reader_) {}
 
 void Primary::handle_request(PendingRequest request) {
   if (const ReplyStatus status = validate_request(request); status != ReplyStatus::kOk) {
@@ -64,6 +67,8 @@ void Primary::handle_request(PendingRequest request) {
   }
   if (AttachFence::is_control_operation(request.header.operation))
     return change_attachment(std::move(request));
+  // A snapshot never changes, so even a deposed primary has its content right.
+  if (request.header.snapshots.selected != 0) return start_query({std::move(request)});
   if (is_query(request.header.operation)) {
     const LogEntry* entry =
         find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
@@ -94,6 +99,7 @@ void Primary::handle_store_progress() {
 
 void Primary::poll() {
   log_.poll();
+  lineage_.poll();
   if (fence_.has_expired_permit() && view_.is_primary_complete &&
       log_.can_append(EntryKind::kAttach, 0)) {
     log_.append({.kind = EntryKind::kAttach, .attachment = fence_.expire_permit()});
@@ -126,14 +132,24 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
-  if (AttachFence::is_control_operation(header.operation)) return ReplyStatus::kOk;
+  if (AttachFence::is_control_operation(header.operation)) {
+    const bool is_change = header.operation != Operation::kInspect;
+    return is_change && lineage_.is_rolling_back() ? ReplyStatus::kUnavailable : ReplyStatus::kOk;
+  }
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
   const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
   if (header.offset_bytes + header.length_bytes > limit_bytes) {
     return ReplyStatus::kUnavailable;
   }
-  return fence_.check_request(request);
+  const Sequence snapshot = header.snapshots.selected;
+  return snapshot != 0 ? check_snapshot(snapshot) : fence_.check_request(request);
+}
+
+ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
+  if (has_snapshot(log_.get_copy(), snapshot)) return ReplyStatus::kOk;
+  return snapshot <= log_.get_copy().watermark ? ReplyStatus::kSnapshotDeleted
+                                               : ReplyStatus::kUnavailable;
 }
 
 void Primary::change_attachment(PendingRequest request) {
@@ -161,6 +177,7 @@ void Primary::advance_queues() {
     commit_queue_.pop_front();
   }
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
+  lineage_.advance();
 }
 
 bool Primary::try_append(PendingRequest& request) {
@@ -208,14 +225,17 @@ void Primary::start_query(Waiter waiter) {
   const BlockRange range = get_block_range(header);
   const uint64_t number = ++query_count_;
   queries_.emplace_hint(queries_.end(), number, std::move(waiter));
+  const SnapshotSelection& snapshots = header.snapshots;
+  const Sequence as_of = snapshots.selected != 0 ? snapshots.selected : kMaxSequence;
   if (header.operation == Operation::kBlockStatus) {
-    reader_.get_allocation(range.first_block, range.block_count,
-                           [this, number](const std::vector<AllocationRun>& runs) {
-                             finish_query(number, ReplyStatus::kOk, encode_status_runs(runs));
-                           });
-    return;
+    const auto on_runs = [this, number](ReplyStatus status,
+                                        const std::vector<AllocationRun>& runs) {
+      finish_query(number, status, encode_status_runs(runs));
+    };
+    return snapshots.earlier != 0 ? reader_.get_changes(range, snapshots.earlier, as_of, on_runs)
+                                  : reader_.get_allocation(range, as_of, on_runs);
   }
-  reader_.read_blocks(range.first_block, range.block_count,
+  reader_.read_blocks(range, as_of,
                       [this, number, offset = header.offset_bytes % kBlockBytes,
                        length = header.length_bytes](ReplyStatus status, const Buffer& data) {
                         finish_query(number, status,
@@ -226,6 +246,13 @@ void Primary::start_query(Waiter waiter) {
 void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer payload) {
   auto query = queries_.extract(query_number);
   if (query.empty()) return;
+  const PendingRequest& request = query.mapped().request;
+  if (const Sequence snapshot = request.header.snapshots.selected; snapshot != 0) {
+    // A deletion during the query leaves its result unspecified.
+    const ReplyStatus validity = check_snapshot(snapshot);
+    if (validity != ReplyStatus::kOk) return send_refusal(request, validity);
+    return host_.send_reply(request, make_reply(request, status), std::move(payload));
+  }
   send_when_confirmed(std::move(query.mapped()), status, std::move(payload));
 }
 

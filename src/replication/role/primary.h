@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "replication/lineage/lineage_executor.h"
 #include "replication/role/attach_fence.h"
-#include "replication/role/block_reader.h"
 #include "replication/role/merge_cache.h"
 #include "replication/role/primary_log.h"
 
@@ -53,6 +53,7 @@ class Primary {
   };
 
   ReplyStatus validate_request(const PendingRequest& request);
+  ReplyStatus check_snapshot(Sequence snapshot) const;
   void change_attachment(PendingRequest request);
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
@@ -71,8 +72,9 @@ class Primary {
   const VolumeView& view_;
   PrimaryLog log_;
   AttachFence fence_;
-  BlockReader reader_;
+  VolumeReader reader_;
   MergeCache merge_cache_;
+  LineageExecutor lineage_;
 
   std::deque<PendingRequest> append_queue_;
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.

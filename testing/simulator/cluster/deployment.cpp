@@ -150,6 +150,10 @@ void Deployment::wipe_control_plane() {
   for (SimulatedController& controller : controllers_) controller.start();
 }
 
+const Credential& Deployment::get_credential() {
+  return kClusterCredential;
+}
+
 const ClusterState& Deployment::get_state() const {
   return state_machine_->get_state();
 }

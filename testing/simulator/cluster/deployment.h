@@ -51,6 +51,8 @@ class Deployment {
   ~Deployment();
 
   const ClusterOptions& get_options() const { return options_; }
+  static const Credential& get_credential();
+  const std::vector<std::string>& get_controller_addresses() const { return controller_addresses_; }
   SimulatedWorld& get_world() { return world_; }
   SimulatedNetwork& get_network() { return world_.get_network(); }
   SimulatedLog& get_log() { return log_; }

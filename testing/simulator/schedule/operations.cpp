@@ -2,6 +2,8 @@
 
 #include "simulator/schedule/faults.h"
 
+#include "simulator/schedule/lineage_workload.h"
+
 namespace buddy {
 namespace {
 
@@ -12,7 +14,9 @@ constexpr std::array<uint64_t, 4> kBudgets = {0, 64 * kKiB, 512 * kKiB, 100 * kM
 
 const Volume* select_volume(const FaultTarget& target) {
   const auto& volumes = target.cluster.get_state().volumes;
-  return volumes.size() == 0 ? nullptr : &target.random.select_element(volumes).second;
+  if (volumes.size() == 0) return nullptr;
+  const Volume& volume = target.random.select_element(volumes).second;
+  return LineageWorkload::owns_volume(volume) ? nullptr : &volume;
 }
 
 FaultRepair change_mode(const FaultTarget& target, proto::ServerMode mode) {
@@ -80,7 +84,9 @@ FaultRepair resize_volume(const FaultTarget& target) {
 
 FaultRepair delete_volume(const FaultTarget& target) {
   if (target.cluster.get_state().volumes.size() < 2) return {};
-  const Volume& volume = *select_volume(target);
+  const Volume* selected = select_volume(target);
+  if (selected == nullptr) return {};
+  const Volume& volume = *selected;
   target.cluster.get_observations().deleted_volumes.emplace(volume.id, volume.name);
   target.cluster.get_administrator().submit_request(make_delete_request(volume.name));
   return {};

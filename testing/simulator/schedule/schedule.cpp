@@ -3,6 +3,7 @@
 #include "checkers/violation.h"
 #include "control/placement/placement.h"
 #include "simulator/schedule/fault_injector.h"
+#include "simulator/schedule/lineage_workload.h"
 #include "simulator/schedule/workload.h"
 
 namespace buddy {
@@ -102,7 +103,7 @@ Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& serve
 void add_missing_capacity(SimulatedCluster& cluster) {
   const ClusterState& state = cluster.get_state();
   uint64_t total_bytes = 0;
-  for (const auto& [id, volume] : state.volumes) total_bytes += volume.size_bytes;
+  for (const auto& [id, volume] : state.volumes) total_bytes += volume.get_reserved_bytes();
   const uint64_t disk_bytes = compute_reservable_bytes(
       state.settings, {.capacity_bytes = state.disks_by_index.front()->capacity_bytes}, {});
   if (total_bytes <= disk_bytes) return;
@@ -118,6 +119,9 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
   randomize_environment(cluster);
   Workload workload(cluster);
   RETURN_IF_ERROR(create_volumes(cluster, workload));
+
+  std::optional<LineageWorkload> lineage;
+  if (random.generate_bool(0.3)) RETURN_IF_ERROR(lineage.emplace(cluster).start());
 
   FaultInjector injector(cluster, workload);
   workload.start();
@@ -137,6 +141,7 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
   // The load continues for longer than the stall bound.
   cluster.run_for(StallChecker::kStallBound + 1s);
   workload.stop();
+  if (lineage) RETURN_IF_ERROR(lineage->finish());
   return cluster.verify_convergence();
 }
 

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "simulator/schedule/lineage_workload.h"
+
 namespace buddy {
 namespace {
 
@@ -65,6 +67,7 @@ bool Workload::submit_burst(VolumeId volume) {
 
 // Prefers guests, if there are any.
 void Workload::serve_volume(const Volume& volume) {
+  if (LineageWorkload::owns_volume(volume)) return;
   const bool is_held = submit_burst(volume.id);
   SimulatedClient* selected = &random_.select_element(cluster_.get_clients());
   while (!selected->is_guest() && !cluster_.get_gateways().empty() && random_.generate_bool(0.8)) {

@@ -1,0 +1,131 @@
+// buddy snapshot create, list and delete, and buddy volume clone and rollback.
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include "admin/admin_json.h"
+#include "admin/snapshot_requests.h"
+#include "cli/admin_command.h"
+#include "command_line/output.h"
+
+namespace buddy {
+namespace {
+
+class SnapshotCommand : public AdminCommand {
+ protected:
+  void declare_options(OptionList& options) override {
+    options.add("VOLUME@NAME", path_, "The snapshot, which is also its read-only NBD export")
+        .set_required();
+  }
+
+  Result<proto::AdminReply> call_if_valid(const Result<proto::AdminRequest>& request) {
+    return request.and_then([this](const auto& valid) { return call(valid); });
+  }
+
+  std::string path_;
+};
+
+class CreateCommand : public SnapshotCommand {
+  Result<> execute() override {
+    const auto reply = call_if_valid(make_create_snapshot_request(path_));
+    RETURN_IF_ERROR(reply);
+    for (const proto::SnapshotDescription& snapshot : reply->volume().snapshots()) {
+      if (path_.ends_with("@" + snapshot.name()) && print_if_json(snapshot)) return {};
+    }
+    fmt::print("Created {}.\n", path_);
+    return {};
+  }
+};
+
+class DeleteCommand : public SnapshotCommand {
+  Result<> execute() override {
+    RETURN_IF_ERROR(call_if_valid(make_delete_snapshot_request(path_)));
+    is_json() ? print_json({{"deleted", path_}}) : fmt::print("Deleted {}.\n", path_);
+    return {};
+  }
+};
+
+class RollbackCommand : public SnapshotCommand {
+  Result<> execute() override {
+    const auto request = make_rollback_request(path_);
+    RETURN_IF_ERROR(request);
+    const auto reply = get_client().call(*request, kRollbackTimeout);
+    RETURN_IF_ERROR(reply);
+    if (!print_if_json(reply->volume())) {
+      fmt::print("Rolled {} back to {}.\n", reply->volume().name(), path_);
+    }
+    return {};
+  }
+};
+
+class CloneCommand : public SnapshotCommand {
+  void declare_options(OptionList& options) override {
+    SnapshotCommand::declare_options(options);
+    options.add("NEW", name_, "The new volume's name").set_required();
+    options.add_size("--size", size_bytes_, "Size, if larger than the snapshot's");
+    options.add("--zone", zone_, "Preferred zone of the primary");
+  }
+
+  Result<> execute() override {
+    auto request = make_clone_request(path_, name_);
+    RETURN_IF_ERROR(request);
+    proto::VolumeSpecification& volume = *request->mutable_create_volumes()->mutable_volumes(0);
+    volume.set_size_bytes(size_bytes_.value_or(0));
+    volume.set_preferred_zone(zone_);
+    RETURN_IF_ERROR(call(*request));
+    if (!is_json()) {
+      fmt::print("Created {} from {}.\n", name_, path_);
+      return {};
+    }
+    proto::AdminRequest query;
+    query.mutable_show_volume()->set_name(name_);
+    return call(query).map([this](const auto& reply) { print_if_json(reply.volume()); });
+  }
+
+  std::string name_;
+  std::optional<uint64_t> size_bytes_;
+  std::string zone_;
+};
+
+class ListCommand : public AdminCommand {
+  void declare_options(OptionList& options) override {
+    options.add("VOLUME", name_, "The volume's name").set_required();
+  }
+
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(name_);
+    const auto reply = call(request);
+    RETURN_IF_ERROR(reply);
+    if (is_json()) {
+      print_json(convert_to_json(reply->volume())["snapshots"]);
+      return {};
+    }
+    std::vector<TableRow> rows = {{"NAME", "SIZE", "CREATED (UTC)", "DEPENDENT CLONES"}};
+    for (const proto::SnapshotDescription& snapshot : reply->volume().snapshots()) {
+      rows.push_back({name_ + "@" + snapshot.name(), format_size(snapshot.size_bytes()),
+                      snapshot.is_pending()
+                          ? "pending"
+                          : fmt::format("{:%F %T}", fmt::gmtime(snapshot.creation_time())),
+                      fmt::to_string(fmt::join(snapshot.clones(), ","))});
+    }
+    print_table(rows);
+    return {};
+  }
+
+  std::string name_;
+};
+
+const GroupRegistration kGroup("snapshot", "Create, list and delete snapshots of volumes");
+const CommandRegistration<CreateCommand> kCreate(
+    "snapshot create", "Take a crash-consistent snapshot, also of an attached volume");
+const CommandRegistration<ListCommand> kList("snapshot list", "List a volume's snapshots");
+const CommandRegistration<DeleteCommand> kDelete(
+    "snapshot delete", "Delete a snapshot; its space returns in the background");
+const CommandRegistration<CloneCommand> kClone("volume clone",
+                                               "Create a volume with a snapshot's content");
+const CommandRegistration<RollbackCommand> kRollback(
+    "volume rollback", "Return a detached volume to the content of one of its snapshots");
+
+}  // namespace
+}  // namespace buddy

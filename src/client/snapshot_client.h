@@ -1,0 +1,45 @@
+#pragma once
+
+// Reads snapshots. Any number of clients may do so, beside the volume's attached one. The runtime's
+// rules on threads and callbacks apply.
+
+#include <map>
+
+#include "client/client.h"
+
+namespace buddy {
+
+struct SnapshotInfo {
+  VolumeId volume{};
+  Sequence sequence = 0;
+  uint64_t size_bytes = 0;
+  // From look_up_snapshot: the sequences of the volume's snapshots up to this one, by name.
+  std::map<std::string, Sequence> earlier_snapshots;
+};
+
+// Requests that would change it fail with kInvalidArgument, and all requests fail with kNotFound
+// once it has been deleted. VolumeInfo::owner is its sequence.
+class OpenSnapshot : public AttachedVolume {
+ public:
+  virtual const SnapshotInfo& get_snapshot_info() const = 0;
+  // Describes a non-empty prefix of the range. BlockStatus::is_zero means that nothing was written
+  // or zeroed there between the snapshot at `earlier` and this one.
+  virtual void get_changes(Sequence earlier, uint64_t offset_bytes, uint64_t length_bytes,
+                           Callback<std::vector<BlockStatus>> callback) = 0;
+};
+
+class SnapshotClient {
+ public:
+  virtual ~SnapshotClient() = default;
+
+  // `path` is VOLUME@NAME.
+  virtual void look_up_snapshot(const std::string& path,
+                                Client::Callback<SnapshotInfo> callback) = 0;
+  // Sends nothing. The result must not outlive this object.
+  virtual std::shared_ptr<OpenSnapshot> open_snapshot(SnapshotInfo info) = 0;
+};
+
+// It connects to the controllers at its first use.
+std::unique_ptr<SnapshotClient> create_snapshot_client(Runtime& runtime, ClientOptions options);
+
+}  // namespace buddy
