@@ -90,6 +90,41 @@ TEST(ClientLibraryTest, CreatesResizesAndDeletes) {
   EXPECT_EQ(client.list_volumes(), std::vector<std::string>{"disk"});
 }
 
+TEST(ClientLibraryTest, SnapshotsClonesAndRollsBack) {
+  Client client(config_path);
+  client.create_volume("image", 16384);
+  Volume volume = client.attach_volume("image");
+  const std::vector data(4096, std::byte{1});
+  volume.write(0, data);
+  client.create_snapshot("image@first");
+  volume.write(8192, data);
+  client.create_snapshot("image@second");
+  volume.write_zeroes(0, 16384);
+  EXPECT_EQ(client.list_snapshots("image").at(1).name, "second");
+  EXPECT_EQ(get_error_code([&] { client.roll_back_volume("image@first"); }),
+            ErrorCode::kAttachedElsewhere);
+  EXPECT_EQ(get_error_code([&] { client.create_snapshot("image@\xff"); }),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code([&] { client.open_snapshot("image"); }), ErrorCode::kNotFound);
+  volume.detach();
+
+  Volume snapshot = client.open_snapshot("image@second");
+  const std::vector<ChangedRange> changes = snapshot.get_changes("first", 8192, 8192);
+  EXPECT_TRUE(changes.at(0).is_changed && changes.at(0).length_bytes == 4096);
+  EXPECT_EQ(get_error_code([&] { snapshot.write(0, data); }), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code([&] { snapshot.get_changes("third", 0, 1); }), ErrorCode::kNotFound);
+  client.clone_snapshot("image@first", "clone");
+  client.roll_back_volume("image@first");
+  for (const char* name : {"image", "clone"}) {
+    std::vector<std::byte> result(data.size());
+    client.attach_volume(name).read(0, result);
+    EXPECT_EQ(result, data);
+  }
+  client.delete_volume("clone");
+  for (const char* path : {"image@first", "image@second"}) client.delete_snapshot(path);
+  client.delete_volume("image");
+}
+
 TEST(ClientLibraryTest, HandsVolumeOverAtTheFirstWrite) {
   Client client(config_path);
   Volume source = client.attach_volume("disk");

@@ -60,6 +60,17 @@ struct BlockStatus {
   bool is_zero = false;
 };
 
+struct ChangedRange {
+  uint64_t length_bytes = 0;
+  bool is_changed = false;
+};
+
+struct Snapshot {
+  std::string name;  // Without the volume's.
+  uint64_t size_bytes = 0;
+  std::chrono::system_clock::time_point creation_time;
+};
+
 enum class AttachMode {
   // Fails with kAttachedElsewhere while another live client is attached.
   kExclusive,
@@ -97,6 +108,10 @@ class Volume {
   void write_zeroes(uint64_t offset_bytes, uint64_t length_bytes);
   // Describes a non-empty prefix of the range.
   std::vector<BlockStatus> get_block_status(uint64_t offset_bytes, uint64_t length_bytes);
+  // Only for a snapshot. Describes a non-empty prefix of the range: whether it was written or
+  // zeroed since `earlier_name`, an earlier snapshot of the same volume.
+  std::vector<ChangedRange> get_changes(const std::string& earlier_name, uint64_t offset_bytes,
+                                        uint64_t length_bytes);
   // Waits for the outstanding requests, then frees the volume for another client.
   void detach();
 
@@ -124,6 +139,8 @@ class Client {
                   std::chrono::milliseconds io_timeout = std::chrono::seconds(5));
 
   Volume attach_volume(const std::string& name, AttachMode mode = AttachMode::kExclusive);
+  // `path` is VOLUME@NAME. The result is read-only, and excludes no other client.
+  Volume open_snapshot(const std::string& path);
   // Does not attach.
   uint64_t look_up_size_bytes(const std::string& name);
   std::vector<std::string> list_volumes();
@@ -139,6 +156,17 @@ class Client {
   // A volume cannot shrink.
   void resize_volume(const std::string& name, uint64_t size_bytes);
   void delete_volume(const std::string& name, DeleteMode mode = DeleteMode::kDetachedOnly);
+  // The snapshot holds every write that had succeeded before the call.
+  void create_snapshot(const std::string& path);
+  // Oldest first.
+  std::vector<Snapshot> list_snapshots(const std::string& volume_name);
+  // Fails with kFailedPrecondition while a clone depends on the snapshot.
+  void delete_snapshot(const std::string& path);
+  // Returns when the new volume can be attached.
+  void clone_snapshot(const std::string& path, const std::string& new_name);
+  // Returns when the volume has the snapshot's content. Fails with kAttachedElsewhere if a client
+  // has it attached.
+  void roll_back_volume(const std::string& path);
 
  private:
   std::shared_ptr<ClientThread> thread_;

@@ -50,13 +50,20 @@ class SnapshotHandle final : public OpenSnapshot {
   void claim_handover(Callback<void> callback) override { refuse_change(std::move(callback)); }
   void set_reconnect_handler(std::function<void()> /*handler*/) override {}
   void detach(Callback<void> callback) override {
-    completions_.push({.callback = std::move(callback)});
+    on_idle_.push_back(std::move(callback));
+    finish_detaches();
   }
 
  private:
   template <typename Value>
   void submit_query(VolumeRequest request, Callback<Value> callback) {
-    request.callback = Callback<Value>(lifetime_.guard(std::move(callback)));
+    ++query_count_;
+    request.callback = Callback<Value>(
+        lifetime_.guard([this, callback = std::move(callback)](Result<Value> result) {
+          --query_count_;
+          finish_detaches();
+          callback(std::move(result));
+        }));
     request.snapshots.selected = info_.sequence;
     if (request.offset_bytes <= info_.size_bytes &&
         request.length_bytes <= info_.size_bytes - request.offset_bytes) {
@@ -69,6 +76,12 @@ class SnapshotHandle final : public OpenSnapshot {
     completions_.push(std::move(request));
   }
 
+  void finish_detaches() {
+    if (query_count_ > 0) return;
+    for (Callback<void>& callback : std::exchange(on_idle_, {}))
+      completions_.push({.callback = std::move(callback)});
+  }
+
   void refuse_change(Callback<void> callback) {
     completions_.push({.callback = std::move(callback),
                        .error = Error{ErrorCode::kInvalidArgument, "a snapshot is read-only"}});
@@ -77,6 +90,8 @@ class SnapshotHandle final : public OpenSnapshot {
   const SnapshotInfo info_;
   const std::shared_ptr<ReadSession> session_;
   CompletionQueue<VolumeRequest> completions_;
+  size_t query_count_ = 0;
+  std::vector<Callback<void>> on_idle_;  // Of detach.
   Lifetime lifetime_;
 };
 

@@ -37,6 +37,14 @@ class SnapshotClient {
                                 Client::Callback<SnapshotInfo> callback) = 0;
   // Sends nothing. The result must not outlive this object.
   virtual std::shared_ptr<OpenSnapshot> open_snapshot(SnapshotInfo info) = 0;
+
+  void open_snapshot(const std::string& path,
+                     Client::Callback<std::shared_ptr<AttachedVolume>> callback) {
+    look_up_snapshot(path, [this, callback = std::move(callback)](Result<SnapshotInfo> info) {
+      if (!info) return callback(tl::unexpected(std::move(info.error())));
+      callback(open_snapshot(std::move(*info)));
+    });
+  }
 };
 
 // It connects to the controllers at its first use.

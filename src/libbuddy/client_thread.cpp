@@ -82,9 +82,11 @@ void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> starte
   const std::shared_ptr<std::mutex> stop_mutex = stop_mutex_;
   const Result<std::unique_ptr<EventLoop>> loop = create_event_loop();
   if (!loop) return started.set_value(tl::unexpected(loop.error()));
+  const std::unique_ptr<SnapshotClient> snapshot_client = create_snapshot_client(**loop, options);
   const std::unique_ptr<buddy::Client> client = create_client(**loop, std::move(options));
   loop_ = loop->get();
   client_ = client.get();
+  snapshot_client_ = snapshot_client.get();
   started.set_value({});
   (*loop)->run();
   const std::lock_guard lock(*stop_mutex);

@@ -6,7 +6,7 @@
 
 #include "admin/admin_client.h"
 #include "buddy/client.h"
-#include "client/client.h"
+#include "client/snapshot_client.h"
 #include "runtime/io_uring_runtime.h"
 
 namespace buddy::api {
@@ -30,9 +30,10 @@ class ClientThread {
   ~ClientThread();
 
   bool is_current_thread() const { return thread_.get_id() == std::this_thread::get_id(); }
-  // These two are only for the loop's thread.
+  // These three are only for the loop's thread.
   Runtime& get_loop() const { return *loop_; }
   buddy::Client& get_client() const { return *client_; }
+  SnapshotClient& get_snapshot_client() const { return *snapshot_client_; }
 
   const ClientOptions& get_options() const { return options_; }
 
@@ -63,6 +64,7 @@ class ClientThread {
   const ClientOptions options_;
   EventLoop* loop_ = nullptr;
   buddy::Client* client_ = nullptr;
+  SnapshotClient* snapshot_client_ = nullptr;
   // Keeps the thread from destroying the loop while the destructor is still inside stop().
   const std::shared_ptr<std::mutex> stop_mutex_ = std::make_shared<std::mutex>();
   std::thread thread_;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "admin/snapshot_requests.h"
 #include "buddy/client.h"
 #include "config/client_config.h"
 #include "libbuddy/client_thread.h"
@@ -98,6 +99,26 @@ std::vector<BlockStatus> Volume::get_block_status(uint64_t offset_bytes, uint64_
   return statuses;
 }
 
+std::vector<ChangedRange> Volume::get_changes(const std::string& earlier_name,
+                                              uint64_t offset_bytes, uint64_t length_bytes) {
+  auto* snapshot = dynamic_cast<OpenSnapshot*>(state_->volume.get());
+  if (snapshot == nullptr) throw Error(ErrorCode::kInvalidArgument, "only a snapshot has changes");
+  const auto& sequences = snapshot->get_snapshot_info().earlier_snapshots;
+  if (!sequences.contains(earlier_name)) {
+    throw Error(ErrorCode::kNotFound,
+                fmt::format("there is no earlier snapshot {}", quote_text(earlier_name)));
+  }
+  const auto runs =
+      state_->thread->call_and_wait<std::vector<buddy::BlockStatus>>([&](auto callback) {
+        snapshot->get_changes(sequences.at(earlier_name), offset_bytes, length_bytes,
+                              std::move(callback));
+      });
+  std::vector<ChangedRange> ranges;
+  ranges.reserve(runs.size());
+  for (const buddy::BlockStatus& run : runs) ranges.push_back({run.length_bytes, !run.is_zero});
+  return ranges;
+}
+
 void Volume::detach() {
   state_->thread->call_and_wait<void>(
       [this](auto callback) { state_->volume->detach(std::move(callback)); });
@@ -140,6 +161,13 @@ Volume Client::attach_volume(const std::string& name, AttachMode mode) {
     thread_->get_client().attach_volume(name, mode == AttachMode::kForced, std::move(callback));
   });
   return Volume(std::make_unique<Volume::State>(Volume::State{thread_, std::move(volume)}));
+}
+
+Volume Client::open_snapshot(const std::string& path) {
+  auto snapshot = thread_->call_and_wait<std::shared_ptr<AttachedVolume>>([&](auto callback) {
+    thread_->get_snapshot_client().open_snapshot(path, std::move(callback));
+  });
+  return Volume(std::make_unique<Volume::State>(Volume::State{thread_, std::move(snapshot)}));
 }
 
 uint64_t Client::look_up_size_bytes(const std::string& name) {
@@ -187,6 +215,42 @@ void Client::resize_volume(const std::string& name, uint64_t size_bytes) {
 void Client::delete_volume(const std::string& name, DeleteMode mode) {
   get_value_or_throw(thread_->connect_admin_client()->delete_volume(check_name(name),
                                                                     mode == DeleteMode::kForced));
+}
+
+void Client::create_snapshot(const std::string& path) {
+  get_value_or_throw(thread_->connect_admin_client()->call(
+      get_value_or_throw(make_create_snapshot_request(path))));
+}
+
+std::vector<Snapshot> Client::list_snapshots(const std::string& volume_name) {
+  proto::AdminRequest request;
+  request.mutable_show_volume()->set_name(check_name(volume_name));
+  const proto::AdminReply reply =
+      get_value_or_throw(thread_->connect_admin_client()->call(request));
+  std::vector<Snapshot> snapshots;
+  for (const proto::SnapshotDescription& snapshot : reply.volume().snapshots()) {
+    if (snapshot.is_pending()) continue;
+    snapshots.push_back({snapshot.name(), snapshot.size_bytes(),
+                         std::chrono::system_clock::from_time_t(snapshot.creation_time())});
+  }
+  return snapshots;
+}
+
+void Client::delete_snapshot(const std::string& path) {
+  get_value_or_throw(thread_->connect_admin_client()->call(
+      get_value_or_throw(make_delete_snapshot_request(path))));
+}
+
+void Client::clone_snapshot(const std::string& path, const std::string& new_name) {
+  proto::AdminRequest request = get_value_or_throw(make_clone_request(path, new_name));
+  request.mutable_create_volumes()->mutable_volumes(0)->set_preferred_zone(
+      thread_->get_options().zone);
+  get_value_or_throw(thread_->connect_admin_client()->call(request));
+}
+
+void Client::roll_back_volume(const std::string& path) {
+  get_value_or_throw(thread_->connect_admin_client()->call(
+      get_value_or_throw(make_rollback_request(path)), kRollbackTimeout));
 }
 
 }  // namespace buddy::api

@@ -164,12 +164,10 @@ std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volu
   // With a lower start_sequence, a buddy that joins empty would be recorded as having the blocks.
   if (parent == nullptr || !clone.is_complete(plan.target) || clone.start_sequence < kParentVersion)
     return {};
-  const bool is_valid =
-      plan.target == clone.primary
-          ? parent->is_complete(plan.source) && !parent->is_unconfirmed &&
-                !parent->get_lineage().has_parent() &&
-                !releasing_copies_.contains({parent->id, plan.source})
-          : plan.target == clone.buddy && plan.source == clone.primary && has_parent_blocks(clone);
+  const bool is_valid = parent->is_complete(plan.source) && !parent->is_unconfirmed &&
+                        !parent->get_lineage().has_parent() &&
+                        !releasing_copies_.contains({parent->id, plan.source}) &&
+                        plan.target == (has_parent_blocks(clone) ? clone.buddy : clone.primary);
   if (!is_valid) return {};
   return Fill{&context_.get_disk(plan.source),
               &context_.get_disk(plan.target),
@@ -243,7 +241,7 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
                     : fill.ranges,
                 *order.mutable_ranges());
   if (plan.is_parent_copy) {
-    if (plan.target == volume.primary) *order.mutable_parent() = lineage.parent();
+    *order.mutable_parent() = lineage.parent();
     return;
   }
   order.set_keep_through(volume.is_member(plan.source)

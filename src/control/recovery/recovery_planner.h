@@ -34,8 +34,8 @@ struct FillPlan {
   SequenceRanges ranges;
   bool is_full_copy = false;
   uint32_t priority = 0;
-  // Brings a member of a clone its parent's blocks, instead of `ranges`. The primary gets them from
-  // a complete copy of the parent, and then the buddy from the primary.
+  // Brings a member of a clone its parent's blocks, instead of `ranges`, from a complete copy of
+  // the parent. The primary goes first.
   bool is_parent_copy = false;
 };
 

@@ -320,7 +320,7 @@ class VolumePlanner {
     return plan;
   }
 
-  // A healthy clone copies its parent's blocks: to the primary, and from there to the buddy. It
+  // A healthy clone copies its parent's blocks: to the primary, and then to the buddy. It
   // first renews its pair once, so that its history includes kParentVersion.
   VolumePlan plan_parent_copy() const {
     if (volume_.start_sequence < kParentVersion) {
@@ -335,18 +335,15 @@ class VolumePlanner {
     if (parent == nullptr || parent->get_lineage().has_parent())
       return make_wait(WaitReason::kParent);
     VolumePlan plan{.step = PlanStep::kFill,
-                    .source = volume_.primary,
-                    .target = volume_.buddy,
+                    .target = context_.has_parent_blocks(volume_) ? volume_.buddy : volume_.primary,
                     .range = {0, kParentVersion},
                     .priority = FillPriority::kClone,
                     .is_full_copy = true,
                     .is_parent_copy = true,
                     .estimated_bytes = sizes_.estimate_missing_bytes(*parent, DiskId{})};
-    if (context_.has_parent_blocks(volume_)) return plan;
     // The clones of one parent alternate between its members.
     const bool is_primary_first = (to_integer(volume_.id) + hints_.failure_count) % 2 == 0;
     const DiskId first = is_primary_first ? parent->primary : parent->buddy;
-    plan.target = volume_.primary;
     for (const DiskId member : {first, parent->get_other_member(first)}) {
       plan.source = member;
       if (member != plan.target && parent->is_complete(member) && get_disk(member).is_readable)

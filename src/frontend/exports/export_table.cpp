@@ -31,10 +31,7 @@ void ExportTable::attach_volume(const std::string& name, const std::optional<Res
 }
 
 void ExportTable::open_snapshot(const std::string& path, VolumeCallback callback) {
-  look_up_snapshot(path, [this, callback = std::move(callback)](Result<SnapshotInfo> info) {
-    if (!info) return callback(tl::unexpected(std::move(info.error())));
-    callback(snapshots_.open_snapshot(std::move(*info)));
-  });
+  snapshots_.open_snapshot(path, std::move(callback));
 }
 
 void ExportTable::look_up_export(const std::string& name, Client::Callback<VolumeInfo> callback) {

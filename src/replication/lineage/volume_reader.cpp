@@ -1,6 +1,7 @@
 #include "replication/lineage/volume_reader.h"
 
 #include "common/seeded_bug.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -101,22 +102,34 @@ void VolumeReader::get_changes(BlockRange range, Sequence since, Sequence as_of,
                      std::move(on_scan));
 }
 
-void VolumeReader::get_all_changes(BlockRange range, Sequence as_of,
+void VolumeReader::get_all_changes(BlockRange range, Sequence since, Sequence as_of,
                                    std::vector<AllocationRun> runs, RunCallback callback) {
   const uint64_t known_count = count_blocks(runs);
   if (known_count == range.block_count) return callback(ReplyStatus::kOk, std::move(runs));
-  get_changes({range.first_block + known_count, range.block_count - known_count}, 0, as_of,
+  get_changes({range.first_block + known_count, range.block_count - known_count}, since, as_of,
               [=, this, callback = std::move(callback)](ReplyStatus /*status*/,
                                                         const std::vector<AllocationRun>& more) {
                 std::vector<AllocationRun> all = runs;
                 for (const AllocationRun& run : more) append_run(all, run.block_count, run.is_zero);
-                get_all_changes(range, as_of, std::move(all), callback);
+                get_all_changes(range, since, as_of, std::move(all), callback);
               });
+}
+
+// Until both members have copied a block, only the parent has a second copy of it.
+void VolumeReader::read_clone(BlockRange range, Sequence as_of, DataCallback callback) {
+  read_with_parent(
+      range, 0, as_of, [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
+        if (status != ReplyStatus::kDamaged) return callback(status, std::move(data));
+        if (!is_within_parent(range))
+          return local_.read_blocks(range.first_block, range.block_count, callback, as_of);
+        read_with_parent(range, kParentVersion, as_of, callback);
+      });
 }
 
 // A block never loses its version. One that gets its first after the scan is written concurrently
 // with this read, or has the parent's content.
-void VolumeReader::read_with_parent(BlockRange range, Sequence as_of, DataCallback callback) {
+void VolumeReader::read_with_parent(BlockRange range, Sequence since, Sequence as_of,
+                                    DataCallback callback) {
   const BlockRange inherited{range.first_block,
                              std::min(range.block_count, parent_block_count_ - range.first_block)};
   auto on_scan = [=, this, callback = std::move(callback)](
@@ -134,7 +147,7 @@ void VolumeReader::read_with_parent(BlockRange range, Sequence as_of, DataCallba
     };
     local_.read_blocks(range.first_block, range.block_count, std::move(on_read), as_of);
   };
-  get_all_changes(inherited, as_of, {}, std::move(on_scan));
+  get_all_changes(inherited, since, as_of, {}, std::move(on_scan));
 }
 
 void VolumeReader::add_parent_blocks(BlockRange range, const std::vector<AllocationRun>& written,

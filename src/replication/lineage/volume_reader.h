@@ -21,7 +21,7 @@ class VolumeReader {
 
   template <typename Callback>
   void read_blocks(BlockRange range, Sequence as_of, Callback callback) {
-    if (is_within_parent(range)) return read_with_parent(range, as_of, std::move(callback));
+    if (is_within_parent(range)) return read_clone(range, as_of, std::move(callback));
     local_.read_blocks(range.first_block, range.block_count, std::move(callback), as_of);
   }
 
@@ -36,9 +36,11 @@ class VolumeReader {
  private:
   bool is_within_parent(BlockRange range) const { return range.first_block < parent_block_count_; }
   // Like get_changes, but `runs` is extended until it describes the whole range.
-  void get_all_changes(BlockRange range, Sequence as_of, std::vector<AllocationRun> runs,
-                       RunCallback callback);
-  void read_with_parent(BlockRange range, Sequence as_of, DataCallback callback);
+  void get_all_changes(BlockRange range, Sequence since, Sequence as_of,
+                       std::vector<AllocationRun> runs, RunCallback callback);
+  void read_clone(BlockRange range, Sequence as_of, DataCallback callback);
+  // Takes the blocks without a version above `since` from the parent.
+  void read_with_parent(BlockRange range, Sequence since, Sequence as_of, DataCallback callback);
   // Replaces the blocks of `data` for which `written` has a zero run.
   void add_parent_blocks(BlockRange range, const std::vector<AllocationRun>& written, Buffer data,
                          const DataCallback& callback);

@@ -126,8 +126,7 @@ void LineageWorkload::retry_operation(
     if (result) return on_success(result);
     // A disk may be full, or the only intact copy of a block absent. Neither may last.
     const ErrorCode code = result.error().code;
-    if (!is_retryable(code) && code != ErrorCode::kNoSpace &&
-        (code != ErrorCode::kDamaged || cluster_.get_observations().damaged_disks.empty())) {
+    if (!is_retryable(code) && !cluster_.get_observations().expected_errors.contains(code)) {
       return record_failure(subject, result.error());
     }
     retry_ = [=, this] { retry_operation(subject, operation, on_success); };
