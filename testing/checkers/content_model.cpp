@@ -23,6 +23,16 @@ Result<> ContentModel::check_data(uint64_t first_sector, const Buffer& data) con
   return {};
 }
 
+ContentModel ContentModel::apply_partly(const ContentModel& next, const Buffer& data) const {
+  ContentModel content = *this;
+  for (uint64_t block = 0; block < data.size() / kBlockBytes; ++block) {
+    const uint64_t first_sector = block * kSectorsPerBlock;
+    if (!next.check_data(first_sector, data.slice(block * kBlockBytes, kBlockBytes))) continue;
+    std::ranges::copy(next.get_block(block), &content.sectors_[first_sector]);
+  }
+  return content;
+}
+
 bool ContentModel::is_block_zero(uint64_t block) const {
   return std::ranges::count(get_block(block), WriteId{}) == kSectorsPerBlock;
 }

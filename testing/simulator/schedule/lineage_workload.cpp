@@ -257,13 +257,13 @@ void LineageWorkload::open_snapshot(
 void LineageWorkload::read_snapshot(const std::string& path) {
   const auto on_read = [this, path](const Result<Buffer>& data) {
     std::vector<ContentModel>& candidates = snapshots_.at(path).candidates;
-    const auto match = std::ranges::find_if(candidates, [&](const ContentModel& content) {
-      return content.check_data(0, *data).has_value();
-    });
-    if (match == candidates.end()) {
-      return record_failure(path, candidates.front().check_data(0, *data).error());
+    ContentModel content = candidates.front();
+    for (size_t index = 1; index < candidates.size() && !content.check_data(0, *data); ++index) {
+      content = candidates[index - 1].apply_partly(candidates[index], *data);
     }
-    candidates = {*match};
+    if (const Result<> result = content.check_data(0, *data); !result)
+      return record_failure(path, result.error());
+    candidates = {content};
     ++cluster_.get_observations().counters["lineage.snapshot_read"];
     check_block_status(path, snapshot_handle_, candidates.front());
   };

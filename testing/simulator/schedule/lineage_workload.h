@@ -5,7 +5,7 @@
 //
 // It sends one request at a time and waits for it without limit, so each volume has one known
 // content. Only the creation of a snapshot overlaps with writes: that snapshot must equal one of
-// the contents between its request and its reply.
+// the contents between its request and its reply, with any blocks of the one write in flight.
 
 #include <map>
 #include <set>
