@@ -1,4 +1,4 @@
-"""Times snapshots, clones, rollback and backup; see docs/performance.md. Reads verify their data."""
+"""Times snapshots, clones, rollback and backup, with verified reads; see docs/performance.md."""
 
 import argparse
 import json

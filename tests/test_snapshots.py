@@ -233,7 +233,8 @@ def test_full_and_incremental_backup_restore_a_file_system(cluster, scratch_dire
     cluster.create_volume("disk")
     run_tool("nbdcopy", image, cluster.get_uri("disk"))
     cluster.run("snapshot", "create", "disk@monday")
-    run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", cluster.get_uri("disk@monday"), full)
+    run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", cluster.get_uri("disk@monday"),
+             full)
 
     old_image = image.read_bytes()
     (files / "new").write_bytes(os.urandom(MIB))
