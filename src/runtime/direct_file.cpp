@@ -19,19 +19,27 @@ namespace {
 // Reads check the file's path this often. Writes and syncs always do.
 constexpr Duration kPathCheckInterval = 500ms;
 
+using FileStatus = struct statx;
+
+// Asking for a timestamp too would make the kernel update it, and the inode, at the next write.
+bool read_status(const std::string& path, FileStatus& status) {
+  return statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_SIZE, &status) == 0;
+}
+
 struct FileState {
   // Fails from the moment at which `path` no longer names this file with its content.
   const Result<>& check_path(bool is_read) {
     const auto now = std::chrono::steady_clock::now();
     if (!path_result || (is_read && now < path_check_time + kPathCheckInterval)) return path_result;
     path_check_time = now;
-    struct stat current {};
+    FileStatus current{};
     const char* change = nullptr;
-    if (stat(path.c_str(), &current) != 0) {
+    if (!read_status(path, current)) {
       if (errno == ENOENT || errno == ENOTDIR) change = "removed";
-    } else if (current.st_ino != status.st_ino || current.st_dev != status.st_dev) {
+    } else if (std::tie(current.stx_ino, current.stx_dev_major, current.stx_dev_minor) !=
+               std::tie(status.stx_ino, status.stx_dev_major, status.stx_dev_minor)) {
       change = "replaced";
-    } else if (std::exchange(status.st_size, current.st_size) > current.st_size) {
+    } else if (std::exchange(status.stx_size, current.stx_size) > current.stx_size) {
       change = "truncated";
     }
     if (change != nullptr) {
@@ -43,7 +51,7 @@ struct FileState {
   Ring& ring;
   std::string path;
   FileDescriptor descriptor;  // Closed when the File is destroyed.
-  struct stat status {};
+  FileStatus status{};
   Result<> path_result;
   std::chrono::steady_clock::time_point path_check_time;
 };
@@ -197,8 +205,8 @@ Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& pa
     return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path, describe_errno(errno));
   }
   RETURN_IF_ERROR(sync_parent_directory(path));
-  struct stat status {};
-  if (fstat(file.get(), &status) != 0) return make_file_error("examine", path);
+  FileStatus status{};
+  if (!read_status(path, status)) return make_file_error("examine", path);
   return std::make_unique<DirectFile>(FileState{ring, path, std::move(file), status});
 }
 

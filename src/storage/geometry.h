@@ -92,8 +92,20 @@ class Geometry {
   // have more of it as it fills its capacity.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
-    return get_floor_blocks() + static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
+    return get_floor_blocks() + burst_blocks_ +
+           static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
   }
+  // Cleaning to that limit would cut the highest write rate to a third. So what is written above
+  // kSustainedBlocksPerSecond may add to the garbage, until the rate has been lower for long
+  // enough.
+  void record_writes(uint64_t block_count, Duration duration, uint64_t live_blocks) {
+    const auto sustained_blocks =
+        static_cast<uint64_t>(to_seconds(duration) * kSustainedBlocksPerSecond);
+    burst_blocks_ =
+        std::min({subtract_saturating(burst_blocks_ + block_count, sustained_blocks),
+                  subtract_saturating(live_blocks, kSmallStoreBlocks), kMaxBurstBlocks});
+  }
+  bool has_burst_allowance() const { return burst_blocks_ > 0; }
   // The size of a pass's victims. Each pass rewrites the index, but needs this much free space.
   uint64_t get_pass_blocks(uint64_t live_blocks) const {
     return std::max(live_blocks / 24, get_floor_blocks());
@@ -111,6 +123,8 @@ class Geometry {
  private:
   static constexpr uint64_t kMaxLogBlocks = 512 * kMiB / kBlockBytes;
   static constexpr uint64_t kSmallStoreBlocks = 64 * kMiB / kBlockBytes;
+  static constexpr uint64_t kMaxBurstBlocks = 2 * kGiB / kBlockBytes;
+  static constexpr uint64_t kSustainedBlocksPerSecond = 64 * kMiB / kBlockBytes;
   static constexpr uint64_t kMaxSegmentCount = 8 << 20;
   static constexpr uint64_t kMaxShardCount = 4096;
   // Of log per checkpoint, which may have to write a page for each shard.
@@ -127,6 +141,7 @@ class Geometry {
   uint64_t max_page_records_ = 0;
   uint64_t index_blocks_ = 0;
   uint64_t shard_count_ = 0;
+  uint64_t burst_blocks_ = 0;
 };
 
 }  // namespace buddy::storage

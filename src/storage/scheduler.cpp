@@ -55,6 +55,9 @@ void Scheduler::record_activity() {
 void Scheduler::handle_tick() {
   if (engine_.device.has_failed()) return;
   previous_read_count_ = std::exchange(read_count_, 0);
+  const bool had_burst_allowance = engine_.geometry.has_burst_allowance();
+  update_burst_allowance();
+  if (had_burst_allowance && !is_checkpoint_running_) engine_.update_space_limits();
   const LogWriter& log = engine_.log;
   // While mutations continue, their batches confirm the log and carry the watermarks.
   const Duration remaining = confirmation_time_ - runtime_.get_time();
@@ -69,8 +72,10 @@ void Scheduler::handle_tick() {
   }
   if (log.get_durable_position() == log.get_position()) ++idle_tick_count_;
   check_fragmentation();
-  if (idle_tick_count_ < kTicksUntilIdle || previous_read_count_ > kMaxIdleReads)
+  if (idle_tick_count_ < kTicksUntilIdle || previous_read_count_ > kMaxIdleReads ||
+      had_burst_allowance) {
     tick_timer_->start(kTickInterval);
+  }
   if (idle_tick_count_ >= kTicksUntilIdle) {
     engine_.device.set_background_depth(
         previous_read_count_ > kMaxIdleReads ? kMaxBackgroundDepth / 4 : kMaxBackgroundDepth);
@@ -97,8 +102,16 @@ void Scheduler::check_fragmentation() {
       });
 }
 
+void Scheduler::update_burst_allowance() {
+  const uint64_t log_blocks = engine_.log.get_appended_blocks();
+  const MonotonicTime now = runtime_.get_time();
+  engine_.geometry.record_writes(log_blocks - std::exchange(burst_log_blocks_, log_blocks),
+                                 now - std::exchange(burst_time_, now), live_blocks_);
+}
+
 void Scheduler::update_after_checkpoint() {
   live_blocks_ = engine_.table.get_live_blocks();
+  update_burst_allowance();
   unmerged_blocks_ = engine_.copies.count_unmerged_blocks();
   check_fragmentation();
 }

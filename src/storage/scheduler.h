@@ -35,6 +35,7 @@ class Scheduler {
   MergePolicy get_merge_policy() const;
   void update_after_checkpoint();
   void check_fragmentation();
+  void update_burst_allowance();
   bool is_at_capacity() const;
   double get_checkpoint_pressure(uint64_t length_blocks) const;
   bool has_log_space(uint64_t block_count);
@@ -56,6 +57,9 @@ class Scheduler {
   bool is_checkpoint_running_ = false;
   // As of the start of the running checkpoint.
   uint64_t start_log_blocks_ = 0;
+  // As of the latest update_burst_allowance.
+  uint64_t burst_log_blocks_ = 0;
+  MonotonicTime burst_time_;
   StorePosition checkpoint_position_ = 0;
   // As of the latest checkpoint, because the table's count is in flux during one.
   uint64_t live_blocks_ = 0;
