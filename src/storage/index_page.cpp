@@ -94,6 +94,16 @@ bool may_follow(const Record& previous, const Record& next) {
 }  // namespace
 
 bool IndexPageBuilder::add_records(RecordSpan records) {
+  // Most records widen no column.
+  if (records.size() == 1 && records_.size() < capacity_) {
+    const auto [block, version, location] = get_columns(records[0]);
+    if (((block - lowest_[0]) >> widths_[0] | (version - lowest_[1]) >> widths_[1] |
+         (location - lowest_[2]) >> widths_[2]) == 0) {
+      highest_ = {block, std::max(highest_[1], version), std::max(highest_[2], location)};
+      records_.push_back(records[0]);
+      return true;
+    }
+  }
   Columns lowest = records_.empty() ? get_columns(records[0]) : lowest_;
   Columns highest = records_.empty() ? lowest : highest_;
   for (const Record& record : records) {
@@ -103,12 +113,15 @@ bool IndexPageBuilder::add_records(RecordSpan records) {
       highest[column] = std::max(highest[column], values[column]);
     }
   }
+  Columns widths{};
   uint64_t row_bits = kLastColumnBits;
   for (size_t column = 0; column < lowest.size(); ++column) {
-    row_bits += std::bit_width(highest[column] - lowest[column]);
+    row_bits += widths[column] = std::bit_width(highest[column] - lowest[column]);
   }
-  const size_t record_count = records_.size() + records.size();
-  if (record_count > max_record_count_ || record_count * row_bits > kMaxRowBits) return false;
+  const size_t capacity = std::min(max_record_count_, kMaxRowBits / row_bits);
+  if (records_.size() + records.size() > capacity) return false;
+  capacity_ = capacity;
+  widths_ = widths;
   for (const Record& record : records) records_.push_back(record);
   lowest_ = lowest;
   highest_ = highest;
@@ -117,9 +130,7 @@ bool IndexPageBuilder::add_records(RecordSpan records) {
 
 Buffer IndexPageBuilder::take_page(uint64_t seed) {
   PageHeader header{.record_count = static_cast<uint32_t>(records_.size()), .bases = lowest_};
-  for (size_t column = 0; column < lowest_.size(); ++column) {
-    header.widths[column] = std::bit_width(highest_[column] - lowest_[column]);
-  }
+  std::ranges::copy(widths_, header.widths.begin());
   header.widths[kChecksumOrLength] = kLastColumnBits;
 
   Buffer page = Buffer::allocate_zeroed(kBlockBytes);
@@ -135,15 +146,15 @@ Buffer IndexPageBuilder::take_page(uint64_t seed) {
     word_bits %= 8;
   };
   for (const Record& record : records_) {
-    const Columns values = get_columns(record);
-    for (size_t column = 0; column < values.size(); ++column) {
-      append_field(values[column] - lowest_[column], header.widths[column]);
-    }
+    append_field(record.first_block - header.bases[kFirstBlock], header.widths[kFirstBlock]);
+    append_field(record.entry.get_version() - header.bases[kVersion], header.widths[kVersion]);
+    append_field(record.entry.get_location() - header.bases[kLocation], header.widths[kLocation]);
     append_field(record.entry.is_zero() ? record.end_block - record.first_block - 1
                                         : record.entry.get_checksum(),
                  kLastColumnBits);
   }
   records_.clear();
+  capacity_ = 0;
   set_slot(page, 0, header);
   set_slot(page, 0, compute_page_checksum(page.span(), seed));
   return page;
@@ -156,14 +167,17 @@ bool is_index_page_valid(ByteSpan page, uint64_t seed) {
 void decode_index_page(ByteSpan page, const Lookup& lookup, Records& records) {
   const RowReader rows(page);
   for (size_t row = rows.find_group(lookup.first_block); row < rows.size(); ++row) {
-    Record record = rows.get_record(row);
-    if (record.first_block >= lookup.end_block) return;
-    record.first_block = std::max(record.first_block, lookup.first_block);
-    record.end_block = std::min(record.end_block, lookup.end_block);
-    if (record.first_block < record.end_block &&
-        lookup.includes_version(record.entry.get_version()) &&
-        (records.empty() || may_follow(records.back(), record))) {
-      records.push_back(record);
+    const Record stored = rows.get_record(row);
+    if (stored.first_block >= lookup.end_block) return;
+    const uint64_t first_block = std::max(stored.first_block, lookup.first_block);
+    const uint64_t end_block = std::min(stored.end_block, lookup.end_block);
+    if (first_block < end_block && lookup.includes_version(stored.entry.get_version()) &&
+        (records.empty() || may_follow(records.back(), {first_block, end_block, stored.entry}))) {
+      // Copying a record that was just assembled on the stack would stall the processor.
+      Record& record = records.emplace_back();
+      record.first_block = first_block;
+      record.end_block = end_block;
+      record.entry = stored.entry;
     }
   }
 }

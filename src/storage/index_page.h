@@ -25,6 +25,8 @@ class IndexPageBuilder {
   Records records_;
   Columns lowest_{};
   Columns highest_{};
+  Columns widths_{};
+  size_t capacity_ = 0;  // In records of these widths.
 };
 
 // Whether `page` is intact and was built with `seed`.

@@ -29,6 +29,7 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
       tick_timer_(runtime.create_timer([this] { handle_tick(); })),
       pacing_timer_(runtime.create_timer(on_progress_)),
       checkpoint_position_(engine.superblock.log_start.position) {
+  engine.device.set_background_depth(kMinBackgroundDepth);
   update_after_checkpoint();
   // The previous process may have ended before it had merged what was due.
   for (const auto& [volume, copy] : engine.copies.get_copies()) {
@@ -38,7 +39,8 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
 }
 
 void Scheduler::record_read() {
-  ++read_count_;
+  if (++read_count_ > kMaxIdleReads && idle_tick_count_ > 0)
+    engine_.device.set_background_depth(kMinBackgroundDepth);
   if (!tick_timer_->is_started()) tick_timer_->start(kTickInterval);
 }
 
@@ -77,8 +79,9 @@ void Scheduler::handle_tick() {
     tick_timer_->start(kTickInterval);
   }
   if (idle_tick_count_ >= kTicksUntilIdle) {
-    engine_.device.set_background_depth(
-        previous_read_count_ > kMaxIdleReads ? kMaxBackgroundDepth / 4 : kMaxBackgroundDepth);
+    if (previous_read_count_ <= kMaxIdleReads) {
+      engine_.device.set_background_depth(kMaxBackgroundDepth);
+    }
     engine_.pool.clear_demand();
     // A writer that still waits asks again, and so renews the demand.
     if (std::exchange(refused_blocks_, 0) > 0) on_progress_();

@@ -90,6 +90,8 @@ TEST_F(StoreLoadTest, ColdReadOfAgedStoreTakesTwoDeviceReads) {
 
 TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
   fill_store(8 * kTiB, 128.0 * kMiB / (7.2 * kTiB));
+  // The fill was a burst, which may add garbage.
+  world.run_for(5s);
   uint64_t max_file_bytes = 0;
   const auto write_alone = [&] {
     write_random_block();
@@ -100,6 +102,15 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
   measure_amplification(get_block_count(), write_alone);
   EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 4.5);
   EXPECT_LT(max_file_bytes * 1.0 / (get_block_count() * kBlockBytes), 1.55);
+}
+
+TEST_F(StoreLoadTest, FileShrinksAgainAfterBurst) {
+  fill_store(8 * kTiB, 256.0 * kMiB / (7.2 * kTiB));
+  const uint64_t data_bytes = get_block_count() * kBlockBytes;
+  EXPECT_LT(measure_amplification(2 * get_block_count(), [this] { write_random_block(); }), 1.7);
+  EXPECT_LT(get_file().get_allocated_bytes(), data_bytes * 5 / 2);
+  world.run_for(20s);
+  EXPECT_LT(get_file().get_allocated_bytes(), data_bytes * 1.55);
 }
 
 class StoreDefragmentationTest : public StoreLoadTest {
