@@ -96,14 +96,17 @@ class Geometry {
            static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
   }
   // Cleaning to that limit would cut the highest write rate to a third. So what is written above
-  // kSustainedBlocksPerSecond may add to the garbage, until the rate has been lower for long
-  // enough.
-  void record_writes(uint64_t block_count, Duration duration, uint64_t live_blocks) {
+  // kSustainedBlocksPerSecond may add to the garbage, until reads and writes leave some of that
+  // rate.
+  void record_load(uint64_t written_blocks, uint64_t read_blocks, Duration duration,
+                   uint64_t live_blocks) {
     const auto sustained_blocks =
         static_cast<uint64_t>(to_seconds(duration) * kSustainedBlocksPerSecond);
     burst_blocks_ =
-        std::min({subtract_saturating(burst_blocks_ + block_count, sustained_blocks),
-                  subtract_saturating(live_blocks, kSmallStoreBlocks), kMaxBurstBlocks});
+        subtract_saturating(burst_blocks_ + subtract_saturating(written_blocks, sustained_blocks),
+                            subtract_saturating(sustained_blocks, written_blocks + read_blocks));
+    burst_blocks_ = std::min(
+        {burst_blocks_, subtract_saturating(live_blocks, kSmallStoreBlocks), kMaxBurstBlocks});
   }
   bool has_burst_allowance() const { return burst_blocks_ > 0; }
   // The size of a pass's victims. Each pass rewrites the index, but needs this much free space.

@@ -35,10 +35,16 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
   for (const auto& [volume, copy] : engine.copies.get_copies()) {
     has_deferred_merges_ |= has_due_merges(*copy.shards);
   }
+  // It may also have ended during a burst.
+  const uint64_t excess_blocks = subtract_saturating(
+      engine.table.get_garbage_blocks(), engine.geometry.get_garbage_limit_blocks(live_blocks_));
+  engine.geometry.record_load(excess_blocks, 0, 0s, live_blocks_);
+  engine.update_space_limits();
   record_activity();
 }
 
-void Scheduler::record_read() {
+void Scheduler::record_read(uint64_t block_count) {
+  read_blocks_ += block_count;
   if (++read_count_ > kMaxIdleReads && idle_tick_count_ > 0)
     engine_.device.set_background_depth(kMinBackgroundDepth);
   if (!tick_timer_->is_started()) tick_timer_->start(kTickInterval);
@@ -108,8 +114,9 @@ void Scheduler::check_fragmentation() {
 void Scheduler::update_burst_allowance() {
   const uint64_t log_blocks = engine_.log.get_appended_blocks();
   const MonotonicTime now = runtime_.get_time();
-  engine_.geometry.record_writes(log_blocks - std::exchange(burst_log_blocks_, log_blocks),
-                                 now - std::exchange(burst_time_, now), live_blocks_);
+  engine_.geometry.record_load(log_blocks - std::exchange(burst_log_blocks_, log_blocks),
+                               std::exchange(read_blocks_, 0),
+                               now - std::exchange(burst_time_, now), live_blocks_);
 }
 
 void Scheduler::update_after_checkpoint() {

@@ -14,7 +14,7 @@ class Scheduler {
   void record_mutation();
   // Call it after a watermark change.
   void record_activity();
-  void record_read();
+  void record_read(uint64_t block_count);
   void start_checkpoint_if_needed();
 
   // A refusal may start provisioning.
@@ -57,8 +57,9 @@ class Scheduler {
   bool is_checkpoint_running_ = false;
   // As of the start of the running checkpoint.
   uint64_t start_log_blocks_ = 0;
-  // As of the latest update_burst_allowance.
+  // As of the latest update_burst_allowance, and the blocks read since then.
   uint64_t burst_log_blocks_ = 0;
+  uint64_t read_blocks_ = 0;
   MonotonicTime burst_time_;
   StorePosition checkpoint_position_ = 0;
   // As of the latest checkpoint, because the table's count is in flux during one.

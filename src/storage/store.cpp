@@ -133,7 +133,7 @@ class LogStructuredStore final : public Store {
   void read_blocks(VolumeId volume, uint64_t first_block, uint64_t block_count,
                    std::function<void(ReadResult)> callback, Sequence as_of) override {
     CHECK_LE(block_count, kMaxEntryBlocks);
-    scheduler_->record_read();
+    scheduler_->record_read(block_count);
     tasks_.adopt(deliver_result(
         engine_->reader.read_blocks(get_existing_copy(volume), first_block, block_count, as_of),
         std::move(callback)));
