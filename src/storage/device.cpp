@@ -159,21 +159,22 @@ Task<> Device::write(Location location, std::vector<Buffer> buffers, bool is_dur
   if (!std::ranges::all_of(buffers, is_aligned)) {
     buffers.assign(1, concatenate_aligned(buffers, size_bytes));
   }
-  if (!is_durable) co_await begin_background_operation(size_bytes);
   counters_.written_bytes += size_bytes;
   counters_.flush_count += is_durable ? 1 : 0;
   for (bool is_retry = false;; is_retry = true) {
+    // A write that waits for space must not hold up background reads, for which queries may wait.
+    if (!is_durable) co_await begin_background_operation(size_bytes);
     Completion completion{.operation_name = "write",
                           .location = location,
                           .may_lack_space = are_write_retries_enabled_};
     file_->write(location * kBlockBytes, buffers, is_durable, track_operation(completion));
     co_await completion;
+    if (!is_durable) end_background_operation(size_bytes);
     waiting_write_count_ -= is_retry ? 1 : 0;
     if (!completion.lacks_space) break;
     ++waiting_write_count_;
     co_await wait_for_space();
   }
-  if (!is_durable) end_background_operation(size_bytes);
 }
 
 Task<> Device::sync() {
