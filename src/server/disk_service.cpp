@@ -213,7 +213,6 @@ void DiskService::run_periodic_work() {
   replicas_.poll();
   control_.send_heartbeat();
   clients_.maintain();
-  fill_sender_.report_delays();
   copy_reporter_.maintain();
   if (control_.is_accepted()) damage_.maintain();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;

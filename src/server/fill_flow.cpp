@@ -62,25 +62,13 @@ void FillFlow::record_delay(const SentFrame& sent) {
   context_.statistics.record_fill_reply(sent.window_bytes, delay);
   BackgroundLimits limits = context_.baseline.get_limits();
   if (is_urgent_) limits.allowed_delay = kUrgentAllowedDelay;
-  ++reply_count_;
-  if (delay > limits.base_delay + limits.allowed_delay) ++late_reply_count_;
-}
-
-void FillFlow::report_delays() {
-  if (reply_count_ == 0 || fills_.empty()) return;
-  report_fill(fills_.rbegin()->second, false);
-  proto::FillReport& report = *context_.host.get_control_batch().mutable_fill_reports()->rbegin();
-  report.set_reply_count(std::exchange(reply_count_, 0));
-  report.set_late_reply_count(std::exchange(late_reply_count_, 0));
+  window_.record_reply(sent.window_bytes, delay, limits);
 }
 
 uint64_t FillFlow::get_chunk_bytes() const {
   const uint64_t paced_bytes = pacer_.get_chunk_bytes(runtime_.get_time());
-  // Frames of about 4 ms at the leased rate.
-  const uint64_t block_count = pacer_.get_rate(runtime_.get_time()) / 250 / kBlockBytes;
-  return context_.is_feedback_enabled
-             ? std::clamp(block_count * kBlockBytes, kBlockBytes, paced_bytes)
-             : paced_bytes;
+  return context_.is_feedback_enabled ? std::min(paced_bytes, window_.get_request_bytes())
+                                      : paced_bytes;
 }
 
 void FillFlow::maintain() {
@@ -150,7 +138,8 @@ void FillFlow::schedule_advance(Duration delay) {
 void FillFlow::advance_fills() {
   const MonotonicTime now = runtime_.get_time();
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
-  is_urgent_ = fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
+  const bool is_urgent = fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
+  if (std::exchange(is_urgent_, is_urgent) != is_urgent) window_ = {};
   if (!connection_) {
     if (now < next_connect_time_) return schedule_advance(next_connect_time_ - now);
     if (!try_pay(kConnectionCost)) return;
@@ -211,6 +200,11 @@ bool FillFlow::try_send(const FillKey& key, const Fill& fill, const Header& head
       std::clamp(rate / (1s / FillPacer::kBurstDuration), kMinWindowBytes, kMaxWindowBytes);
   if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
   constexpr bool kIsOpen = std::is_same_v<Header, FillOpen>;
+  if (context_.is_feedback_enabled && !kIsOpen) {
+    const Duration delay = window_.get_send_delay(unanswered_bytes_, now);
+    if (delay != Duration::max() && delay > Duration::zero()) schedule_advance(delay);
+    if (delay > Duration::zero()) return false;
+  }
   const FillCost cost = compute_frame_cost(sizeof(Header) + payload.size());
   if (!try_pay(cost)) return false;
   connection_->get_channel().send(header, payload);
@@ -219,6 +213,7 @@ bool FillFlow::try_send(const FillKey& key, const Fill& fill, const Header& head
       std::max(cost.forward_bytes,
                static_cast<uint64_t>(static_cast<double>(cost.reverse_bytes) / kMaxReverseShare));
   unanswered_frames_.push_back({key, kIsOpen, used_bytes, now, fill.read_delay});
+  if (!kIsOpen) window_.record_send(used_bytes, now);
   unanswered_bytes_ += used_bytes;
   return true;
 }

@@ -44,8 +44,6 @@ class FillFlow : private Connection::Handler {
 
   // Call about once a second. Reports progress, and closes a silent channel.
   void maintain();
-  // Call every kHeartbeatInterval.
-  void report_delays();
 
  private:
   using FillKey = std::pair<uint32_t, Epoch>;  // Priority, then number.
@@ -93,8 +91,7 @@ class FillFlow : private Connection::Handler {
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
-  uint32_t reply_count_ = 0;
-  uint32_t late_reply_count_ = 0;
+  BackgroundWindow window_;
   bool is_urgent_ = false;
 };
 

@@ -25,10 +25,6 @@ class FillSender {
   void set_feedback_enabled(bool is_enabled) { context_.is_feedback_enabled = is_enabled; }
   // Call about once a second.
   void maintain();
-  // Call every kHeartbeatInterval.
-  void report_delays() {
-    for (auto& [target, flow] : flows_) flow.report_delays();
-  }
 
  private:
   FillFlow& get_flow(DiskId target);

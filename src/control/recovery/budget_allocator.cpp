@@ -29,13 +29,6 @@ constexpr int kUpdatesPerAllocation = 4;
 constexpr Duration kAdjustmentIntervalPerSource = 1ms;
 constexpr uint64_t kLargeChangeFactor = 2;
 
-constexpr double kInitialRatePerFlow = 64 * kKiB;
-constexpr double kSlowStartFactor = 1.5;
-constexpr double kIncreaseFactor = 1.06;
-constexpr double kDecreaseFactor = 0.85;
-// An estimate grows only while the leases use this much of it.
-constexpr double kMinUsedShare = 0.5;
-
 }  // namespace
 
 BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time,
@@ -67,37 +60,7 @@ void BudgetAllocator::clear_demand(FlowId id) {
   has_new_demands_ = true;
 }
 
-void BudgetAllocator::record_delays(const LinkPath& path, uint32_t reply_count,
-                                    uint32_t late_reply_count) {
-  for (const uint32_t link : path) {
-    if (link >= estimates_.size()) continue;
-    estimates_[link].reply_count += reply_count;
-    estimates_[link].late_reply_count += late_reply_count;
-  }
-}
-
-// A link is congested if most replies of the flows that cross it are late.
-void BudgetAllocator::update_estimates() {
-  for (uint32_t link = 0; link < estimates_.size(); ++link) {
-    SpareEstimate& estimate = estimates_[link];
-    const uint64_t reply_count = std::exchange(estimate.reply_count, 0);
-    if (reply_count == 0) continue;
-    const auto used_rate = static_cast<double>(link_rates_[link]);
-    if (2 * std::exchange(estimate.late_reply_count, 0) > reply_count) {
-      estimate.rate = kDecreaseFactor * std::min(estimate.rate, used_rate);
-      estimate.increase_factor = kIncreaseFactor;
-    } else if (used_rate >= kMinUsedShare * estimate.rate) {
-      estimate.rate *= estimate.increase_factor;
-    }
-    has_new_demands_ = true;
-  }
-}
-
 void BudgetAllocator::update_leases(MonotonicTime now) {
-  if (is_feedback_enabled_ && now >= next_estimate_time_) {
-    next_estimate_time_ = now + kHeartbeatInterval;
-    update_estimates();
-  }
   if (now < first_lease_time_ || now < next_update_time_) return;
   if (has_new_demands_ && now >= next_allocation_time_) {
     compute_fair_rates();
@@ -154,7 +117,6 @@ std::vector<BudgetAllocator::Flow*> BudgetAllocator::select_flows(
 void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_counts) {
   link_capacities_.resize(flow_counts.size());
   link_rates_.resize(flow_counts.size());
-  estimates_.resize(flow_counts.size());
   // A flow causes replies for as long as its source may be obeying a rate.
   std::vector<uint32_t> reserved_counts(flow_counts.size());
   for (const auto& [disk, source] : sources_) {
@@ -175,16 +137,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
     // Both directions have one budget, so the opposing leases are at most this link's without them.
     const double reverse_rate =
         opposing_count > 0 ? compute_reverse_rate(paced_rate / kHeaderFactor, opposing_count) : 0;
-    double capacity = (paced_rate - reverse_rate) / kHeaderFactor;
-    if (is_feedback_enabled_ && flow_counts[link] > 0) {
-      SpareEstimate& estimate = estimates_[link];
-      if (estimate.rate == 0) estimate.increase_factor = kSlowStartFactor;
-      const double min_rate = estimate.increase_factor == kSlowStartFactor
-                                  ? kInitialRatePerFlow
-                                  : double{kMinRatePerFlow};
-      estimate.rate = std::max(estimate.rate, min_rate * flow_counts[link]);
-      capacity = std::min(capacity, estimate.rate);
-    }
+    const double capacity = (paced_rate - reverse_rate) / kHeaderFactor;
     link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));
   }
 }

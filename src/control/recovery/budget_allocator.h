@@ -52,9 +52,6 @@ class BudgetAllocator {
   BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time, Transport transport);
 
   void set_budgets(const Budgets& budgets);
-  void set_feedback_enabled(bool is_enabled) { is_feedback_enabled_ = is_enabled; }
-  // Counts the replies of a flow on `path`, which steer each link's estimated spare capacity.
-  void record_delays(const LinkPath& path, uint32_t reply_count, uint32_t late_reply_count);
   void set_demand(FlowId id, const FlowDemand& demand);
   void clear_demand(FlowId id);
 
@@ -93,14 +90,6 @@ class BudgetAllocator {
     MonotonicTime lowering_deadline;
   };
 
-  struct SpareEstimate {
-    double rate = 0;
-    double increase_factor = 0;
-    uint64_t reply_count = 0;
-    uint64_t late_reply_count = 0;
-  };
-
-  void update_estimates();
   std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
   void compute_capacities(const std::vector<uint32_t>& flow_counts);
   void compute_fair_rates();
@@ -117,9 +106,6 @@ class BudgetAllocator {
   std::map<DiskId, Source> sources_;
   std::vector<uint64_t> link_capacities_;
   std::vector<uint64_t> link_rates_;
-  std::vector<SpareEstimate> estimates_;
-  bool is_feedback_enabled_ = false;
-  MonotonicTime next_estimate_time_;
   uint64_t last_serial_number_ = 0;
   uint64_t last_lease_number_ = 0;
   bool has_new_demands_ = false;

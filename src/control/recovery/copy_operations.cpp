@@ -295,7 +295,6 @@ void CopyOperations::handle_fill_report(const Disk& sender, const proto::FillRep
   if (fill == fills_.end() || fill->second.source != &sender) return;
   if (report.has_failed()) return end_fill(key, FillOutcome::kFailed);
   planner_->on_fill_progress(key.first, key.second, report.sent_bytes());
-  planner_->on_flow_delays(key.first, key.second, report.reply_count(), report.late_reply_count());
 }
 
 std::vector<CopyOperations::FillKey> CopyOperations::find_fills(VolumeId volume,

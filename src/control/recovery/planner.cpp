@@ -75,7 +75,6 @@ class Planner final : public RecoveryPlanner {
   void on_settings_changed() override {
     const Budgets budgets = get_budgets(state_.settings);
     allocator_.set_budgets(budgets);
-    allocator_.set_feedback_enabled(state_.settings.is_latency_feedback_enabled());
     queue_.set_server_budget(budgets[to_integer(LinkScope::kServer)]);
     if (!state_.settings.is_rebalance_enabled()) rebalancer_.end_all_moves();
     request_tick();
@@ -85,13 +84,6 @@ class Planner final : public RecoveryPlanner {
     if (executor_.find_fill(volume, number) == nullptr) return;
     executor_.end_fill(volume, outcome, get_time());
     request_tick();
-  }
-
-  void on_flow_delays(VolumeId id, Epoch number, uint32_t reply_count,
-                      uint32_t late_reply_count) override {
-    if (const RunningFill* fill = executor_.find_fill(id, number)) {
-      allocator_.record_delays(usage_.get_path(fill->flow), reply_count, late_reply_count);
-    }
   }
 
   void on_fill_progress(VolumeId id, Epoch number, uint64_t sent_bytes) override {

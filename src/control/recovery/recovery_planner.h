@@ -116,8 +116,6 @@ class RecoveryPlanner {
   virtual void on_settings_changed() = 0;
   virtual void on_fill_ended(VolumeId volume, Epoch number, FillOutcome outcome) = 0;
   // Progress of a running fill: block data sent under this number.
-  virtual void on_flow_delays(VolumeId volume, Epoch number, uint32_t reply_count,
-                              uint32_t late_reply_count) = 0;
   virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
