@@ -44,9 +44,9 @@ Result<> validate_settings(const proto::ClusterSettings& settings) {
 
 proto::ClusterSettings make_default_settings() {
   proto::ClusterSettings settings;
-  // With these, 16 partners replace a server of 41 TB within 2 hours.
-  settings.set_server_bytes_per_second(640 * kMiB);
-  settings.set_rack_bytes_per_second(2 * kGiB);
+  // With fast disks, 16 partners then replace a server of 41 TB within 2 hours.
+  settings.set_server_bytes_per_second(1 * kGiB);
+  settings.set_rack_bytes_per_second(3 * kGiB);
   settings.set_zone_bytes_per_second(10 * kGiB);
   settings.set_budget_scope(proto::SCOPE_SERVER_RACK_ZONE);
   settings.set_is_latency_feedback_enabled(true);
