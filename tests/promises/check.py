@@ -21,6 +21,7 @@ import linearizability
 from history import History, is_acknowledged_write
 from record import SAMPLE_SECONDS
 from sector_values import SECTOR_BYTES
+from snapshot_model import apply_snapshots
 
 STALL_BOUND_SECONDS = 5
 IO_TIMEOUT_SECONDS = 5
@@ -172,10 +173,11 @@ def has_lost_volume(history, request, start):
                 if attach["header"]["client"] != request["header"]["client"]
                 and attach.get("error") in (None, "timeout", "unfinished")
                 and attach.get("takeover_end") != math.inf]
-    deletions = [operation for operation in history.list_operations("delete")
-                 if operation["volume"] == request["volume"]]
+    operations = [operation for operation in history.operations
+                  if operation["kind"] in ("delete", "rollback")
+                  and operation["volume"] == request["volume"]]
     return (any(overlaps(attach, start, request["end"]) for attach in attaches)
-            or any(deletion["start"] <= request["end"] for deletion in deletions))
+            or any(overlaps(operation, start, request["end"]) for operation in operations))
 
 
 def is_error_expected(history, faults, request, previous_start, success_start):
@@ -257,11 +259,14 @@ def check_budget(capture):
 
 def check_promises(record_paths, faults, capture=None):
     history = History(record_paths)
+    # These concern only the clients' own requests, so they precede apply_snapshots.
+    client_verdicts = {"stall bound": check_stalls(history, faults),
+                       "errors": check_errors(history, faults)}
+    snapshot_verdict = Verdict(*apply_snapshots(history))
     verdicts = {"linearizability": check_linearizability(history),
+                "snapshots": snapshot_verdict,
                 "final reads": check_final_reads(history),
-                "one writer": check_single_writer(history),
-                "stall bound": check_stalls(history, faults),
-                "errors": check_errors(history, faults)}
+                "one writer": check_single_writer(history)} | client_verdicts
     if capture is not None:
         verdicts["budget"] = check_budget(capture)
     return verdicts

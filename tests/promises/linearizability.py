@@ -9,8 +9,8 @@ import math
 
 from sector_values import ZERO_VALUE
 
-Access = collections.namedtuple("Access", "start end is_write value has_failed source deadline",
-                                defaults=[math.inf])
+Access = collections.namedtuple("Access", "start end is_write value has_failed source deadline "
+                                "is_operation", defaults=[math.inf, False])
 
 
 def split_into_sectors(requests):
@@ -22,10 +22,10 @@ def split_into_sectors(requests):
         if has_failed and not is_write:
             continue
         sector = request["sector"]
-        for value, count in [(request["value"], request["count"])] if is_write else request["runs"]:
+        for value, count in request.get("runs") or [(request["value"], request["count"])]:
             end = math.inf if request.get("error") == "unfinished" else request["end"]
             access = Access(request["start"], end, is_write, value, has_failed, request["source"],
-                            request.get("deadline", math.inf))
+                            request.get("deadline", math.inf), "is_operation" in request)
             for index in range(sector, sector + count):
                 sectors[index].append(access)
             sector += count
@@ -40,7 +40,8 @@ def resolve_failed_writes(accesses):
             yield access
         elif access.value in read_values:
             next_start = min((other.start for other in accesses
-                              if not other.has_failed and other.start > access.end),
+                              if not (other.has_failed or other.is_operation)
+                              and other.start > access.end),
                              default=math.inf)
             yield access._replace(end=min(math.nextafter(next_start, 0), access.deadline))
 

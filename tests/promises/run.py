@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 
-import guest_faults  # noqa: E402, F401
+import snapshot_faults  # noqa: E402, F401 (registers its faults, and those of guest_faults)
 from check import Verdict, check_promises, print_verdicts  # noqa: E402
 from faults import FAULTS  # noqa: E402
 from recorders import stop_recorders  # noqa: E402
@@ -56,11 +56,13 @@ def inject_fault(testbed, name):
     """Returns the violations of the fault's own expectations, and of the recovery from it."""
     violations = []
     start = time.monotonic()
+    snapshot_volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0], testbed.guest_volumes[0]]
     with testbed.log_fault(name):
         try:
-            FAULTS[name](testbed)
-            time.sleep(1)  # Longer than the failure detection, so that the status is current.
-            testbed.wait_until_healthy()
+            with testbed.snapshots.take_in_background(snapshot_volumes):
+                FAULTS[name](testbed)
+                time.sleep(1)  # Longer than the failure detection, so that the status is current.
+                testbed.wait_until_healthy()
         except AssertionError as error:
             violations.append(f"{name}: {error!r}")
     violations += [f"{name}: {process} has exited"

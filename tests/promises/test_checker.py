@@ -212,6 +212,54 @@ def test_guest_of_deleted_volume_gets_only_errors(write_record, entry, expected)
     assert list_broken_promises(paths) == expected
 
 
+def write_snapshot_reads(write_record, *reads, name="disk@1"):
+    path = write_record(reads, mode="read-all")
+    path.write_text(path.read_text().replace('"disk"', json.dumps(name)))
+    return path
+
+
+SNAPSHOT = {"kind": "snapshot", "start": 2.5, "end": 7, "snapshot": "disk@1"}
+# The halves of the volume hold 7. Then 8 is written to the first, 9 to the second, and 6 to both.
+HALF_WRITES = [make_write(1, 2, 7), make_write(3, 4, 8, count=2),
+               make_write(5, 6, 9, sector=2, count=2), make_write(8, 9, 6)]
+
+
+@pytest.mark.parametrize("contents, expected", [
+    ([(7, 7)], []), ([(8, 7)], []), ([(8, 9), (8, 9)], []), ([(7, 9)], ["linearizability"]),
+    ([(0, 7)], ["linearizability"]), ([(6, 6)], ["linearizability"]),
+    ([(8, 7), (8, 9)], ["snapshots"]), ([], ["snapshots"])])
+def test_snapshot_holds_a_prefix_of_the_writes_and_never_changes(write_record, contents, expected):
+    paths = [write_record(HALF_WRITES), write_operations(write_record, SNAPSHOT),
+             write_record([make_read(20, 21, 6)], mode="read-all"),
+             *(write_snapshot_reads(write_record, make_read(10, 11, *values))
+               for values in contents)]
+    assert list_broken_promises(paths) == expected
+
+
+@pytest.mark.parametrize("later_entries, final_values, expected", [
+    ([], (8, 7), []), ([], (8, 6), ["linearizability"]),
+    ([make_write(14, 15, 5)], (5, 5), ["one writer"])])
+def test_rollback_restores_the_snapshot_and_fences(write_record, later_entries, final_values,
+                                                   expected):
+    rollback = SNAPSHOT | {"kind": "rollback", "start": 12, "end": 13}
+    paths = [write_record(HALF_WRITES + later_entries),
+             write_operations(write_record, SNAPSHOT, rollback),
+             write_snapshot_reads(write_record, make_read(10, 11, 8, 7)),
+             write_record([make_read(20, 21, *final_values)], mode="read-all")]
+    assert list_broken_promises(paths) == expected
+
+
+@pytest.mark.parametrize("ranges, expected", [([[0, 4]], []), ([[0, 3]], ["snapshots"])])
+def test_changed_ranges_cover_every_difference(write_record, ranges, expected):
+    later = SNAPSHOT | {"start": 10, "end": 11, "snapshot": "disk@2"}
+    changes = later | {"kind": "changes", "earlier": "disk@1", "ranges": ranges}
+    paths = [write_record(HALF_WRITES), write_operations(write_record, SNAPSHOT, later, changes),
+             write_snapshot_reads(write_record, make_read(12, 13, 8, 7)),
+             write_snapshot_reads(write_record, make_read(12, 13, 6), name="disk@2"),
+             write_record([make_read(20, 21, 6)], mode="read-all")]
+    assert list_broken_promises(paths) == expected
+
+
 def make_packet(time, length, source="a", target="c", direction="out"):
     return [time, length, direction, source, target]
 

@@ -11,6 +11,7 @@ from operations import OperationLog
 from private_gateway import TRANSPORTS, PrivateGateway
 from private_network import NAMESPACE_DIRECTORY, PrivateNetwork, run_tool
 from recorders import Recorder
+from snapshots import SnapshotSet
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 VOLUME_SIZE = "8M"
@@ -35,6 +36,7 @@ class Testbed:
         self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.guest_volumes = [f"guest{index}" for index in range(len(TRANSPORTS))]
         self.volumes = self.nbd_volumes + self.native_volumes + self.guest_volumes
+        self.snapshots = SnapshotSet(self)
         self.guests = []  # The recorders of guest_volumes.
         self.added_volumes = []  # Those that faults create and load themselves.
         self.cluster = Cluster(work_directory / "cluster")
@@ -143,10 +145,14 @@ class Testbed:
                 *self.guests]
 
     def scan_volumes(self, mode):
-        for recorder in [self.start_recorder(options, volumes, "--mode", mode)
-                         for options, volumes in [
-                             (self.nbd_options, self.nbd_volumes + self.guest_volumes),
-                             (self.native_options, self.native_volumes + self.added_volumes)]]:
+        self.run_scans(mode,
+                       (self.nbd_options, self.nbd_volumes + self.guest_volumes),
+                       (self.native_options, self.native_volumes + self.added_volumes))
+        self.snapshots.read_snapshots(self.snapshots.names)
+
+    def run_scans(self, mode, *scans):
+        """Each scan is a recorder's options and volumes."""
+        for recorder in [self.start_recorder(*scan, "--mode", mode) for scan in scans]:
             assert recorder.wait() == 0, f"record.py --mode {mode} did not finish"
 
     def read_both_copies(self):

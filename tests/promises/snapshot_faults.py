@@ -1,0 +1,58 @@
+"""The faults of run.py that concern clones and rollbacks."""
+
+import signal
+import time
+
+from faults import OUTAGE_SECONDS, kill_processes, register_fault
+from guest_faults import (
+    PROGRESS_REQUEST_COUNT,
+    run_guests,
+    run_guests_until_fenced,
+    run_successors,
+)
+from recorders import pause_recorders, wait_for_results
+
+
+def create_clones(testbed, snapshots):
+    names = [snapshot.replace("@", "-clone") for snapshot in snapshots]
+    for snapshot, name in zip(snapshots, names):
+        with testbed.operations.record("clone", name, snapshot=snapshot):
+            testbed.cluster.run("volume", "clone", snapshot, name)
+        testbed.added_volumes.append(name)
+    return names
+
+
+@register_fault
+def fail_parents_of_clones(testbed):
+    """Guests run on clones of clones, while first a parent's and then their own primary fails."""
+    volumes = testbed.add_guest_volumes()
+    with run_guests(testbed, testbed.guest_gateway, volumes) as parent_guests:
+        snapshots = [testbed.snapshots.take_snapshot(volume) for volume in volumes]
+        clones = create_clones(testbed, snapshots)
+        with run_guests(testbed, testbed.guest_gateway, clones):
+            clone_snapshots = [testbed.snapshots.take_snapshot(clone) for clone in clones]
+        with run_guests(testbed, testbed.guest_gateway,
+                        clones := create_clones(testbed, clone_snapshots)) as guests:
+            for candidates in (volumes, clones):
+                with kill_processes(testbed, testbed.choose_volume(candidates)["primary"]):
+                    time.sleep(OUTAGE_SECONDS)
+                testbed.wait_until_healthy()
+            wait_for_results(guests + parent_guests, PROGRESS_REQUEST_COUNT, kind="write")
+
+
+@register_fault
+def roll_back_volumes_of_guests(testbed):
+    """A guest that was disconnected during the rollback must not continue on the old content."""
+    with run_guests_until_fenced(testbed) as (gateway, volumes, guests):
+        snapshots = [testbed.snapshots.take_snapshot(volume) for volume in volumes]
+        wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind="write")
+        for snapshot in snapshots:
+            assert "attached" in testbed.cluster.run_failing("volume", "rollback", snapshot)
+            testbed.snapshots.take_snapshot(snapshot.partition("@")[0])
+        with pause_recorders(guests):
+            gateway.restart(signal.SIGTERM)
+            with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
+                for volume, snapshot in zip(volumes, snapshots):
+                    with testbed.operations.record("rollback", volume, snapshot=snapshot):
+                        testbed.cluster.run("volume", "rollback", snapshot)
+    run_successors(testbed, testbed.guest_gateway, volumes)
