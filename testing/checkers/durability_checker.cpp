@@ -89,19 +89,26 @@ bool is_current_content(const SectorMap& sectors, uint64_t block, const BlockCon
   return true;
 }
 
+// A damaged block counts as a holder only if another copy has that version intact.
 Result<> check_redundancy(const std::vector<InspectedCopy>& copies, const SectorMap& sectors,
                           uint64_t block, size_t required_count, bool is_damage_everywhere) {
   std::set<std::string_view> holders;
-  bool is_damaged = false;
+  std::set<Sequence> intact_versions;
+  std::vector<std::pair<Sequence, std::string_view>> damaged_versions;
   for (const InspectedCopy& copy : copies) {
     for (const auto& held : copy.recovered.list_versions(block, copy.get_kept_through())) {
-      is_damaged |= !held.content;
-      if (held.content && is_current_content(sectors, block, *held.content)) {
+      if (!held.content) {
+        damaged_versions.emplace_back(held.version, copy.server_name);
+      } else if (is_current_content(sectors, block, *held.content)) {
         holders.insert(copy.server_name);
+        intact_versions.insert(held.version);
       }
     }
   }
-  if (is_damaged) required_count = is_damage_everywhere ? 0 : 1;
+  if (is_damage_everywhere && !damaged_versions.empty()) return {};
+  for (const auto& [version, server_name] : damaged_versions) {
+    if (intact_versions.contains(version)) holders.insert(server_name);
+  }
   if (holders.size() >= required_count) return {};
   return make_violation("two copies: acknowledged block {} is on {} servers, expected {}", block,
                         holders.size(), required_count);
