@@ -1,4 +1,4 @@
-"""The measures of full, aged and large stores. Each uses two servers, so both hold every volume."""
+"""The measures of full, aged and large stores. With two servers, both hold every volume."""
 
 import argparse
 import time
@@ -163,3 +163,12 @@ class StoreBenchmark:
             time.sleep(self.seconds / 2)
             figures["idle_mib_s"] = run_fio(uri, "read", "1M", 8)["mib_s"]
             print_figures("fragments", figures)
+
+    def measure_tail(self) -> None:
+        """30,000 requests/s on 300 thin volumes and six servers, after zipf writes over NBD"""
+        with start_cluster(self.options.buddy, self.options.directory, "--servers", 6) as cluster:
+            run_fio(cluster.create_volume("main", self.options.size_gib * GIB), "randwrite", "4k",
+                    128, "--random_distribution=zipf:0.99", "--time_based", "--runtime=12")
+            print_figures("tail", cluster.run_bench(
+                12, "--count", 300, "--size", "50G", "--rate", 30000, "--threads", 4, "--seed", 41),
+                "p50_ms", "p99_ms")
