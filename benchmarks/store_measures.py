@@ -16,7 +16,7 @@ RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
 
 
 class StoreMeter:
-    """Reports a server's device traffic since the construction."""
+    """Reports both servers' device traffic since the construction."""
 
     COUNTERS = {"blocks_read": ("read_bytes", BLOCK_BYTES),
                 "blocks_written": ("written_bytes", BLOCK_BYTES),
@@ -27,10 +27,12 @@ class StoreMeter:
         self.start_counts = self.read_counters()
 
     def read_counters(self) -> Figures:
-        return {key: self.cluster.read_metric(SERVER, f"buddy_store_{name}_total") / unit
+        return {key: sum(self.cluster.read_metric(server, f"buddy_store_{name}_total")
+                         for server in SERVERS) / unit
                 for key, (name, unit) in self.COUNTERS.items()}
 
     def get_counts_per_request(self, request_count: float) -> Figures:
+        """A write counts as two requests, one for each copy."""
         return {key: (count - self.start_counts[key]) / request_count
                 for key, count in self.read_counters().items()}
 
@@ -65,7 +67,7 @@ class StoreBenchmark:
             while time.monotonic() < end_time:
                 file_bytes = max(file_bytes, cluster.read_metric(SERVER, "buddy_store_file_bytes"))
                 time.sleep(0.1)
-            figures = meter.get_counts_per_request(max(count_writes() - start_count, 1))
+            figures = meter.get_counts_per_request(2 * max(count_writes() - start_count, 1))
             writes = bench.result()["writes"]
         return {"iops": writes["per_second"], "p99_ms": writes["p99_ms"],
                 "max_ms": writes["max_ms"], **figures, "file_mib": file_bytes / MIB}
@@ -110,7 +112,8 @@ class StoreBenchmark:
                 meter = StoreMeter(cluster)
                 figures = self.run_sparse_fio(cluster, 82, pattern, depth, stride_bytes,
                                               "--time_based", f"--runtime={seconds}", *options)
-                print_figures(name, figures | meter.get_counts_per_request(figures["count"]),
+                request_count = figures["count"] * (2 if "write" in pattern else 1)
+                print_figures(name, figures | meter.get_counts_per_request(request_count),
                               "iops", "p99_ms", "blocks_read", "blocks_written")
 
             run_jobs("sparse_write", "randwrite", 2, self.seconds)
