@@ -114,15 +114,16 @@ TEST_F(ClientAttachTest, SendsKeepalivesWhileIdle) {
   }
 }
 
-TEST_F(ClientAttachTest, SendsNoKeepalivesBetweenRequests) {
+TEST_F(ClientAttachTest, SendsNoPingPerRequest) {
   attach_volume();
   primary.on_request = [](const ReceivedRequest& request) { request.reply(); };
   const size_t ping_count = primary.ping_count;
-  for (int index = 0; index < 10; ++index) {
+  for (int index = 0; index < 50; ++index) {
     volume->write(0, Buffer::allocate_zeroed(kBlockBytes), [](const Result<>&) {});
-    world.run_for(kClientKeepaliveInterval / 2);
+    world.run_for(100ms);
   }
-  EXPECT_EQ(primary.ping_count, ping_count);
+  // Only those that sample the round trip.
+  EXPECT_LE(primary.ping_count - ping_count, 17U);
 }
 
 TEST_F(ClientAttachTest, BatchesLookupsAndSharesChannels) {

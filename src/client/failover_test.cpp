@@ -1,6 +1,7 @@
 // Retries, route changes and failure detection.
 
 #include "client/client_fixture.h"
+#include "health/channel_monitor.h"
 
 namespace buddy::test {
 namespace {
@@ -117,7 +118,7 @@ TEST_F(ClientFailoverTest, ResendsAfterConnectionReset) {
 
 TEST_F(ClientFailoverTest, ReopensSilentChannel) {
   network.partition_hosts(client_host, primary_host);
-  world.run_for(2s);
+  world.run_for(ChannelMonitor::kReconnectTimeout + 500ms);
   network.heal_partitions();
   const ReceivedRequest retry = take_request(primary, 2s);
   EXPECT_NE(retry.channel, first_attempt.channel);
@@ -127,9 +128,9 @@ TEST_F(ClientFailoverTest, ReopensSilentChannel) {
 TEST_F(ClientFailoverTest, RequestsHandoverAndFollowsBuddyWithoutController) {
   controller.stop();
   network.partition_hosts(client_host, primary_host);
-  world.run_for(1s);
+  world.run_for(ChannelMonitor::kLimits.min_timeout / 2);
   EXPECT_TRUE(buddy.requests.empty());
-  const ReceivedRequest handover = take_request(buddy, 500ms);
+  const ReceivedRequest handover = take_request(buddy, ChannelMonitor::kLimits.min_timeout);
   EXPECT_EQ(handover.operation, Operation::kHandover);
   handover.reply({.status = ReplyStatus::kUnavailable});
 
@@ -148,14 +149,17 @@ TEST_F(ClientFailoverTest, OwnPauseCausesNoHandoverOrReconnect) {
   EXPECT_EQ(primary.get_accepted_count(), 1);
 }
 
-TEST_F(ClientFailoverTest, HandoverWaitsUntilBuddyIsStableAfterIsolation) {
+TEST_F(ClientFailoverTest, HandoverOmitsTheTimeInWhichBothMembersWereUnreachable) {
   network.isolate_host(client_host);
-  world.run_for(2s);
+  world.run_for(3s);
   network.heal_partitions();
   network.partition_hosts(client_host, primary_host);
-  world.run_for(1s);
-  EXPECT_TRUE(buddy.requests.empty());
-  EXPECT_EQ(take_request(buddy, 1500ms).operation, Operation::kHandover);
+  // The first may have been sent before the buddy's link failed.
+  for (int count = 0; count < 2; ++count) {
+    const ReceivedRequest handover = take_request(buddy, 3s);
+    EXPECT_EQ(handover.operation, Operation::kHandover);
+    EXPECT_LT(1ms * handover.length_bytes, 2 * kHandoverInterval);
+  }
 }
 
 TEST_F(ClientFailoverTest, ResubscribesInNewSession) {

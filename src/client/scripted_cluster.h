@@ -134,7 +134,7 @@ class ScriptedServer final : public ScriptedEndpoint {
   void handle_frame(Channel& channel, Frame& frame) override {
     if (frame.type == FrameType::kClientPing) {
       ++ping_count;
-      channel.send(ClientPing{});
+      channel.send_frame(frame.type, frame.header, std::move(frame.payload), Priority::kUrgent);
     }
     if (frame.type != FrameType::kClientRequest) return;
     ClientRequest header;

@@ -2,66 +2,60 @@
 
 #include "client/client_timing.h"
 #include "common/log.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
 
-constexpr uint32_t kPingTicks = to_tick_count(200ms);
-// Longer than the servers need to fail over by themselves.
-constexpr uint32_t kUnreachableTicks = to_tick_count(1200ms);
-// A new connection avoids TCP's retransmission backoff after a partition.
-constexpr uint32_t kReopenTicks = to_tick_count(1500ms);
-constexpr uint32_t kMaxReconnectTicks = to_tick_count(500ms);
-// Leaves slack for late ticks.
-constexpr uint32_t kKeepaliveTicks = to_tick_count(kClientKeepaliveInterval) - 2;
-constexpr uint32_t kObsoleteTicks = to_tick_count(5s);
+// Leaves slack for a late timer.
+constexpr Duration kIdlePingInterval = kClientKeepaliveInterval * 4 / 5;
+constexpr Duration kMaxReconnectDelay = 500ms;
+constexpr Duration kUnusedTimeout = 5s;
 
 }  // namespace
 
 ServerLink::ServerLink(Runtime& runtime, const RouteDirectory& directory,
                        const ClientOptions& options, const ClientHello& hello)
-    : runtime_(runtime), directory_(directory), options_(options), hello_(hello) {
+    : runtime_(runtime),
+      directory_(directory),
+      options_(options),
+      hello_(hello),
+      monitor_(runtime, *this, kIdlePingInterval),
+      last_use_time_(runtime.get_time()) {
   open_channel();
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
   unanswered_requests_.emplace(request.request_id, &user);
   channel_->send(request, std::move(payload));
-  // The server takes any frame as a keepalive.
-  ticks_until_keepalive_ = kKeepaliveTicks;
+  monitor_.set_waiting(true);
+}
+
+void ServerLink::cancel_request(uint64_t request_id) {
+  unanswered_requests_.erase(request_id);
+  monitor_.set_waiting(!unanswered_requests_.empty());
 }
 
 void ServerLink::handle_tick() {
-  unused_ticks_ = users_.empty() ? unused_ticks_ + 1 : 0;
+  const MonotonicTime now = runtime_.get_time();
+  if (!users_.empty()) last_use_time_ = now;
   if (channel_ == nullptr) {
-    ++server_silent_ticks_;
-    if (--ticks_until_reconnect_ == 0) open_channel();
+    if (now >= next_connect_time_) open_channel();
     return;
   }
-  observe_silence();
-  if (channel_silent_ticks_ >= kReopenTicks) {
+  if (monitor_.should_reconnect()) {
     close_channel({ErrorCode::kTimeout, "the server does not answer"});
-    return open_channel();
+    if (channel_ == nullptr) open_channel();
+    return;
   }
   // Cancelled writes stay in the channel's queue, so a very slow link needs this bound.
   if (channel_->get_unsent_bytes() > 4 * kMaxBytesInFlight * (users_.size() + 1)) {
-    return close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
+    close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
   }
-  if (!is_ready()) return;
-  responsive_ticks_ = server_silent_ticks_ > kPingTicks ? 0 : responsive_ticks_ + 1;
-  send_ping_if_due();
-}
-
-bool ServerLink::is_unreachable() const {
-  return server_silent_ticks_ >= kUnreachableTicks;
-}
-
-bool ServerLink::is_stable() const {
-  return is_ready() && responsive_ticks_ >= kUnreachableTicks - 1;
 }
 
 bool ServerLink::is_obsolete() const {
-  return users_.empty() && unused_ticks_ >= kObsoleteTicks;
+  return users_.empty() && runtime_.get_time() >= last_use_time_ + kUnusedTimeout;
 }
 
 std::string ServerLink::describe() const {
@@ -70,42 +64,45 @@ std::string ServerLink::describe() const {
 }
 
 void ServerLink::open_channel() {
+  monitor_.record_ping();
   channel_ = connect_channel(runtime_, directory_.get_address(get_disk()), options_.credential,
                              {.on_ready = [this] { handle_ready(); },
                               .on_frame = [this](Frame& frame) { handle_frame(frame); },
                               .on_closed = [this](const Error& error) { close_channel(error); }});
-  observed_receive_time_ = channel_->get_last_receive_time();
-  channel_silent_ticks_ = 0;
 }
 
 void ServerLink::close_channel(const Error& error) {
-  if (last_error_.empty()) {
+  const bool had_answer = last_error_.empty();
+  if (had_answer) {
     log_event(LogLevel::kWarning, "server_link_closed", "address={} reason=\"{}\"",
               directory_.get_address(get_disk()), error.message);
   }
   last_error_ = error.message;
   channel_.reset();
   unanswered_requests_.clear();
-  responsive_ticks_ = 0;
-  ticks_until_reconnect_ = std::clamp(server_silent_ticks_ / 4, 1U, kMaxReconnectTicks);
+  monitor_.set_waiting(false);
   notify_users();
+  // After a reset the next connection works, whereas a process that has ended refuses it.
+  if (had_answer) return open_channel();
+  monitor_.record_refusal();
+  const MonotonicTime now = runtime_.get_time();
+  next_connect_time_ = now + std::min((now - monitor_.get_change_time()) / 4, kMaxReconnectDelay);
 }
 
 void ServerLink::handle_ready() {
   channel_->send(hello_, Buffer::copy_from(std::as_bytes(std::span(options_.description))));
   // Not urgent, because it must not overtake the hello. Its echo proves that the disk is right.
-  channel_->send(ClientPing{});
-  is_ping_unanswered_ = true;
-  ticks_until_keepalive_ = 1 + runtime_.generate_random() % kKeepaliveTicks;
+  channel_->send(ClientPing{monitor_.record_ping().time_since_epoch().count()},
+                 is_bug_seeded("first_client_ping_is_not_padded")
+                     ? Buffer()
+                     : Buffer::allocate_zeroed(ChannelMonitor::kPaddingBytes));
   notify_users();
 }
 
 void ServerLink::handle_frame(Frame& frame) {
-  server_silent_ticks_ = 0;
   last_error_.clear();
-  if (frame.type == FrameType::kClientPing) {
-    is_ping_unanswered_ = false;
-    return;
+  if (ClientPing ping; frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
+    return monitor_.record_echo(MonotonicTime(Duration(ping.time)));
   }
   if (ReconnectNotice notice; frame.type == notice.kType && frame.decode_header(notice)) {
     const auto user = users_.find(notice.volume);
@@ -121,6 +118,7 @@ void ServerLink::handle_frame(Frame& frame) {
   if (entry == unanswered_requests_.end()) return;
   User* user = entry->second;
   unanswered_requests_.erase(entry);
+  monitor_.set_waiting(!unanswered_requests_.empty());
   user->handle_reply(*this, reply, std::move(frame.payload));
 }
 
@@ -128,24 +126,17 @@ void ServerLink::notify_users() {
   for (const auto& [volume, user] : users_) user->handle_link_change(*this);
 }
 
-void ServerLink::observe_silence() {
-  const MonotonicTime receive_time = channel_->get_last_receive_time();
-  if (std::exchange(observed_receive_time_, receive_time) != receive_time) {
-    channel_silent_ticks_ = 0;
-    // A handshake alone proves nothing: another disk may now have the address.
-    if (last_error_.empty()) server_silent_ticks_ = 0;
-  } else if (!is_ready() || is_ping_unanswered_ || !unanswered_requests_.empty()) {
-    ++channel_silent_ticks_;
-    ++server_silent_ticks_;
-  }
+MonotonicTime ServerLink::get_last_receive_time() const {
+  return channel_ == nullptr ? MonotonicTime::min() : channel_->get_last_receive_time();
 }
 
-void ServerLink::send_ping_if_due() {
-  const bool is_suspected = channel_silent_ticks_ >= kPingTicks && !is_ping_unanswered_;
-  if (--ticks_until_keepalive_ > 0 && !is_suspected) return;
-  channel_->send(ClientPing{}, {}, Priority::kUrgent);
-  is_ping_unanswered_ = true;
-  ticks_until_keepalive_ = kKeepaliveTicks;
+void ServerLink::send_ping() {
+  const ClientPing ping{monitor_.record_ping().time_since_epoch().count()};
+  if (is_ready()) channel_->send(ping, {}, Priority::kUrgent);
+}
+
+void ServerLink::handle_health_change() {
+  for (const auto& [volume, user] : users_) user->handle_health_change();
 }
 
 }  // namespace buddy

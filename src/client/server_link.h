@@ -6,14 +6,15 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "client/route_directory.h"
+#include "health/channel_monitor.h"
 #include "rpc/channel.h"
 #include "rpc/client_messages.h"
 
 namespace buddy {
 
 // The client's channel to one server, shared by all volumes. It keeps the attachments there alive,
-// tells a slow server from an unreachable one by pinging it, and reconnects.
-class ServerLink {
+// estimates the path's health, and reconnects.
+class ServerLink final : private ChannelMonitor::Owner {
  public:
   class User {
    public:
@@ -21,6 +22,7 @@ class ServerLink {
     // is_ready() has changed. If it is false, the unanswered requests are never answered.
     virtual void handle_link_change(ServerLink& link) = 0;
     virtual void handle_notice(const ReconnectNotice& notice) = 0;
+    virtual void handle_health_change() = 0;
 
    protected:
     ~User() = default;
@@ -36,17 +38,17 @@ class ServerLink {
   // Requires is_ready() and a request_id that is unique in this process.
   void send_request(const ClientRequest& request, Buffer payload, User& user);
   // Discards the reply. The server may still execute the request.
-  void cancel_request(uint64_t request_id) { unanswered_requests_.erase(request_id); }
+  void cancel_request(uint64_t request_id);
 
   // Call it every kClientTickInterval.
   void handle_tick();
 
   DiskId get_disk() const { return hello_.server; }
   bool is_ready() const { return channel_ != nullptr && channel_->is_ready(); }
-  // A reply from the server has been outstanding for over a second.
-  bool is_unreachable() const;
-  // The server has been answering for as long as is_unreachable() takes to become true.
-  bool is_stable() const;
+  Health get_health() const { return monitor_.get_health(); }
+  Duration get_round_trip() const { return monitor_.get_round_trip(); }
+  MonotonicTime get_health_change_time() const { return monitor_.get_change_time(); }
+  bool is_unreachable() const { return get_health() == Health::kUnreachable; }
   // It has had no user for some seconds.
   bool is_obsolete() const;
   // The address, and why it is not reachable, for error messages.
@@ -58,8 +60,9 @@ class ServerLink {
   void handle_ready();
   void handle_frame(Frame& frame);
   void notify_users();
-  void observe_silence();
-  void send_ping_if_due();
+  MonotonicTime get_last_receive_time() const override;
+  void send_ping() override;
+  void handle_health_change() override;
 
   Runtime& runtime_;
   const RouteDirectory& directory_;
@@ -72,15 +75,9 @@ class ServerLink {
   std::unique_ptr<Channel> channel_;
   std::string last_error_;
 
-  MonotonicTime observed_receive_time_{};
-  bool is_ping_unanswered_ = false;
-  // Ticks in which an answer was due and nothing arrived: on this channel, and on any channel.
-  uint32_t channel_silent_ticks_ = 0;
-  uint32_t server_silent_ticks_ = 0;
-  uint64_t responsive_ticks_ = 0;
-  uint32_t unused_ticks_ = 0;
-  uint32_t ticks_until_keepalive_ = 0;
-  uint32_t ticks_until_reconnect_ = 0;
+  ChannelMonitor monitor_;
+  MonotonicTime last_use_time_;
+  MonotonicTime next_connect_time_{};
 };
 
 }  // namespace buddy

@@ -3,7 +3,6 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kHandoverInterval = 500ms;
 // Routes are pushed, so a refresh is only a fallback. It must stay cheap for the controller when
 // 100,000 volumes are refused at once.
 constexpr Duration kRefreshInterval = 4s;
@@ -29,6 +28,7 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk()) return;
   release_links();
   epoch_ = epoch;
+  next_handover_time_ = {};
   primary_ = acquire_link(primary);
   buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
 }
@@ -38,11 +38,19 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
   update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
 }
 
-void VolumeRoute::request_handover(MonotonicTime now, uint64_t attach_generation,
+void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
                                    uint64_t connection_number) {
-  // When this client's own network returns, the links reconnect in any order. Requiring a stable
-  // link keeps that from moving primaries.
-  if (now < next_handover_time_ || buddy_ == nullptr || !buddy_->is_stable()) return;
+  if (buddy_ == nullptr || !buddy_->is_ready()) return;
+  const Health health = is_refusing ? Health::kUnreachable : primary_->get_health();
+  if (health <= buddy_->get_health()) return;
+  if (health == Health::kDegraded &&
+      !is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()))
+    return;
+  const MonotonicTime now = context_.runtime.get_time();
+  if (now < next_handover_time_) return;
+  // When this client's own network returns, the links recover in any order.
+  const Duration age =
+      now - std::max(primary_->get_health_change_time(), buddy_->get_health_change_time());
   next_handover_time_ = now + kHandoverInterval;
   ++context_.counters.handover_request_count;
   buddy_->cancel_request(handover_request_id_);
@@ -52,7 +60,9 @@ void VolumeRoute::request_handover(MonotonicTime now, uint64_t attach_generation
                         .epoch = epoch_,
                         .attach_generation = attach_generation,
                         .connection_number = connection_number,
-                        .operation = Operation::kHandover},
+                        .length_bytes = static_cast<uint64_t>(age / 1ms),
+                        .operation = Operation::kHandover,
+                        .flags = encode_health(health)},
                        {}, user_);
 }
 

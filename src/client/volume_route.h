@@ -22,8 +22,9 @@ class VolumeRoute {
   Epoch get_epoch() const { return epoch_; }
   ServerLink* get_primary() const { return primary_; }
 
-  // Asks the buddy to take over, unless it was asked recently or is not reliably reachable itself.
-  void request_handover(MonotonicTime now, uint64_t attach_generation, uint64_t connection_number);
+  // Tells the buddy if its link is better than the primary's, unless it was told recently. A
+  // primary that `is_refusing` counts as unreachable.
+  void request_handover(bool is_refusing, uint64_t attach_generation, uint64_t connection_number);
   // Asks the controller for the route, unless it was asked recently.
   void refresh(MonotonicTime now);
 

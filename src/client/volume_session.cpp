@@ -112,15 +112,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   }
   start_ready_parts();
 
-  // A primary that is cut off from the controllers may not know that it is deposed, that its
-  // configuration is committed, or that the volume has grown. The buddy can then take over.
-  const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
-                          (last_refusal_ == ReplyStatus::kUnavailable && attach_.is_attached());
-  const bool is_route_lost = is_refused && retry_delay_ == kMaxRetryDelay;
-  const ServerLink* primary = route_->get_primary();
-  if (primary != nullptr && (primary->is_unreachable() || is_route_lost)) {
-    route_->request_handover(now, attach_.get_generation(), connection_number_);
-  }
+  handle_health_change();
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
 }
@@ -150,6 +142,17 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_refusal(*part, reply);
   }
   start_ready_parts();
+}
+
+void VolumeSession::handle_health_change() {
+  if (!route_ || queue_.is_empty()) return;
+  // A primary that is cut off from the controllers may not know that it is deposed, that its
+  // configuration is committed, or that the volume has grown. The buddy can then take over.
+  const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
+                          (last_refusal_ == ReplyStatus::kUnavailable && attach_.is_attached());
+  const bool is_refusing = is_refused && retry_delay_ == kMaxRetryDelay &&
+                           !is_bug_seeded("refused_client_asks_for_no_handover");
+  route_->request_handover(is_refusing, attach_.get_generation(), connection_number_);
 }
 
 void VolumeSession::handle_link_change(ServerLink& link) {
@@ -192,6 +195,7 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   queue_.push(std::move(request));
   if (!is_linked()) active_list_.push_back(*this);
   start_ready_parts();
+  handle_health_change();
 }
 
 void VolumeSession::start_ready_parts() {

@@ -60,6 +60,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_reply(ServerLink& link, const ClientReply& reply, Buffer payload) override;
   void handle_link_change(ServerLink& link) override;
   void handle_notice(const ReconnectNotice& notice) override;
+  void handle_health_change() override;
 
   Result<> validate_request(const VolumeRequest& request) const;
   void enqueue(VolumeRequest request, Duration timeout);

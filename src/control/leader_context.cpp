@@ -7,7 +7,6 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kGrantLifetime = 10s;
 constexpr int kTokenCapacity = 10;
 constexpr Duration kTokenInterval = 60s;
 
@@ -73,10 +72,9 @@ IssuedGrant* LeaderContext::find_valid_grant(VolumeId volume) {
   return is_valid ? &*grant : nullptr;
 }
 
-IssuedGrant* LeaderContext::find_outstanding_grant(VolumeId volume) {
+IssuedGrant* LeaderContext::find_outstanding_grant(VolumeId volume, Duration max_age) {
   IssuedGrant* grant = find_valid_grant(volume);
-  const bool is_recent =
-      grant != nullptr && runtime.get_time() - grant->issue_time < kGrantLifetime;
+  const bool is_recent = grant != nullptr && runtime.get_time() - grant->issue_time < max_age;
   return is_recent ? grant : nullptr;
 }
 

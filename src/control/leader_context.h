@@ -25,29 +25,16 @@ struct IssuedGrant {
   uint32_t proposer_generation = 0;
   uint32_t candidate_generation = 0;
   MonotonicTime issue_time{};
-  // Until then the other member gets no grant.
-  MonotonicTime hold_end_time{};
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 
   bool is_committing() const { return commit_index != 0; }
 };
 
-// A hold for which the other member was refused. Later grants to its holder do not renew it.
-struct ContestedHold {
-  const Disk* holder = nullptr;
-  MonotonicTime end_time{};
-};
-
 struct VolumeActivity {
   // The log index of the volume's last queued change.
   uint64_t pending_index = 0;
   std::optional<IssuedGrant> grant;
-  ContestedHold contested_hold;
-  // Since when a member has been yielding to the other one, and when that lapses unless it asks
-  // again.
-  MonotonicTime yield_start_time{};
-  MonotonicTime yield_reset_time{};
   // The token bucket, as the time at which it is full again.
   MonotonicTime bucket_full_time{};
 };
@@ -105,8 +92,8 @@ class LeaderContext {
   // The volume's grant, unless it has been applied, or voided by a restart or the loss of either
   // disk.
   IssuedGrant* find_valid_grant(VolumeId volume);
-  // The same, unless it is so old that its proposer has probably forgotten it.
-  IssuedGrant* find_outstanding_grant(VolumeId volume);
+  // The same, unless it was issued `max_age` ago or earlier.
+  IssuedGrant* find_outstanding_grant(VolumeId volume, Duration max_age);
   // Takes a token for a reconfiguration that is not needed to resume service.
   bool take_token(VolumeId volume);
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "common/identifiers.h"
+#include "health/health.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
 
@@ -16,9 +18,14 @@ class PeerLink {
   virtual DiskId get_peer() const = 0;
   // Identifies the current channel; 0 without one. A frame is lost only if its session ends.
   virtual uint64_t get_session() const = 0;
-  // False after kFailureTimeout of silence. A new link starts as reachable.
+  // Of the link and the peer's disk together. A new link starts as healthy.
+  virtual Health get_health() const = 0;
+  // Of the link alone.
   virtual bool is_reachable() const = 0;
-  bool is_connecting() const { return get_session() == 0 && is_reachable(); }
+  virtual bool is_lagging() const = 0;
+  virtual Duration get_round_trip() const = 0;
+  // The link is too new for a measurement.
+  virtual bool is_connecting() const = 0;
   virtual proto::ServerCondition get_condition() const = 0;
 
   // Sends a heartbeat at the end of this loop iteration, and notifies the replica of `volume` when
@@ -39,7 +46,28 @@ class PeerLink {
   }
 
  private:
+  friend class LinkWait;
+
   virtual void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) = 0;
+  virtual void add_wait_count(int count) = 0;
+};
+
+// While it is active, the link expects progress from the peer.
+class LinkWait {
+ public:
+  // `link` outlives this object.
+  explicit LinkWait(PeerLink& link) : link_(link) {}
+  LinkWait(const LinkWait&) = delete;
+  LinkWait& operator=(const LinkWait&) = delete;
+  ~LinkWait() { set_active(false); }
+
+  void set_active(bool is_active) {
+    if (std::exchange(is_active_, is_active) != is_active) link_.add_wait_count(is_active ? 1 : -1);
+  }
+
+ private:
+  PeerLink& link_;
+  bool is_active_ = false;
 };
 
 }  // namespace buddy

@@ -12,19 +12,12 @@
 namespace buddy {
 namespace {
 
-// How long a directive or a client's handover request is retried.
-constexpr Duration kOptionalProposalTimeout = 1s;
-// How long a member waits for the commit of its durable prepare before it proposes itself.
-constexpr Duration kCommitWaitTimeout = 2 * kFailureTimeout;
-// How long a locally durable write waits for a slow buddy before a slow primary replaces it.
-// Without that evidence, a fleet in which every disk is saturated would ask for candidates in vain.
-constexpr Duration kSlowBuddyTimeout = 1s;
+// The controller repeats a directive after this time.
+constexpr Duration kDirectiveLifetime = 1s;
+// A prepare that was never committed leaves a candidate that receives no further message.
+constexpr Duration kUncommittedRoleLifetime = 1min;
+constexpr Duration kMinRetryDelay = 5ms;
 constexpr size_t kMaxUnconfirmedEpochCount = 64;
-
-// The controller chooses a slow disk only if there is no other candidate.
-bool accepts_new_roles(proto::ServerCondition condition) {
-  return condition == proto::CONDITION_HEALTHY || condition == proto::CONDITION_SLOW_DISK;
-}
 
 VolumeView decode_view(const proto::VolumeView& message) {
   VolumeView view{.epoch = Epoch{message.epoch()},
@@ -63,11 +56,18 @@ bool Replica::is_disposable() const {
 
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
-  if (is_primary() && !is_handover) return find_role<Primary>()->handle_request(std::move(request));
+  if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
+    const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();
+    primary->handle_request(std::move(request));
+    if (starts_stall) poll();
+    return;
+  }
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
-  if (is_handover && find_role<BuddyLog>() != nullptr) {
-    handover_end_ = request.arrival_time + kOptionalProposalTimeout;
+  if (is_handover && view_.buddy == disk_) {
+    handover_ = {decode_health(request.header.flags),
+                 1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms),
+                 request.arrival_time + 2 * kHandoverInterval};
     poll();
   }
 }
@@ -82,39 +82,23 @@ void Replica::handle_store_progress() {
 void Replica::poll() {
   if (view_.lineage) drop_deleted_snapshots(host_.get_store(), volume_, *view_.lineage);
   if (waiting_prepare_) try_accept_prepare();
-  if (host_.get_condition() == proto::CONDITION_FAILED_DISK) {
-    requester_.cancel_request();
-    return end_role();
-  }
+  if (host_.get_condition() == proto::CONDITION_FAILED_DISK) return end_role();
   if (waiting_grant_ && !waiting_grant_->link->is_connecting()) {
-    const std::unique_ptr<ReceivedGrant> received = std::move(waiting_grant_);
-    // Recorded even if the grant is now refused for another reason, such as isolation, or else the
-    // controller would name the same candidate again.
-    if (!received->link->is_reachable()) requester_.record_candidate_failure(received->link);
-    handle_grant(received->message);
+    start_proposal(*std::exchange(waiting_grant_, nullptr));
   }
   if (auto* primary = find_role<Primary>()) primary->poll();
   if (auto* proposal = find_role<Proposal>()) advance_proposal(*proposal);
   if (find_role<Proposal>() != nullptr) return;
 
-  const MonotonicTime now = host_.get_runtime().get_time();
-  // A prepare that was never committed leaves a candidate that receives no further message.
-  if (const auto* buddy = find_role<BuddyLog>(); buddy != nullptr && !is_member() &&
-                                                 !buddy->get_link().is_reachable() &&
-                                                 now > buddy->get_start_time() + 1min) {
+  if (const auto* buddy = find_role<BuddyLog>();
+      buddy != nullptr && !is_member() && !buddy->get_link().is_reachable() &&
+      host_.get_runtime().get_time() > buddy->get_start_time() + kUncommittedRoleLifetime) {
     end_role();
   }
-  const auto reason = get_proposal_reason(now);
-  if (!reason) return requester_.cancel_request();
-  if (now < yield_end_ && has_healthy_partner()) {
-    requester_.cancel_request();
-    return schedule_poll(yield_end_);
-  }
-  // A new volume has no data that a rollback could have lost.
-  const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
-  const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
+  // Only a primary knows that no request waits.
+  const bool is_request_waiting = !is_primary() || find_role<Primary>()->has_requests();
   if (const auto retry_time =
-          requester_.request(*reason, view_.epoch, is_restarted, has_epoch_ended)) {
+          requester_.send_request_if_due(make_report(), view_.epoch, is_request_waiting)) {
     schedule_poll(*retry_time);
   }
 }
@@ -153,7 +137,9 @@ void Replica::handle_view(const proto::VolumeView& message) {
   partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
   if (is_new_epoch) {
     requester_.reset();
-    directive_end_ = handover_end_ = yield_end_ = {};
+    directive_expiry_ = {};
+    handover_ = {};
+    is_log_refused_ = false;
   }
   const bool is_confirmed = is_bug_seeded("any_view_confirms_restarted_member")
                                 ? !unconfirmed_epochs_.empty()
@@ -182,36 +168,39 @@ void Replica::handle_view(const proto::VolumeView& message) {
 void Replica::handle_grant(const proto::Grant& grant) {
   const Epoch epoch{grant.epoch()};
   if (epoch == get_role_epoch()) return;
-  // The need may have passed since the request.
-  const MonotonicTime now = host_.get_runtime().get_time();
-  if (!requester_.is_awaiting(grant.attempt()) || !get_proposal_reason(now)) {
-    requester_.cancel_request();
-    return abandon_grant(epoch);
-  }
-  requester_.connect_to_alternatives(grant);
-  std::shared_ptr<PeerLink> link = host_.get_link(DiskId{grant.candidate()});
-  // The pair keeps serving while the connection opens.
-  if (link->is_connecting()) {
-    waiting_grant_ = std::make_unique<ReceivedGrant>(ReceivedGrant{std::move(link), grant});
-    return;
-  }
-  requester_.cancel_request();
-  // A prepare would only time out, while a working candidate may appear.
-  const bool is_candidate_hung =
-      link->get_condition() == proto::CONDITION_HUNG_DISK && link->is_reachable();
-  if (epoch <= std::max(get_promise(), view_.epoch) || is_candidate_hung) {
-    abandon_grant(epoch);
-    requester_.delay_next_attempt(kHeartbeatInterval);
-  } else if (!link->is_reachable()) {
-    abandon_grant(epoch);
-    requester_.record_candidate_failure(std::move(link));
-  } else {
-    end_role();
-    waiting_prepare_.reset();
-    record_role_epoch(epoch);
-    role_.emplace<Proposal>(host_, grant, std::move(link), is_restarted_);
-  }
+  if (!requester_.is_awaiting(grant.attempt())) return abandon_grant(epoch);
+  // The pair keeps serving while a new link is measured.
+  waiting_grant_ = std::make_unique<ReceivedGrant>(
+      ReceivedGrant{host_.get_link(DiskId{grant.candidate()}), grant});
   poll();
+}
+
+void Replica::start_proposal(const ReceivedGrant& grant) {
+  const Epoch epoch{grant.message.epoch()};
+  const PairReport report = make_report();
+  if (!requester_.is_awaiting(grant.message.attempt())) return abandon_grant(epoch);
+  // The fault may have ended since the report.
+  if (!report.is_needed() || epoch <= std::max(get_promise(), view_.epoch)) {
+    abandon_grant(epoch);
+    return requester_.finish_attempt(kHeartbeatInterval);
+  }
+  // The controller may know less about the candidate than the link does.
+  const bool is_optional = !report.is_stalled() && report.partner_health <= Health::kDegraded &&
+                           !grant.message.is_other_member();
+  const bool is_no_gain =
+      is_optional && (grant.link->is_lagging() || (partner_link_->is_lagging() &&
+                                                   !is_worth_moving(partner_link_->get_round_trip(),
+                                                                    grant.link->get_round_trip())));
+  if ((grant.link->get_health() == Health::kUnreachable || is_no_gain) &&
+      !is_bug_seeded("faulty_candidate_is_prepared")) {
+    abandon_grant(epoch);
+    return requester_.record_candidate_failure(grant.link);
+  }
+  requester_.finish_attempt();
+  end_role();
+  waiting_prepare_.reset();
+  record_role_epoch(epoch);
+  role_.emplace<Proposal>(host_, grant.message, grant.link, is_restarted_);
 }
 
 void Replica::handle_refusal(const proto::Refusal& refusal) {
@@ -219,22 +208,19 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
       proposal != nullptr && proposal->get_attempt() == refusal.attempt()) {
     // Earlier, it is the late answer to a repeated request.
     if (proposal->get_step() != Proposal::Step::kCommitting) return;
-    // A disk reports itself as slow too late for a second slow prepare to fit in the stall bound.
-    if (proposal->has_slow_member()) {
-      requester_.record_candidate_failure(proposal->get_shared_link());
-    }
     end_role();
   } else if (!requester_.is_awaiting(refusal.attempt())) {
     return;
   }
-  const Duration delay = std::max(1ms * refusal.retry_after_milliseconds(), 10ms);
-  requester_.delay_next_attempt(delay + add_jitter(host_.get_runtime(), delay / 4));
+  const Duration delay =
+      std::max<Duration>(1ms * refusal.retry_after_milliseconds(), kMinRetryDelay);
+  requester_.finish_attempt(delay + add_jitter(host_.get_runtime(), delay / 8));
   poll();
 }
 
 void Replica::handle_directive(const proto::Directive& directive) {
   if (Epoch{directive.epoch()} != view_.epoch) return;
-  directive_end_ = host_.get_runtime().get_time() + kOptionalProposalTimeout;
+  directive_expiry_ = host_.get_runtime().get_time() + kDirectiveLifetime;
   poll();
 }
 
@@ -271,12 +257,7 @@ void Replica::handle_message(PeerLink& link, const JoinReply& reply) {
 }
 
 void Replica::handle_message(PeerLink& /*link*/, const Leave& leave) {
-  const bool ends_role = has_role() && get_role_epoch() == leave.epoch;
-  if (ends_role) {
-    end_role();
-    // A healthy partner leaves in order to propose, so it goes first.
-    if (has_healthy_partner()) yield_end_ = host_.get_runtime().get_time() + kFailureTimeout;
-  }
+  if (has_role() && get_role_epoch() == leave.epoch) end_role();
   poll();
 }
 
@@ -310,52 +291,36 @@ void Replica::record_role_epoch(Epoch epoch) {
   unconfirmed_epochs_.push_back(epoch);
 }
 
-std::optional<proto::ProposalReason> Replica::get_proposal_reason(MonotonicTime now) const {
-  if (!is_member() || host_.is_isolated(view_.get_partner(disk_))) return std::nullopt;
-  // A hung disk cannot record the promise, and its grant would exclude the other member.
-  if (host_.get_condition() == proto::CONDITION_HUNG_DISK) return std::nullopt;
-  if (view_.epoch == Epoch{}) {
-    const bool is_starter = view_.primary == disk_ || view_.is_partner_lost;
-    return is_starter ? std::optional(proto::REASON_RENEW_PAIR) : std::nullopt;
-  }
-  const auto* buddy = find_role<BuddyLog>();
-  const auto* primary = find_role<Primary>();
-  const bool is_awaiting_commit = buddy != nullptr && last_role_epoch_ > view_.epoch;
-  const bool is_self_healthy = host_.get_condition() == proto::CONDITION_HEALTHY;
-  if (is_awaiting_commit && buddy->get_link().is_reachable() &&
-      !(is_self_healthy && is_slow_or_hung(buddy->get_link().get_condition())) &&
-      now < buddy->get_prepare_durable_time().value_or(now) + kCommitWaitTimeout) {
-    return std::nullopt;
-  }
-  if (view_.is_partner_lost || !has_reachable_partner()) return proto::REASON_REPLACE_PARTNER;
+// A new volume has no data that a rollback could have lost.
+bool Replica::is_unproven() const {
+  return is_restarted_ && view_.epoch != Epoch{};
+}
 
-  const bool is_partner_healthy = has_healthy_partner();
-  if (!has_role() || is_awaiting_commit) {
-    const bool is_partner_usable =
-        is_partner_healthy && !requester_.is_excluded(partner_link_->get_peer());
-    return is_partner_usable ? proto::REASON_RENEW_PAIR : proto::REASON_REPLACE_PARTNER;
+PairReport Replica::make_report() const {
+  // A hung disk cannot record a promise. A new volume is started by its primary.
+  const bool is_hung = to_health(host_.get_condition()) == Health::kUnreachable &&
+                       !is_bug_seeded("hung_member_reports");
+  const bool awaits_start =
+      view_.epoch == Epoch{} && view_.primary != disk_ && !view_.is_partner_lost;
+  if (!is_member() || is_hung || awaits_start) return {};
+  const MonotonicTime now = host_.get_runtime().get_time();
+  const HandoverRequest handover = now < handover_.expiry ? handover_ : HandoverRequest{};
+  const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
+  Health partner_health = Health::kUnreachable;
+  if (partner_link_ && !view_.is_partner_lost) {
+    // A link that is only beginning to lag keeps a pair, but is no basis for a new one.
+    const bool is_lagging = has_epoch_ended && partner_link_->is_lagging();
+    partner_health =
+        std::max(partner_link_->get_health(), is_lagging ? Health::kDegraded : Health::kHealthy);
   }
-  if (buddy != nullptr && view_.is_buddy_complete && !view_.is_primary_complete) {
-    return proto::REASON_BECOME_COMPLETE_PRIMARY;
-  }
-  // The client has no service, so this does not wait for a slow member's recovery or replacement.
-  if (buddy != nullptr && view_.is_buddy_complete && now < handover_end_ &&
-      accepts_new_roles(host_.get_condition()) &&
-      accepts_new_roles(partner_link_->get_condition())) {
-    return proto::REASON_CLIENT_HANDOVER;
-  }
-  const bool is_slow_buddy_blocking =
-      primary != nullptr && partner_link_->get_condition() == proto::CONDITION_SLOW_DISK &&
-      primary->is_blocked_by_buddy(now - kSlowBuddyTimeout);
-  const bool is_partner_blocking = is_slow_buddy_blocking ||
-                                   partner_link_->get_condition() == proto::CONDITION_HUNG_DISK ||
-                                   partner_link_->get_condition() == proto::CONDITION_FULL_DISK;
-  const bool is_slow_with_blocking_partner =
-      host_.get_condition() == proto::CONDITION_SLOW_DISK && is_partner_blocking;
-  if (!is_self_healthy && !is_slow_with_blocking_partner) return std::nullopt;
-  if (!is_partner_healthy) return proto::REASON_REPLACE_PARTNER;
-  if (now < directive_end_) return proto::REASON_DIRECTIVE;
-  return std::nullopt;
+  return {.has_epoch_ended = has_epoch_ended,
+          .partner_health = partner_health,
+          .client_health = handover.health,
+          .is_primary_incomplete = !view_.is_primary_complete,
+          .is_directed = now < directive_expiry_,
+          .is_restarted = is_unproven(),
+          .is_log_refused = is_log_refused_,
+          .age = handover.age};
 }
 
 void Replica::advance_proposal(Proposal& proposal) {
@@ -363,7 +328,7 @@ void Replica::advance_proposal(Proposal& proposal) {
   switch (proposal.get_step()) {
     case Proposal::Step::kCommitting:
       // In a planned handover, the commit is most of the stall.
-      if (has_reachable_partner()) host_.expedite_control_batch();
+      if (partner_link_ && partner_link_->is_reachable()) host_.expedite_control_batch();
       return;
     case Proposal::Step::kCandidateFailed:
       log_event(LogLevel::kWarning, "candidate_failed", "volume={} epoch={} candidate={:016x}",
@@ -371,8 +336,8 @@ void Replica::advance_proposal(Proposal& proposal) {
       requester_.record_candidate_failure(proposal.get_shared_link());
       return end_role();
     case Proposal::Step::kCandidateHasLongerLog:
-      end_role();
-      return requester_.delay_next_attempt(kFailureTimeout);
+      is_log_refused_ = !is_bug_seeded("refused_log_is_not_reported");
+      return end_role();
     default:
       return;
   }
@@ -394,7 +359,7 @@ void Replica::try_accept_prepare() {
   const proto::ServerCondition condition = host_.get_condition();
   if (prepare.epoch <= std::max(get_promise(), view_.epoch) ||
       condition == proto::CONDITION_FAILED_DISK ||
-      (!accepts_new_roles(condition) && prepare.is_other_member == 0)) {
+      (to_health(condition) > Health::kDegraded && prepare.is_other_member == 0)) {
     return refuse(PrepareOutcome::kRefused);
   }
 
@@ -405,9 +370,8 @@ void Replica::try_accept_prepare() {
       must_use_other_log(*copy, prepare.start_sequence, received->tail.size()) &&
       !is_bug_seeded("shorter_log_is_accepted")) {
     refuse(PrepareOutcome::kLongerLog);
-    end_role();
-    yield_end_ = {};
-    return requester_.delay_next_attempt(Duration::zero());
+    is_log_refused_ = false;
+    return end_role();
   }
   if (last_sequence < prepare.keep_through && !is_bug_seeded("log_end_is_not_checked")) {
     return host_.retire_disk(fmt::format("volume {}: the log ends at {}, below keep_through {}",
@@ -426,7 +390,7 @@ void Replica::try_accept_prepare() {
     return refuse(PrepareOutcome::kRefused);
   }
   end_role();
-  requester_.cancel_request();
+  requester_.finish_attempt();
   while (is_bug_seeded("prepare_keeps_higher_watermark") && copy != nullptr &&
          prepare.start_sequence < copy->watermark && !received->tail.empty()) {
     received->tail.erase(received->tail.begin());

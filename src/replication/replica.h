@@ -29,10 +29,9 @@ class Replica {
   bool is_member() const { return view_.has_member(disk_); }
   bool is_primary() const { return find_role<Primary>() != nullptr; }
   bool has_role() const { return !std::holds_alternative<std::monostate>(role_); }
-  bool has_reachable_partner() const { return partner_link_ && partner_link_->is_reachable(); }
   // The other member could take over this server's role.
   bool has_healthy_partner() const {
-    return has_reachable_partner() && partner_link_->get_condition() == proto::CONDITION_HEALTHY;
+    return partner_link_ && partner_link_->get_health() == Health::kHealthy;
   }
   // Nothing is lost by destroying it: there is no copy.
   bool is_disposable() const;
@@ -68,6 +67,13 @@ class Replica {
     std::vector<LogEntry> tail;
   };
 
+  // A client's last report on its path to the primary.
+  struct HandoverRequest {
+    Health health = Health::kHealthy;
+    Duration age{};
+    MonotonicTime expiry{};
+  };
+
   struct ReceivedGrant {
     std::shared_ptr<PeerLink> link;
     proto::Grant message;
@@ -90,7 +96,11 @@ class Replica {
   Epoch get_role_epoch() const;
   void record_role_epoch(Epoch epoch);
 
-  std::optional<proto::ProposalReason> get_proposal_reason(MonotonicTime now) const;
+  // The disk may be an old one, so this member may pair only with the other.
+  bool is_unproven() const;
+  // Needs nothing unless this is a member that could propose.
+  PairReport make_report() const;
+  void start_proposal(const ReceivedGrant& grant);
   void advance_proposal(Proposal& proposal);
   void abandon_grant(Epoch epoch);
 
@@ -106,7 +116,7 @@ class Replica {
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 
   GrantRequester requester_;
-  std::unique_ptr<ReceivedGrant> waiting_grant_;      // For a session with the candidate.
+  std::unique_ptr<ReceivedGrant> waiting_grant_;      // For the first echo of the candidate.
   std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For space in the store.
   std::unique_ptr<Timer> poll_timer_;
 
@@ -117,10 +127,10 @@ class Replica {
   // only after further promises.
   std::vector<Epoch> unconfirmed_epochs_;
   Epoch last_role_epoch_{};
-  MonotonicTime directive_end_{};
-  MonotonicTime handover_end_{};
-  // Until then the other member proposes first, as long as it is healthy.
-  MonotonicTime yield_end_{};
+  // The other member has refused this one's log, and has not been refused since.
+  bool is_log_refused_ = false;
+  MonotonicTime directive_expiry_{};
+  HandoverRequest handover_;
 };
 
 }  // namespace buddy

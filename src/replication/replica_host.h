@@ -40,8 +40,6 @@ class ReplicaHost {
   virtual proto::ServerCondition get_condition() const = 0;
 
   virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;
-  // This server has several links and none works, so the fault is probably not `partner`'s.
-  virtual bool is_isolated(DiskId partner) const = 0;
 
   // The batch that leaves for the control leader at the end of this loop iteration. It is lost if
   // the session ends.

@@ -21,6 +21,8 @@ inline constexpr Duration kServerHoldTimeout = 3s;
 // A client sends a frame at least this often to the primary of each attached volume.
 inline constexpr Duration kClientKeepaliveInterval = 1s;
 
+// A client repeats Operation::kHandover at this interval.
+inline constexpr Duration kHandoverInterval = 200ms;
 // The longest permit of kAllowHandover.
 inline constexpr Duration kMaxHandoverTimeout = 24h;
 inline constexpr size_t kMaxClientDescriptionBytes = 256;
@@ -32,10 +34,10 @@ struct ClientHello {
   DiskId server{};  // The server closes the channel if this is not its disk.
 };
 
-// The server echoes it at once, as an urgent frame.
+// The server echoes it at once with its payload, as an urgent frame.
 struct ClientPing {
   static constexpr FrameType kType = FrameType::kClientPing;
-  uint64_t token = 0;
+  int64_t time = 0;  // The client's monotonic clock, in nanoseconds.
 };
 
 enum class Operation : uint32_t {
@@ -51,8 +53,9 @@ enum class Operation : uint32_t {
   // the new one. Repeating a successful attach succeeds again with the same generation.
   kAttach,
   kDetach,
-  // Sent to the buddy when the primary is unreachable. The buddy asks to become the primary, and
-  // replies kOk with its epoch if it already is.
+  // Tells the buddy the Health of the client's path to the primary in `flags`, and for how many
+  // milliseconds that has lasted in `length_bytes`. The buddy reports it to the controller, and
+  // replies kOk with its epoch if it already is the primary.
   kHandover,
 
   // The next three need no attachment. The reply's payload is an AttachmentReport.

@@ -21,16 +21,15 @@ struct PeerHello {
   DiskId receiver{};
 };
 
+// A ping, the immediate echo of one, or only a changed condition. A payload is padding.
 struct PeerHeartbeat {
   static constexpr FrameType kType = FrameType::kPeerHeartbeat;
-  uint64_t number = 0;    // Counts the sender's heartbeats to this peer, from 1.
-  int64_t sent_time = 0;  // The sender's monotonic clock, in nanoseconds.
-  // Of the latest heartbeat that was received on this channel, or 0.
+  uint64_t ping_number = 0;  // Counts the sender's pings to this peer, from 1.
+  int64_t ping_time = 0;     // The sender's monotonic clock, in nanoseconds.
   uint64_t echoed_number = 0;
   int64_t echoed_time = 0;
   uint32_t condition = 0;  // A proto::ServerCondition.
-  uint16_t requests_reply = 0;
-  uint16_t needs_link = 0;
+  uint32_t needs_link = 0;
 };
 
 // Primary to buddy: continue `epoch` on this channel.

@@ -8,8 +8,14 @@ namespace buddy {
 
 // Between servers, and from a server to every controller.
 inline constexpr Duration kHeartbeatInterval = 200ms;
-// Silence after which a peer counts as unreachable.
+// Silence after which the controllers record a server as absent. A failover does not wait for it.
 inline constexpr Duration kFailureTimeout = 700ms;
+// A silence must last this long, which outlasts a TCP retransmission, unless a request waits and
+// the controller does not hear that server either. The better proposer also has this long to
+// report.
+inline constexpr Duration kReportWindow = 500ms;
+// From a grant until its proposer gives up the prepare, and the other member may get one.
+inline constexpr Duration kAttemptTimeout = 2s;
 
 // A server reports its copies to the leader: first after registering, then those that changed, and
 // at the longer interval all of them.

@@ -56,7 +56,7 @@ class ClientSessions::Session final : public Connection::Handler {
       owner_.on_request_({header, std::move(frame.payload), client_, number_,
                           get_channel().get_last_receive_time()});
     } else if (frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
-      get_channel().send(ping, {}, Priority::kUrgent);
+      get_channel().send(ping, std::move(frame.payload), Priority::kUrgent);
     } else {
       log_event(LogLevel::kWarning, "client_frame_invalid", "client={:016x} type={}", client_,
                 frame.type);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/units.h"
+#include "health/health_estimator.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {
@@ -17,17 +18,14 @@ class DiskMonitor {
   // Call every kHeartbeatInterval. Returns the disk's condition.
   proto::ServerCondition observe(const Sample& sample, MonotonicTime now);
   // A recent operation was slow, which may not affect the condition yet.
-  bool is_lagging() const { return is_lagging_; }
+  bool is_lagging() const { return estimator_.is_lagging(); }
   // Permanent, because a failed write cannot be retried safely.
   void record_failure() { has_failed_ = true; }
 
  private:
   bool has_failed_ = false;
-  // Smoothed share of the observations that found a slow operation.
-  double slow_share_ = 0;
-  MonotonicTime last_late_time_ = MonotonicTime::min();
-  bool is_lagging_ = false;
-  bool is_slow_ = false;
+  HealthEstimator estimator_{{.min_timeout = 1s, .max_timeout = 1500ms, .max_latency = 100ms}};
+  Duration previous_io_age_{};
 };
 
 }  // namespace buddy

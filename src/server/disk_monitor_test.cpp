@@ -22,6 +22,7 @@ class DiskMonitorTest : public testing::Test {
 };
 
 TEST_F(DiskMonitorTest, ToleratesABriefSlowdown) {
+  observe_for(1s, 0s);
   EXPECT_EQ(observe_for(1s, 900ms), proto::CONDITION_HEALTHY);
   EXPECT_TRUE(monitor_.is_lagging());
   EXPECT_EQ(observe_for(1s, 0s), proto::CONDITION_HEALTHY);
@@ -50,9 +51,15 @@ TEST_F(DiskMonitorTest, ReportsAStoreThatAdmitsNoWritesAsSlow) {
 }
 
 TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
-  EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_HUNG_DISK);
+  EXPECT_EQ(observe_for(1s, 2s), proto::CONDITION_HUNG_DISK);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 0s), proto::CONDITION_SLOW_DISK);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 11s), proto::CONDITION_FAILED_DISK);
+}
+
+TEST_F(DiskMonitorTest, TimeoutFollowsFinishedOperations) {
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 1200ms), proto::CONDITION_HUNG_DISK);
+  observe_for(2s, 0s);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 1200ms), proto::CONDITION_HEALTHY);
 }
 
 TEST_F(DiskMonitorTest, FailureIsPermanent) {

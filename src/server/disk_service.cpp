@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -147,15 +148,13 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
-    heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging());
+    heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
+                                  !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
   };
   const auto complete_batch = [this](proto::ServerMessage& batch) {
     damage_.add_report(batch);
-    if (batch.partner_requests().empty()) return;
-    for (const DiskId peer : links_.list_unreachable_peers()) {
-      batch.add_unreachable_peers(to_integer(peer));
-    }
+    if (!batch.partner_requests().empty()) links_.report_link_health(batch);
   };
   return {.on_session_started = on_session_started,
           .on_message = [this](const auto& message) { handle_controller_message(message); },
@@ -209,7 +208,7 @@ void DiskService::run_periodic_work() {
   tick_timer_->start(kHeartbeatInterval);
   update_condition();
   update_fill_port();
-  links_.maintain();
+  links_.update_connections();
   replicas_.poll();
   control_.send_heartbeat();
   clients_.maintain();
@@ -217,7 +216,9 @@ void DiskService::run_periodic_work() {
   if (control_.is_accepted()) damage_.maintain();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
   // Otherwise a failover would discover each faulty idle disk by a prepare that times out.
-  if (is_second_tick || disk_monitor_.is_lagging()) store_.probe_device();
+  if ((is_second_tick || disk_monitor_.is_lagging()) && !is_bug_seeded("idle_disk_is_not_probed")) {
+    store_.probe_device();
+  }
   if (!is_second_tick) return;
 
   ForegroundBaseline::Interval interval = statistics_.finish_interval();
@@ -249,8 +250,8 @@ void DiskService::update_condition() {
                              .is_full = store_.get_space_usage().is_full},
                             runtime_.get_time());
   // A stopping server still serves, so that condition must not hide a disk that does not.
-  if (is_stopping_ && condition != proto::CONDITION_FAILED_DISK &&
-      condition != proto::CONDITION_HUNG_DISK) {
+  if (is_stopping_ &&
+      (to_health(condition) != Health::kUnreachable || is_bug_seeded("stopping_hides_hung_disk"))) {
     condition = proto::CONDITION_STOPPING;
   }
   if (condition == condition_) return;

@@ -48,7 +48,6 @@ class DiskService final : private ReplicaHost {
   DamageTracker& get_damage_tracker() override { return damage_; }
   proto::ServerCondition get_condition() const override { return condition_; }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
-  bool is_isolated(DiskId partner) const override { return links_.is_isolated(partner); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
   uint64_t get_control_session() const override { return control_.get_session(); }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "health/channel_monitor.h"
 #include "replication/peer_link.h"
 #include "rpc/peer_messages.h"
 #include "server/connection.h"
@@ -19,55 +20,60 @@ struct LinkContext {
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
-  // A session began, or reachability or a condition changed. It must not call back into the link.
+  // A session began, or the health changed. It must not call back into the link.
   std::function<void()> on_change;
   // See PeerLink::request_echo.
   std::function<void(VolumeId)> on_echo;
 };
 
-// The channel to one peer, its heartbeats and the failure detector. Any received byte counts as a
-// sign of life, so a busy link is not a dead one, unless its round trip stays too long.
+// The channel to one peer, with its heartbeats and its health.
 class Link final : public PeerLink,
                    public std::enable_shared_from_this<Link>,
-                   private Connection::Handler {
+                   private Connection::Handler,
+                   private ChannelMonitor::Owner {
  public:
   Link(LinkContext& context, DiskId peer);
 
   DiskId get_peer() const override { return peer_; }
   uint64_t get_session() const override { return session_; }
-  bool is_reachable() const override { return is_reachable_; }
+  Health get_health() const override;
+  bool is_reachable() const override { return monitor_.get_health() != Health::kUnreachable; }
+  bool is_lagging() const override { return monitor_.is_lagging(); }
+  Duration get_round_trip() const override { return monitor_.get_round_trip(); }
+  bool is_connecting() const override { return monitor_.is_connecting(); }
   proto::ServerCondition get_condition() const override { return peer_condition_; }
   uint64_t request_echo(VolumeId volume) override;
   uint64_t get_echoed_number() const override { return echoed_number_; }
 
-  // The latest round trip was so long that the peer becomes unreachable if it stays so.
-  bool is_congested() const { return is_echo_late_; }
-  MonotonicTime get_last_congestion_time() const { return last_congestion_time_; }
-  // When the peer becomes unreachable if it stays silent.
-  MonotonicTime get_suspicion_time() const;
+  bool has_just_recovered() const { return monitor_.has_just_recovered(); }
   // Neither side has needed the link for a while.
   bool is_unused(MonotonicTime now) const;
 
   // Takes a connection on which the peer has sent PeerHello.
   void adopt_connection(std::unique_ptr<Connection> connection);
   // Call every kHeartbeatInterval. Connects to `address` if the link is needed and closed.
-  void maintain(const std::string& address, bool is_needed);
-  void update_reachability();
-  // This process did not run for `pause`, so the peer's silence meanwhile proves nothing.
-  void discount_pause(Duration pause);
-  void send_heartbeat(bool requests_reply);
+  void update_connection(const std::string& address, bool is_needed);
+  // Tells the peer this disk's condition.
+  void send_heartbeat(PeerHeartbeat heartbeat = {}, Buffer padding = {});
 
  private:
   void send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) override;
+  void add_wait_count(int count) override;
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
-  bool are_heartbeats_paused(MonotonicTime now) const;
+  MonotonicTime get_last_receive_time() const override;
+  void send_ping() override { send_padded_ping(0); }
+  void handle_health_change() override;
+
+  void send_padded_ping(size_t padding_bytes);
+  void connect_if_due();
   void start_session();
   void close_connection();
   void handle_heartbeat(const PeerHeartbeat& heartbeat);
 
   LinkContext& context_;
   const DiskId peer_;
+  std::string address_;
   std::unique_ptr<Connection> connection_;
   bool is_outgoing_ = false;
   MonotonicTime connect_time_{};
@@ -76,22 +82,16 @@ class Link final : public PeerLink,
   uint64_t session_ = 0;
   uint64_t session_count_ = 0;
 
-  bool is_reachable_ = true;
-  MonotonicTime suspicion_time_;
+  ChannelMonitor monitor_;
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
+  int wait_count_ = 0;
   bool is_needed_ = true;
   MonotonicTime last_needed_time_;
 
-  MonotonicTime last_heartbeat_time_{};
-  uint64_t heartbeat_count_ = 0;
+  uint64_t ping_count_ = 0;
   uint64_t echoed_number_ = 0;
-  PeerHeartbeat received_heartbeat_;  // The latest of this session.
   std::deque<std::pair<uint64_t, VolumeId>> echo_waiters_;
   std::unique_ptr<Timer> echo_request_timer_;
-  bool is_echo_late_ = false;
-  MonotonicTime last_congestion_time_ = MonotonicTime::min();
-  // When the peer becomes unreachable if every echo until then is late.
-  MonotonicTime echo_deadline_{};
 };
 
 }  // namespace buddy

@@ -22,30 +22,19 @@ class LinkTable {
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.
-  void maintain();
+  void update_connections();
 
   std::vector<DiskId> list_unreachable_peers() const;
   std::vector<DiskId> list_linked_peers() const;
-  bool is_congested(DiskId peer) const;
   size_t get_link_count() const { return links_.size(); }
-  // True for a limited time after several links have all become silent. Also while every link that
-  // is not silent has been congested recently, unless `partner` has been silent for that time.
-  bool is_isolated(DiskId partner) const;
+  // Adds what the controller needs to choose among candidates.
+  void report_link_health(proto::ServerMessage& message) const;
 
  private:
-  void detect_failures();
-
   LinkContext context_;
   const AddressBook& addresses_;
   std::map<DiskId, std::shared_ptr<Link>> links_;
   std::vector<std::shared_ptr<Link>> partners_;
-  std::unique_ptr<Timer> detection_timer_;
-  MonotonicTime next_detection_time_;
-  // Of links with a session only, so that a failed connection attempt does not extend the
-  // isolation.
-  MonotonicTime latest_suspicion_ = MonotonicTime::min();
-  MonotonicTime isolation_end_ = MonotonicTime::min();
-  bool is_every_link_congested_ = false;
 };
 
 }  // namespace buddy

@@ -20,7 +20,8 @@ constexpr Duration kMaxLogLatency = 300ms;
 // The longest time that a packet sent at `now` can take. Retransmissions have no bound.
 std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Duration now) {
   const LinkConditions& conditions = link.conditions;
-  if (link.block_count > 0 || conditions.loss_probability > 0 || conditions.is_queue_shared) {
+  if (link.block_count > 0 || conditions.loss_probability > 0 ||
+      conditions.max_segment_bytes != SIZE_MAX || conditions.is_queue_shared) {
     return std::nullopt;
   }
   Duration busy_until = std::max(now, link.own_queue.busy_until);

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "fleet/model_server.h"
+#include "health/channel_monitor.h"
 #include "rpc/timing.h"
 
 namespace buddy::fleet {
@@ -68,11 +69,12 @@ void FleetModel::set_servers_up(const std::vector<DiskId>& disks, bool is_up) {
       handle_member_change(get_volume(to_integer(id)), disk, is_up);
     }
     update_volumes_of(disk);
-    // A failure shows kFailureTimeout after the last heartbeat, and a return with the next
+    // An idle link notices a failure one timeout after its next ping, and a return with the next
     // retransmission.
-    const Duration delay = is_up ? world_.get_random().generate_between(0ms, 2 * kHeartbeatInterval)
-                                 : world_.get_random().generate_between(
-                                       kFailureTimeout - kHeartbeatInterval, kFailureTimeout);
+    const Duration delay = is_up
+                               ? world_.get_random().generate_between(0ms, 2 * kHeartbeatInterval)
+                               : ChannelMonitor::kLimits.min_timeout +
+                                     world_.get_random().generate_between(0ms, kHeartbeatInterval);
     world_.schedule(delay, [this, disk] {
       get_server(disk).set_suspected(!get_server(disk).is_up());
       update_volumes_of(disk);
@@ -212,8 +214,10 @@ void FleetModel::update_volume(ModelVolume& volume) {
   std::optional<ModelProposal>& proposal = volume.proposal;
   if (!proposal || proposal->epoch == 0 || !get_server(proposal->proposer).is_up()) {
     const std::optional<ModelProposal> needed = choose_proposal(volume);
-    if (!needed) return proposal.reset();
-    if (!proposal || proposal->proposer != needed->proposer || proposal->reason != needed->reason) {
+    if (!needed || !volume.fault_start_time)
+      volume.fault_start_time = needed ? std::optional(world_.get_time()) : std::nullopt;
+    if (!needed || world_.get_time() < volume.next_attempt_time) return proposal.reset();
+    if (!proposal || proposal->proposer != needed->proposer || proposal->report != needed->report) {
       proposal = needed;
       proposal->attempt = ++last_attempt_;
     }
@@ -221,8 +225,8 @@ void FleetModel::update_volume(ModelVolume& volume) {
   if (world_.get_time() >= proposal->repeat_time) send_proposal(volume);
 }
 
+// Only one member reports. The controller decides, and waits for the other if that is better.
 std::optional<ModelProposal> FleetModel::choose_proposal(const ModelVolume& volume) {
-  if (world_.get_time() < volume.next_attempt_time) return std::nullopt;
   const bool is_buddy_preferred = volume.is_buddy_complete && !volume.is_primary_complete;
   const bool is_primary_up = get_server(volume.primary).is_up();
   const bool is_buddy_up = get_server(volume.buddy).is_up();
@@ -231,16 +235,16 @@ std::optional<ModelProposal> FleetModel::choose_proposal(const ModelVolume& volu
   const DiskId proposer = is_buddy ? volume.buddy : volume.primary;
   const DiskId partner = is_buddy ? volume.primary : volume.buddy;
 
-  if (!is_reported_reachable(proposer, partner)) {
-    return ModelProposal{proposer, proto::REASON_REPLACE_PARTNER};
-  }
-  if (!is_primary_up || !is_buddy_up) return std::nullopt;
-  if (!volume.is_paired) return ModelProposal{proposer, proto::REASON_RENEW_PAIR};
-  if (is_buddy_preferred) return ModelProposal{proposer, proto::REASON_BECOME_COMPLETE_PRIMARY};
-  if (volume.directed_member != DiskId{} && world_.get_time() < volume.directive_end_time) {
-    return ModelProposal{volume.directed_member, proto::REASON_DIRECTIVE};
-  }
-  return std::nullopt;
+  const bool is_reachable = is_reported_reachable(proposer, partner);
+  if (is_reachable && (!is_primary_up || !is_buddy_up)) return std::nullopt;
+  const PairReport report{.has_epoch_ended = !volume.is_paired,
+                          .partner_health = is_reachable ? Health::kHealthy : Health::kUnreachable,
+                          .is_primary_incomplete = !volume.is_primary_complete,
+                          .is_directed = volume.directed_member != DiskId{} &&
+                                         world_.get_time() < volume.directive_end_time};
+  if (!report.is_needed()) return std::nullopt;
+  return ModelProposal{
+      report.is_directed && !report.is_stalled() ? volume.directed_member : proposer, report};
 }
 
 void FleetModel::send_proposal(ModelVolume& volume) {
@@ -260,9 +264,11 @@ void FleetModel::send_proposal(ModelVolume& volume) {
     request.set_volume(to_integer(volume.id));
     request.set_attempt(proposal.attempt);
     request.set_known_epoch(volume.epoch);
-    request.set_reason(proposal.reason);
+    PairReport report = proposal.report;
+    report.age = world_.get_time() - volume.fault_start_time.value_or(world_.get_time());
+    encode_report(report, request);
     if (volume.excluded_candidate != DiskId{}) {
-      request.add_excluded_disks(to_integer(volume.excluded_candidate));
+      request.add_failed_candidates(to_integer(volume.excluded_candidate));
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "common/sequence_ranges.h"
 #include "fleet/load_model.h"
 #include "rpc/control.pb.h"
+#include "rpc/pair_report.h"
 
 namespace buddy::fleet {
 
@@ -30,7 +31,7 @@ struct ModelCopy {
 
 struct ModelProposal {
   DiskId proposer{};
-  proto::ProposalReason reason{};
+  PairReport report;
   uint64_t attempt = 0;
   // 0 until the grant.
   uint64_t epoch = 0;
@@ -68,6 +69,7 @@ struct ModelVolume {
   bool is_paired = false;
   std::optional<ModelProposal> proposal;
   Duration next_attempt_time{};
+  std::optional<Duration> fault_start_time;
   DiskId excluded_candidate{};
   DiskId directed_member{};
   Duration directive_end_time{};

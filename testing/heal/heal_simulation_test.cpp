@@ -21,7 +21,7 @@ class HealSimulationTest : public testing::Test {
   HealScenario scenario{.server_count = 6,
                         .volume_count = 60,
                         .requests_per_second = 400,
-                        .outage = 5s,
+                        .outage = 10s,
                         .timeout = 60s};
   HealReport report;
 };

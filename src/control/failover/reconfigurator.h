@@ -1,6 +1,6 @@
 #pragma once
 
-// Grants epochs and commits configurations.
+// Answers the members' reports as choose_configuration decides, and commits configurations.
 //
 // - Only a current member gets a grant, and only the volume's last grant can commit.
 // - No grant is issued while a change of the volume is in the log queue.
@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 
+#include "control/failover/replacement_finder.h"
 #include "control/membership/server_sessions.h"
 #include "control/placement/placement.h"
 
@@ -32,51 +33,49 @@ class Reconfigurator {
     MonotonicTime start_time{};
   };
 
-  struct Proposal {
-    const Volume& volume;
-    const Disk& proposer;
-    const Disk& other;
-    const proto::PartnerRequest& request;
-    const proto::ServerMessage& message;
+  // The recent reports of a volume whose members are both alive.
+  struct ReportPair {
+    struct Entry {
+      MemberReport report;
+      MonotonicTime expiry = MonotonicTime::min();
+    };
 
-    // The proposer reports that it cannot reach `disk`.
-    bool is_unreachable(const Disk& disk) const;
-    // It is unreachable, or has failed a prepare.
-    bool is_excluded(const Disk& disk) const;
+    Epoch epoch{};
+    Entry primary;
+    Entry buddy;
+    const Disk* last_proposer = nullptr;
   };
 
-  // A candidate, or the delay after which the proposer should ask again.
-  using Decision = tl::expected<const Disk*, Duration>;
+  // A candidate, or the delay after which the member should report again.
+  using Answer = tl::expected<const Disk*, Duration>;
 
   void handle_commit_request(const Disk& sender, const proto::CommitRequest& request);
   void handle_partner_request(const Disk& sender, const proto::PartnerRequest& request,
                               const proto::ServerMessage& message);
-  Decision decide(const Proposal& proposal);
-  Decision choose_candidate(const Proposal& proposal);
-  Decision choose_directed_candidate(const Proposal& proposal);
-  Decision choose_replacement(const Proposal& proposal);
-  // With `is_other_eligible`, it retries only those that failed before the other member did.
-  Decision choose_excluded_replacement(const Proposal& proposal, bool is_other_eligible);
-  // As a last resort, it accepts a copy wherever that is placed.
-  const Disk* choose_retained_copy(const Proposal& proposal, bool is_last_resort);
-  const Disk* choose_slow_disk(const Proposal& proposal);
-  bool must_await_other_member(const Proposal& proposal) const;
-  bool has_precedence(const Volume& volume, const Disk& member, const Disk& other);
-  // How much longer the proposer must leave the first move to the other member.
-  Duration get_yield_delay(const Proposal& proposal, const Disk& candidate);
-  void issue_grant(const Proposal& proposal, const Disk& candidate);
-  void send_grant(const Volume& volume, const IssuedGrant& grant,
-                  const proto::PartnerRequest& request);
-  void add_alternatives(const Disk& proposer, proto::Grant& grant);
+  Answer evaluate_partner_request(const Volume& volume, const Disk& sender,
+                                  const proto::PartnerRequest& request,
+                                  const proto::ServerMessage& message);
+  // Also stores `report` for the other member's next request.
+  Situation describe_situation(const Volume& volume, const Disk& sender,
+                               const MemberReport& report);
+  Member describe_member(const Volume& volume, const Disk& disk) const;
+  const Disk* find_directed_candidate(const Volume& volume, const Disk& sender,
+                                      const ReplacementFinder& finder) const;
+  void issue_grant(const Volume& volume, const Disk& proposer, const Disk& candidate,
+                   uint64_t attempt);
+  void send_grant(const Volume& volume, const IssuedGrant& grant);
   void send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt, Duration retry_delay);
   void transmit_directive(VolumeId volume, const Directive& directive);
-  void repeat_directives();
+  // Repeats the directives, and erases those and the reports that have expired.
+  void handle_timer();
+  void start_timer();
 
   LeaderContext& context_;
   ServerSessions& sessions_;
   Placement& placement_;
   std::map<VolumeId, Directive> directives_;
-  std::unique_ptr<Timer> directive_timer_;
+  boost::unordered_flat_map<VolumeId, ReportPair> reports_;
+  std::unique_ptr<Timer> timer_;
 };
 
 }  // namespace buddy

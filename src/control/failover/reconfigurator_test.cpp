@@ -44,17 +44,17 @@ TEST_F(ReconfigurationTest, NonMemberGetsViewInsteadOfGrant) {
 
 TEST_F(ReconfigurationTest, HoldExcludesOtherMemberUntilAbandoned) {
   const proto::Grant grant = request_grant(primary);
-  EXPECT_EQ(request_grant(buddy, "reason: REASON_RENEW_PAIR").epoch(), 0U);
+  EXPECT_EQ(request_grant(buddy, kRenewal).epoch(), 0U);
   send(primary, "abandoned_grants <volume: 1 epoch: {}>", grant.epoch());
-  EXPECT_TRUE(request_grant(buddy, "reason: REASON_RENEW_PAIR").is_other_member());
+  EXPECT_TRUE(request_grant(buddy, kRenewal).is_other_member());
 }
 
 TEST_F(ReconfigurationTest, FailingProposerDoesNotStarveOtherMember) {
   int round_count = 0;
   do {
     ASSERT_LT(++round_count, 50);
-    request_grant(primary);
-  } while (request_grant(buddy, "reason: REASON_RENEW_PAIR").epoch() == 0);
+    request_grant(primary, kRenewal);
+  } while (request_grant(buddy, kRenewal).epoch() == 0);
 }
 
 TEST_F(ReconfigurationTest, IssuesNoEpochWhileCommitIsInFlight) {
@@ -82,11 +82,10 @@ TEST_F(ReconfigurationTest, RestartOfCandidateVoidsGrant) {
 }
 
 TEST_F(ReconfigurationTest, BuddyYieldsToLivePrimaryButNotToDeadOne) {
-  EXPECT_EQ(request_grant(buddy).epoch(), 0U);
-  world.run_for(5s);
+  EXPECT_EQ(request_grant(buddy, "partner_health: 3").epoch(), 0U);
   world.get_network().isolate_host(primary.host);
-  world.run_for(500ms);
-  EXPECT_NE(request_grant(buddy).epoch(), 0U);
+  world.run_for(kHeartbeatInterval * 5 / 4);
+  EXPECT_NE(request_grant(buddy, "partner_health: 3").epoch(), 0U);
 }
 
 TEST_F(ReconfigurationTest, EmptyBuddyGetsItsViewUnasked) {
@@ -106,13 +105,13 @@ TEST_F(ReconfigurationTest, BuddyDoesNotYieldToPrimaryThatCannotHearTheLeader) {
 
 TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLost) {
   buddy.stop();
-  EXPECT_TRUE(request_grant(primary, "is_restarted: true").is_other_member());
+  EXPECT_TRUE(request_grant(primary, "is_restarted: true has_epoch_ended: true").is_other_member());
   ASSERT_EQ(
       call("set_server_mode <name: '{}' mode: MODE_REMOVED>", buddy.host.get_name()).error_code(),
       0U);
   world.run_for(10ms);
   EXPECT_TRUE(primary.views.at(1).is_partner_lost());
-  const proto::Grant grant = request_grant(primary, "is_restarted: true");
+  const proto::Grant grant = request_grant(primary, "is_restarted: true has_epoch_ended: true");
   EXPECT_FALSE(grant.is_other_member());
   EXPECT_TRUE(commit(primary, grant, 5));
 }
@@ -120,16 +119,18 @@ TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLos
 TEST_F(ReconfigurationTest, RenewalFallsBackWhenOtherMemberIsDead) {
   buddy.stop();
   world.run_for(10ms);
-  const proto::Grant grant = request_grant(primary, "reason: REASON_RENEW_PAIR");
+  const proto::Grant grant = request_grant(primary, kRenewal);
   EXPECT_NE(grant.epoch(), 0U);
   EXPECT_FALSE(grant.is_other_member());
 }
 
-TEST_F(ReconfigurationTest, IncompleteMemberDeposesLivePrimaryOnlyAfterTimeout) {
+TEST_F(ReconfigurationTest, IncompleteMemberDeposesLivePrimaryOnlyForRetainedCopyAfterTimeout) {
   FakeServer& incomplete = replace_buddy(900);
-  const Duration start_time = world.get_time();
-  while (request_grant(incomplete).epoch() == 0) ASSERT_LT(world.get_time() - start_time, 5s);
-  EXPECT_GT(world.get_time() - start_time, 2 * kFailureTimeout);
+  EXPECT_EQ(request_grant(incomplete).epoch(), 0U);
+  buddy.start();
+  world.run_for(100ms);
+  EXPECT_EQ(request_grant(incomplete, "partner_health: 3 age_milliseconds: 1900").epoch(), 0U);
+  EXPECT_EQ(DiskId{request_grant(incomplete).candidate()}, buddy.get_disk());
 }
 
 TEST_F(ReconfigurationTest, IncompleteMemberNeverDeposesSlowPrimary) {
@@ -169,8 +170,9 @@ TEST_F(ReconfigurationTest, FlappingReusesRetainedCopies) {
 TEST_F(ReconfigurationTest, TokenBucketLimitsReplacementsOfSlowMember) {
   buddy.heartbeat.set_condition(proto::CONDITION_SLOW_DISK);
   world.run_for(300ms);
-  for (int count = 0; count < 10; ++count) EXPECT_NE(request_grant(primary).epoch(), 0U);
-  EXPECT_EQ(request_grant(primary).epoch(), 0U);
+  for (int count = 0; count < 10; ++count)
+    EXPECT_NE(request_grant(primary, "partner_health: 1").epoch(), 0U);
+  EXPECT_EQ(request_grant(primary, "partner_health: 1").epoch(), 0U);
   buddy.stop();
   world.run_for(10ms);
   EXPECT_NE(request_grant(primary).epoch(), 0U);

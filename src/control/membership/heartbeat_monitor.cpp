@@ -1,6 +1,7 @@
 #include "control/membership/heartbeat_monitor.h"
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -8,7 +9,7 @@ namespace buddy {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-constexpr Duration kResponsiveTimeout = kHeartbeatInterval * 9 / 4;
+
 constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
 
@@ -62,13 +63,16 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (std::exchange(entry.connection, connection) != connection) {
     disk_indexes_[connection] = disk->index;
   }
-  entry.receive_time = runtime_.get_time();
+  const MonotonicTime now = runtime_.get_time();
+  if (entry.status.is_reachable)
+    entry.estimator.record_delay(now - entry.receive_time - kHeartbeatInterval, now);
+  entry.receive_time = now;
   entry.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
-  if (is_slow_or_hung(heartbeat.condition())) {
+  if (is_slow_or_hung(heartbeat.condition()) && !is_bug_seeded("recovered_disk_has_no_probation")) {
     entry.status.probation_end = entry.receive_time + kProbationDuration;
   }
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
@@ -90,9 +94,13 @@ bool HeartbeatMonitor::is_alive(const Disk& disk) const {
   return status.is_reachable && status.condition != proto::CONDITION_FAILED_DISK;
 }
 
-bool HeartbeatMonitor::is_responsive(const Disk& disk) const {
-  return is_alive(disk) &&
-         runtime_.get_time() - entries_[disk.index].receive_time < kResponsiveTimeout;
+Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const {
+  const Entry& entry = entries_[disk.index];
+  if (!entry.status.is_reachable) return Duration::zero();
+  // A pause of this process that check_timeouts has not yet discounted is no silence.
+  const MonotonicTime now = std::min(runtime_.get_time(), check_time_ + kCheckInterval);
+  return std::max(entry.receive_time + kHeartbeatInterval + entry.estimator.get_timeout() - now,
+                  0ns);
 }
 
 void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {

@@ -9,6 +9,8 @@
 #include "control/connection_table.h"
 #include "control/membership/disk_status.h"
 #include "control/state/state_machine.h"
+#include "health/health_estimator.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 
@@ -28,6 +30,8 @@ class HeartbeatMonitor {
     bool lacks_leader = false;
     // The highest durable store position heard of, recorded or not.
     uint64_t position = 0;
+    // Of the time by which heartbeats exceed their interval.
+    HealthEstimator estimator{{.min_timeout = 25ms, .max_timeout = kFailureTimeout}};
   };
 
   // `on_changed` reports changes of is_reachable and condition.
@@ -48,9 +52,9 @@ class HeartbeatMonitor {
 
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
-  // Alive, and has missed at most one heartbeat. When a peer reports a failure after
-  // kFailureTimeout, this is already false for a dead server.
-  bool is_responsive(const Disk& disk) const;
+  // The time until the disk's next heartbeat is overdue, or 0 if it is. That alone is too weak to
+  // act on, but it corroborates the report of a member.
+  Duration get_remaining_heartbeat_time(const Disk& disk) const;
 
  private:
   void update_entry(const Disk& disk);

@@ -40,7 +40,7 @@ TEST_F(RegistrationTest, AcceptsRestartAtRecordedPosition) {
 }
 
 TEST_F(RegistrationTest, PositionOfCommitInFlightRevealsOldDisk) {
-  const proto::Grant grant = request_grant(primary, "reason: REASON_RENEW_PAIR");
+  const proto::Grant grant = request_grant(primary, kRenewal);
   log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
   ASSERT_FALSE(commit(primary, grant, 5, "buddy_position: 9"));
   EXPECT_EQ(restart(buddy, 8), proto::REGISTRATION_DISK_RETIRED);

@@ -5,6 +5,7 @@
 #include "control/lineage/lineage_service.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
+#include "rpc/timing.h"
 
 namespace buddy {
 namespace {
@@ -69,7 +70,7 @@ const DiskStatus& CopyOperations::get_disk_status(DiskId disk) const {
 bool CopyOperations::is_volume_busy(VolumeId id) const {
   const Volume* volume = context_.state.volumes.find(id);
   return volume == nullptr || volume->is_unconfirmed || context_.has_pending_change(id) ||
-         context_.find_outstanding_grant(id) != nullptr;
+         context_.find_outstanding_grant(id, kAttemptTimeout) != nullptr;
 }
 
 std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
@@ -356,7 +357,8 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
       !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy))) {
     return;
   }
-  const IssuedGrant* outstanding_grant = context_.find_outstanding_grant(id);
+  // The release voids the grant, whose commit may be late on an overloaded leader.
+  const IssuedGrant* outstanding_grant = context_.find_outstanding_grant(id, 5 * kAttemptTimeout);
   if (context_.has_pending_change(id) ||
       (outstanding_grant != nullptr && outstanding_grant->candidate == &disk)) {
     unrecorded_copies_.emplace(id, disk.id);

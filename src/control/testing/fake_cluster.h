@@ -129,9 +129,13 @@ class FakeCluster {
     world.run_for(30ms);
   }
 
-  // Asks for a partner for "v0". `fields` extends the PartnerRequest. Without a grant, the epoch of
+  // Reports whose fault is too old for any wait for the other member's report.
+  static constexpr const char* kUnreachablePartner = "partner_health: 3 age_milliseconds: 5000";
+  static constexpr const char* kRenewal = "has_epoch_ended: true age_milliseconds: 5000";
+
+  // Sends a report on "v0". `fields` extends the PartnerRequest. Without a grant, the epoch of
   // the result is 0.
-  proto::Grant request_grant(FakeServer& server, const std::string& fields = "") {
+  proto::Grant request_grant(FakeServer& server, const std::string& fields = kUnreachablePartner) {
     send(server, "partner_requests <volume: {} known_epoch: {} attempt: {} {}>", get_volume().id,
          get_volume().epoch, ++last_id_, fields);
     return server.received.grants().empty() ? proto::Grant() : server.received.grants(0);

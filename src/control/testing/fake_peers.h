@@ -108,7 +108,7 @@ class FakeServer {
       proto::PartnerRequest& request = *answer.add_partner_requests();
       request.set_volume(view.volume());
       request.set_attempt(kStartAttempt);
-      request.set_reason(proto::REASON_RENEW_PAIR);
+      request.set_has_epoch_ended(true);
     }
     for (const proto::Grant& grant : message.grants()) {
       if (grant.attempt() != kStartAttempt && !automatic_start_sequence) continue;

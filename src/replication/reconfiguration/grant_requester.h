@@ -5,54 +5,47 @@
 #include <vector>
 
 #include "replication/replica_host.h"
+#include "rpc/pair_report.h"
 
 namespace buddy {
 
-// Asks the controller for one volume's next configuration: at most one request at a time, repeated
-// under the same attempt number until it is answered, with back-off between attempts.
+// Reports one pair's faults to the controller, which may answer with a grant: at most one request
+// at a time, repeated under the same attempt number until it is answered.
 class GrantRequester {
  public:
   GrantRequester(ReplicaHost& host, VolumeId volume) : host_(host), volume_(volume) {}
 
-  // Sends or repeats a request if one is due. Returns when the next attempt may start, if that is
-  // in the future.
-  std::optional<MonotonicTime> request(proto::ProposalReason reason, Epoch known_epoch,
-                                       bool is_restarted, bool has_epoch_ended);
-  void cancel_request();
+  // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
+  // Returns when the next attempt may start, if that is in the future.
+  std::optional<MonotonicTime> send_request_if_due(PairReport report, Epoch known_epoch,
+                                                   bool is_request_waiting);
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
-  // Cancels the request, and starts no attempt for `delay`.
-  void delay_next_attempt(Duration delay);
-  // Avoids the candidate for a while, or until it is reachable if it failed for that reason.
-  // Repeated failures back off, so that the other member gets its turn.
+  // Ends the attempt, and starts none for `delay` unless the report changes.
+  void finish_attempt(Duration delay = {});
+  // Ends the attempt, and reports the candidate as failed for a while. One that is unreachable is
+  // reported as such instead, until it is reachable.
   void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
-  bool is_excluded(DiskId candidate) const;
-  // Keeps a link to each alternative of `grant` until the failures have expired.
-  void connect_to_alternatives(const proto::Grant& grant);
   // A new configuration has been committed.
   void reset();
 
  private:
   struct Failure {
-    // Holding it keeps an unreachable candidate listed as such, and reconnects to it.
+    // Holding it reconnects to an unreachable candidate.
     std::shared_ptr<PeerLink> link;
-    bool is_excluded = false;
+    bool was_reachable = false;
     MonotonicTime expiry;
   };
 
-  void erase_expired_failures();
-
   ReplicaHost& host_;
   const VolumeId volume_;
+  PairReport report_;  // Without its age.
+  MonotonicTime fault_start_time_{};
   uint64_t attempt_ = 0;
-  proto::ProposalReason reason_{};
   uint64_t sent_session_ = 0;
-  MonotonicTime attempt_start_time_{};
-  MonotonicTime repeat_time_{};
-  MonotonicTime next_attempt_time_{};
-  int failure_count_ = 0;
+  // When the next attempt starts, or the current one is repeated.
+  MonotonicTime next_send_time_{};
   std::vector<Failure> failures_;  // Oldest first.
-  std::vector<std::shared_ptr<PeerLink>> alternatives_;
 };
 
 }  // namespace buddy

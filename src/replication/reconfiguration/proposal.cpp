@@ -7,13 +7,6 @@
 #include "rpc/timing.h"
 
 namespace buddy {
-namespace {
-
-// For a candidate that stays reachable and healthy. It may be busy with many prepares.
-constexpr Duration kPrepareTimeout = 2500ms;
-constexpr Duration kCommitRepeatInterval = 1s;
-
-}  // namespace
 
 Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
                    bool is_restarted)
@@ -22,10 +15,9 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
       is_restarted_(is_restarted),
-      requires_healthy_candidate_(!(grant.is_other_member() && is_restarted) &&
-                                  link_->get_condition() == proto::CONDITION_HEALTHY),
-      start_time_(host.get_runtime().get_time()),
-      deadline_(start_time_ + kPrepareTimeout) {
+      initial_candidate_health_(link_->get_health()),
+      deadline_(host.get_runtime().get_time() + kAttemptTimeout) {
+  link_wait_.set_active(true);
   Store& store = host_.get_store();
   const CopyState* copy = store.find_copy(volume_);
   CHECK(copy == nullptr || copy->promise < get_epoch());
@@ -37,14 +29,13 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr
 
 void Proposal::handle_prepare_reply(const PrepareReply& reply) {
   if (step_ != Step::kPreparing) return;
+  link_wait_.set_active(false);
   if (reply.outcome != PrepareOutcome::kAccepted) {
     step_ = reply.outcome == PrepareOutcome::kLongerLog ? Step::kCandidateHasLongerLog
                                                         : Step::kCandidateFailed;
     return;
   }
   step_ = Step::kAwaitingSync;
-  has_slow_member_ =
-      grant_.is_other_member() && host_.get_runtime().get_time() > start_time_ + kFailureTimeout;
   candidate_position_ = reply.durable_position;
   joined_session_ = link_->get_session();
 }
@@ -52,10 +43,10 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 void Proposal::advance() {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
-    const proto::ServerCondition condition = link_->get_condition();
-    const bool is_hung = condition == proto::CONDITION_HUNG_DISK;
-    const bool is_slow = condition == proto::CONDITION_SLOW_DISK && requires_healthy_candidate_;
-    if (!link_->is_reachable() || is_hung || is_slow || now >= deadline_) {
+    const bool is_worse = link_->get_health() > initial_candidate_health_ &&
+                          !is_bug_seeded("failing_candidate_is_awaited");
+    const Duration extension = link_->is_lagging() ? (kCongestionFactor - 1) * kAttemptTimeout : 0s;
+    if (is_worse || now >= deadline_ + extension) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
       send_prepare();
@@ -70,7 +61,7 @@ void Proposal::advance() {
   if (step_ == Step::kCommitting && host_.get_control_session() != 0 &&
       (host_.get_control_session() != sent_session_ || now >= deadline_)) {
     send_commit();
-    deadline_ = now + kCommitRepeatInterval;
+    deadline_ = now + kAttemptTimeout / 2;
   }
 }
 

@@ -32,8 +32,6 @@ class Proposal {
   PeerLink& get_link() const { return *link_; }
   const std::shared_ptr<PeerLink>& get_shared_link() const { return link_; }
   uint64_t get_joined_session() const { return joined_session_; }
-  // The candidate is the other member, and accepted the prepare later than kFailureTimeout.
-  bool has_slow_member() const { return has_slow_member_; }
 
   void handle_prepare_reply(const PrepareReply& reply);
   // Takes every step that is possible now.
@@ -48,11 +46,9 @@ class Proposal {
   const VolumeId volume_;
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
-  // The candidate was granted as healthy, and this proposer may pair with another server.
-  const bool requires_healthy_candidate_;
-  const MonotonicTime start_time_;
+  const Health initial_candidate_health_;
+  LinkWait link_wait_{*link_};
   Step step_ = Step::kPreparing;
-  bool has_slow_member_ = false;
   StorePosition promise_position_ = 0;
   StorePosition candidate_position_ = 0;
   Sequence start_sequence_ = 0;

@@ -97,6 +97,11 @@ void Primary::handle_store_progress() {
   advance_queues();
 }
 
+size_t Primary::count_requests() const {
+  return append_queue_.size() + commit_queue_.size() + queries_.size() +
+         unconfirmed_replies_.size();
+}
+
 void Primary::poll() {
   log_.poll();
   lineage_.poll();
@@ -104,19 +109,9 @@ void Primary::poll() {
       log_.can_append(EntryKind::kAttach, 0)) {
     log_.append({.kind = EntryKind::kAttach, .attachment = fence_.expire_permit()});
   }
-  if (append_queue_.empty() && commit_queue_.empty() && queries_.empty() &&
-      unconfirmed_replies_.empty()) {
-    return;
-  }
+  if (!has_requests()) return;
   advance_queues();
   refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
-}
-
-bool Primary::is_blocked_by_buddy(MonotonicTime arrived_before) const {
-  if (commit_queue_.empty()) return false;
-  const CommitWaiter& waiter = commit_queue_.front();
-  return waiter.request.arrival_time < arrived_before &&
-         waiter.sequence <= log_.get_local_durable_sequence();
 }
 
 void Primary::refuse_all_requests() {
@@ -127,9 +122,8 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (!is_well_formed(request)) return ReplyStatus::kInvalidRequest;
   if (header.epoch != get_epoch()) return ReplyStatus::kWrongEpoch;
-  const size_t queued_count =
-      append_queue_.size() + commit_queue_.size() + queries_.size() + unconfirmed_replies_.size();
-  if (!view_.is_primary_complete || queued_count >= kMaxQueuedRequests) {
+
+  if (!view_.is_primary_complete || count_requests() >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
   if (AttachFence::is_control_operation(header.operation)) {

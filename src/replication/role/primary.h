@@ -23,9 +23,8 @@ class Primary {
 
   Epoch get_epoch() const { return log_.get_epoch(); }
   PeerLink& get_link() const { return log_.get_link(); }
-  // Whether a request that arrived before `arrived_before` waits only for the buddy's
-  // acknowledgement.
-  bool is_blocked_by_buddy(MonotonicTime arrived_before) const;
+
+  bool has_requests() const { return count_requests() > 0; }
 
   void handle_request(PendingRequest request);
   void handle_join_reply(const JoinReply& reply);
@@ -52,6 +51,7 @@ class Primary {
     Buffer payload;
   };
 
+  size_t count_requests() const;
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
   void change_attachment(PendingRequest request);

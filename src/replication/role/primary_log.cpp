@@ -40,6 +40,7 @@ bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
 Sequence PrimaryLog::append(LogEntry entry) {
   const Sequence sequence = get_copy().get_last_sequence() + 1;
   entry.sequence = sequence;
+  link_wait_.set_active(true);
   if (is_joined()) send_entry(entry);
   log_.append(std::move(entry));
   return sequence;
@@ -89,6 +90,7 @@ void PrimaryLog::send_entry(const LogEntry& entry) {
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {
   buddy_durable_sequence_ =
       std::max(buddy_durable_sequence_, std::min(durable_sequence, get_copy().get_last_sequence()));
+  link_wait_.set_active(buddy_durable_sequence_ < get_copy().get_last_sequence());
   commit_entries();
 }
 

@@ -28,7 +28,6 @@ class PrimaryLog {
   Epoch get_epoch() const { return epoch_; }
   PeerLink& get_link() const { return *link_; }
   const CopyState& get_copy() const { return log_.get_copy(); }
-  Sequence get_local_durable_sequence() const { return log_.get_durable_sequence(); }
   const BuddyLoad& get_buddy_load() const { return buddy_load_; }
 
   // Once is_confirmed(result), the buddy was in this epoch at some time after this call, so no
@@ -62,6 +61,7 @@ class PrimaryLog {
   const VolumeView& view_;
   const Epoch epoch_;
   const std::shared_ptr<PeerLink> link_;
+  LinkWait link_wait_{*link_};  // Active while the buddy lacks an entry.
   LocalLog log_;
   uint64_t joined_session_;
   uint64_t join_request_session_;

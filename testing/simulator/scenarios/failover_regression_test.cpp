@@ -1,5 +1,6 @@
 // Regressions that delayed or prevented a failover.
 
+#include "rpc/timing.h"
 #include "simulator/scenarios/regression_fixture.h"
 
 namespace buddy {
@@ -380,6 +381,7 @@ TEST_F(RegressionTest, PeerThatOpenedTheLinkIsCandidateAfterItsRestart) {
   cluster->add_step_trigger(ProtocolStep::kPrepareReply, 0s, [&](auto&, auto&) { spare.kill(); });
   isolate_from_controllers(member);
   cluster->crash_server(lone);
+  submit_write(3);
   cluster->run_for(3s);
   spare.start();
   get_network().heal_partitions();
@@ -561,7 +563,7 @@ TEST_F(RegressionTest, SlowMemberDoesNotInterruptItsReplacement) {
 // Seed 93036835.
 TEST_F(RegressionTest, BuddyTakesOverFromPrimaryWhoseGrantExpires) {
   start_cluster();
-  delay_primary_reconfiguration();
+  delay_primary_reconfiguration(kAttemptTimeout);
   partition_processes(*old_primary, *old_buddy);
   isolate_from_controllers(*old_buddy);
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));

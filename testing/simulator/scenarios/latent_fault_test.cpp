@@ -40,6 +40,10 @@ TEST_F(LatentFaultTest, HungSpareDisksAreNoCandidates) {
   EXPECT_LT(measure_failover_among_faulty_spares({.is_hung = true}), 2s);
 }
 
+TEST_F(LatentFaultTest, SpareDisksThatHangOnlyOnWritesAreNoCandidates) {
+  EXPECT_LT(measure_failover_among_faulty_spares({.is_hung = true, .are_reads_exempt = true}), 2s);
+}
+
 TEST_F(LatentFaultTest, SlowSpareDisksAreNoCandidates) {
   EXPECT_LT(
       measure_failover_among_faulty_spares({.minimum_latency = 450ms, .maximum_latency = 450ms}),
@@ -113,14 +117,15 @@ TEST_F(LatentFaultTest, PrimaryWithSlowLinksIsReplacedUntilTheyRecover) {
   }
 }
 
-TEST_F(LatentFaultTest, RoundTripThatSustainsTheLeaseCausesNoReconfiguration) {
+TEST_F(LatentFaultTest, RoundTripWithinTheLimitCausesNoReconfiguration) {
   for (const bool is_primary_delayed : {true, false}) {
     start_cluster();
     const Epoch epoch = get_epoch();
     const SimulatedServer& delayed = is_primary_delayed ? *old_primary : *old_buddy;
+    // A single step of 350 ms could not be told from a failure within 250 ms.
+    delay_outgoing_packets(delayed, 120ms);
+    cluster->run_for(1s);
     delay_outgoing_packets(delayed, 350ms);
-    // An echo that waits for this server's next heartbeat then takes more than 400 ms.
-    delayed.get_host().set_clock_drift(-40'000);
     cluster->run_for(20s);
     EXPECT_TRUE(cluster->write_blocks(volume, 3));
     EXPECT_EQ(get_epoch(), epoch);

@@ -63,7 +63,7 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
   // Each block crosses the shared queue twice.
   constexpr Duration kTransferTime =
       1s * (2 * kVolumeCount * kQueueDepth * kBlockBytes) / kBytesPerSecond;
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
     start_volumes(kVolumeCount, seed);
     set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});

@@ -30,8 +30,9 @@ TEST_F(PartialServiceTest, SlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
   set_disk_conditions(*old_buddy, {.minimum_latency = 1300ms, .maximum_latency = 1300ms});
   cluster->run_for(20s);
   get_network().heal_partitions();
+  // The controller cannot tell which of the two is slower.
+  isolate_from_controllers(*old_buddy);
   cluster->run_for(2s);
-  ASSERT_TRUE(is_member(*old_buddy));
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
   EXPECT_FALSE(is_member(*old_buddy));
 }
@@ -105,7 +106,7 @@ TEST_F(PartialServiceTest, LinkNearTheRoundTripLimitStaysFailed) {
 }
 
 // Seed 103105105.
-TEST_F(PartialServiceTest, FailedAttemptDoesNotRenewContestedHold) {
+TEST_F(PartialServiceTest, OtherMemberProposesAfterFailedAttempt) {
   start_cluster(make_options(900, /*server_count=*/5));
   partition_processes(*old_primary, *old_buddy);
   cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
@@ -115,9 +116,6 @@ TEST_F(PartialServiceTest, FailedAttemptDoesNotRenewContestedHold) {
   const Duration start_time = cluster->get_world().get_time();
   const Epoch epoch = get_epoch();
   cluster->run_for(1ms);
-  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
-    set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
-  });
   ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
   EXPECT_EQ(&get_primary(), old_buddy);
   EXPECT_LT(cluster->get_world().get_time() - start_time, 2s);

@@ -62,14 +62,14 @@ class RegressionTest : public ScenarioTest {
     set_disk_conditions(*old_buddy, {.minimum_latency = latency, .maximum_latency = latency});
   }
 
-  // Delays old_primary's packets to controllers by 1.5 s and to spare servers by 300 ms, in steps
-  // so that it stays reachable. Its commit request then arrives 1.8 s after its grant.
-  void delay_primary_reconfiguration() {
+  // Delays old_primary's packets to controllers by `final_delay` and to spare servers by 300 ms, in
+  // steps so that it stays reachable.
+  void delay_primary_reconfiguration(Duration final_delay = 1500ms) {
     const auto delay_primary_packets = [&](const auto& recipient, Duration delay) {
       get_network().get_link(old_primary->get_host(), recipient.get_host()).conditions = {
           .minimum_delay = delay, .maximum_delay = delay};
     };
-    for (const Duration delay : {500ms, 1000ms, 1500ms}) {
+    for (Duration delay = 500ms; delay <= final_delay; delay += 500ms) {
       for (const SimulatedController& controller : cluster->get_controllers()) {
         delay_primary_packets(controller, delay);
       }

@@ -28,6 +28,7 @@ FaultRepair slow_down_disk(const FaultTarget& target) {
 }
 
 FaultRepair hang_disk(const FaultTarget& target) {
+  change_condition(target, &DiskConditions::are_reads_exempt, target.random.generate_bool(0.3));
   return change_condition(target, &DiskConditions::is_hung, true);
 }
 

@@ -123,6 +123,10 @@ FaultRepair lose_packets(const FaultTarget& target) {
   return degrade_links(target, {.loss_probability = 0.3});
 }
 
+FaultRepair drop_large_packets(const FaultTarget& target) {
+  return degrade_links(target, {.max_segment_bytes = 1500});
+}
+
 FaultRepair limit_bandwidth(const FaultTarget& target) {
   return degrade_links(target,
                        {.bytes_per_second = target.random.generate_between(64 * kKiB, kMiB)});
@@ -243,6 +247,7 @@ constexpr FaultKind kFaults[] = {
     {"cut_link_one_way", 6, cut_link_one_way},
     {"delay", 4, delay_links},
     {"packet_loss", 2, lose_packets},
+    {"small_mtu", 2, drop_large_packets},
     {"low_bandwidth", 1, limit_bandwidth},
     {"reset", 4, reset_connections},
     {"pause", 8, pause_process},

@@ -201,7 +201,11 @@ void SimulatedConnection::push_segment(End& end, size_t size_bytes) {
 
 void SimulatedConnection::handle_arrival(End& end) {
   const Duration now = queue_.get_time();
-  if (end.link.block_count > 0 || !end.peer.host.is_powered()) {
+  const auto is_next_segment_too_large = [&end] {
+    return end.arrived_count < end.segments.size() &&
+           end.segments[end.arrived_count].size_bytes > end.link.conditions.max_segment_bytes;
+  };
+  if (end.link.block_count > 0 || !end.peer.host.is_powered() || is_next_segment_too_large()) {
     if (end.is_open || now - end.close_time < kOrphanTimeout) {
       end.arrival_event.start(back_off(end));
       return;
@@ -224,7 +228,7 @@ void SimulatedConnection::handle_arrival(End& end) {
       end.peer.arrival_event.start(generate_delay(end.peer));
     }
     while (end.arrived_count < end.segments.size() &&
-           end.segments[end.arrived_count].arrival_time <= now) {
+           end.segments[end.arrived_count].arrival_time <= now && !is_next_segment_too_large()) {
       ++end.arrived_count;
     }
     if (end.arrived_count < end.segments.size()) {

@@ -49,10 +49,12 @@ class SimulatedDisk::OpenFile final : public File {
       };
       return submit(std::move(callback), /*needs_space=*/false, size_bytes, nullptr);
     }
-    submit(std::move(callback), /*needs_space=*/false, size_bytes,
-           [this, offset_bytes, destination = std::move(destination)](bool is_successful) {
-             if (is_successful) record_->content.read(offset_bytes, destination.span());
-           });
+    submit(
+        std::move(callback), /*needs_space=*/false, size_bytes,
+        [this, offset_bytes, destination = std::move(destination)](bool is_successful) {
+          if (is_successful) record_->content.read(offset_bytes, destination.span());
+        },
+        /*is_read=*/true);
   }
 
   void write(uint64_t offset_bytes, std::vector<Buffer> buffers, bool is_durable,
@@ -98,6 +100,7 @@ class SimulatedDisk::OpenFile final : public File {
     std::function<void(bool is_successful)> apply;
     Callback callback;
     Result<> result;
+    bool is_read = false;
   };
 
   bool needs_space(uint64_t offset_bytes, uint64_t size_bytes) const {
@@ -105,12 +108,12 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void submit(Callback callback, bool needs_space, uint64_t transfer_bytes,
-              std::function<void(bool)> apply) {
+              std::function<void(bool)> apply, bool is_read = false) {
     if (record_->open_file != this) return;
     Random& random = disk_.queue_.get_random();
     const DiskConditions& conditions = disk_.conditions_;
     auto operation = std::make_shared<Operation>(
-        Operation{++operation_count_, std::move(apply), std::move(callback), {}});
+        Operation{++operation_count_, std::move(apply), std::move(callback), {}, is_read});
     if (needs_space) {
       operation->result = make_error(ErrorCode::kNoSpace, "simulated disk is full");
       operation->apply = nullptr;
@@ -132,7 +135,7 @@ class SimulatedDisk::OpenFile final : public File {
   // Only `operations_` owns an operation, so an expired `weak` may mean that `this` is destroyed.
   void execute(const std::weak_ptr<Operation>& weak, Duration completion_delay) {
     const auto operation = weak.lock();
-    if (disk_.conditions_.is_hung) {
+    if (disk_.conditions_.is_hung && !(operation->is_read && disk_.conditions_.are_reads_exempt)) {
       disk_.hung_operations_.emplace_back([=, this] {
         if (!weak.expired()) execute(weak, completion_delay);
       });

@@ -21,6 +21,8 @@ struct DiskConditions {
   bool is_full = false;
   // No operation completes until this is cleared.
   bool is_hung = false;
+  // With is_hung: reads still complete.
+  bool are_reads_exempt = false;
   // Caps, or 0. Operations pass them in the order of submission, before their own latency.
   uint64_t operations_per_second = 0;
   uint64_t bytes_per_second = 0;

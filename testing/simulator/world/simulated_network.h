@@ -24,6 +24,8 @@ struct LinkConditions {
   bool is_queue_shared = false;
   // Of each segment. A lost segment delays its connection by one retransmission timeout.
   double loss_probability = 0;
+  // A larger segment is lost each time that it is sent, as behind a port with a small MTU.
+  size_t max_segment_bytes = SIZE_MAX;
   // That a segment reaches the receiver in two calls, cut at a random byte.
   double split_probability = 0.1;
 };

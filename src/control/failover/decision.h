@@ -1,0 +1,70 @@
+#pragma once
+
+// Which configuration a volume should have next. Members only report, and this function decides.
+
+#include <optional>
+
+#include "rpc/pair_report.h"
+#include "rpc/timing.h"
+
+namespace buddy {
+
+// A disk as the next buddy of one member.
+struct Candidate {
+  Health health = Health::kHealthy;
+  // It would be a complete member.
+  bool is_complete = false;
+  // 0 unless it recently failed a prepare of that member. A lower rank failed earlier.
+  uint32_t failure_rank = 0;
+};
+
+struct MemberReport {
+  PairReport pair;
+  uint32_t partner_failure_rank = 0;
+  // Most of its links are impaired, so the silence of one may be a queue.
+  bool is_network_congested = false;
+  // The best disk that the member could pair with instead of its partner.
+  std::optional<Candidate> replacement;
+};
+
+struct Member {
+  // Of its disk, from its last heartbeat.
+  Health health = Health::kHealthy;
+  bool is_complete = true;
+  bool is_primary = false;
+  // Its heartbeats arrive.
+  bool is_heard = true;
+  // The volume's last grant was this member's.
+  bool had_last_grant = false;
+  std::optional<MemberReport> report;
+};
+
+struct Situation {
+  // Its report is present.
+  Member sender;
+  Member other;
+  bool is_other_lost = false;
+  // Set while the other member holds a grant that has not timed out.
+  std::optional<Health> granted_candidate_health;
+};
+
+enum class Decision {
+  // The sender can form no better pair.
+  kKeep,
+  // The evidence is too recent, or the other member goes first.
+  kWait,
+  // The sender becomes the primary, with its partner or with its replacement.
+  kRenewPair,
+  kReplacePartner,
+};
+
+// Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
+Decision choose_configuration(const Situation& situation);
+
+// Whether the sender may pair as the planner has directed, given Decision::kKeep.
+bool may_follow_directive(const Situation& situation, bool replaces_partner);
+
+// The current pair serves writes, so a change is optional.
+bool is_pair_serving(const Situation& situation);
+
+}  // namespace buddy

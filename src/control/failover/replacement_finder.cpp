@@ -1,0 +1,169 @@
+#include "control/failover/replacement_finder.h"
+
+#include <tuple>
+
+#include "common/seeded_bug.h"
+#include "rpc/server_condition.h"
+
+namespace buddy {
+namespace {
+
+// With this many retained copies, one of them is chosen even in the member's zone.
+constexpr size_t kMaxRetainedCount = 3;
+
+bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const Disk& disk) {
+  return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
+}
+
+}  // namespace
+
+ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placement,
+                                     const Volume& volume, const Disk& member,
+                                     const proto::PartnerRequest& request,
+                                     const proto::ServerMessage& message)
+    : context_(context),
+      placement_(placement),
+      volume_(volume),
+      member_(member),
+      partner_(context.get_disk(volume.get_other_member(member.id))),
+      request_(request),
+      message_(message),
+      is_member_complete_(!volume.has_started() || volume.is_complete(member.id)) {
+  if (!context.monitor.get_status(partner_).is_reachable || is_bug_seeded("congestion_is_ignored"))
+    return;
+  const auto is_alive = [&context](uint64_t peer) {
+    const Disk* disk = context.state.disks.find(DiskId{peer});
+    return disk != nullptr && context.monitor.get_remaining_heartbeat_time(*disk) > 0s;
+  };
+  const int64_t silent_count = decode_report(request).is_stalled()
+                                   ? std::ranges::count_if(message.unreachable_peers(), is_alive)
+                                   : 0;
+  is_network_congested_ = message.lagging_peers_size() + silent_count >
+                          std::max<int64_t>(message.timely_link_count(), 1);
+}
+
+bool ReplacementFinder::is_replacement_allowed() const {
+  if (partner_.is_lost || !volume_.has_started()) return true;
+  const DiskStatus& status = context_.monitor.get_status(partner_);
+  // A complete partner recovers from a bad condition sooner than a fill would finish.
+  if (!is_member_complete_ && volume_.is_complete(partner_.id) &&
+      context_.monitor.is_alive(partner_) && status.condition != proto::CONDITION_HEALTHY) {
+    return false;
+  }
+  const proto::ClusterSettings& settings = context_.state.settings;
+  return settings.recovery_policy() != proto::POLICY_WAIT_FOR_BUDDY ||
+         (!status.is_reachable && context_.runtime.get_time() - status.change_time >=
+                                      std::chrono::seconds(settings.server_wait_seconds()));
+}
+
+const Disk* ReplacementFinder::find_replacement() const {
+  const Disk* replacement = find_retained_copy();
+  if (replacement == nullptr && may_join_empty()) {
+    replacement = placement_.choose_empty_buddy(
+        volume_, member_, [this](const Disk& disk) { return !is_reported_faulty(disk); });
+  }
+  return replacement != nullptr || is_bug_seeded("last_resort_is_no_candidate")
+             ? replacement
+             : find_last_resort();
+}
+
+Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
+  const DiskStatus& status = context_.monitor.get_status(disk);
+  Health health = to_health(status.condition);
+  if (status.is_lagging || is_network_congested_ || is_link_lagging(disk)) {
+    health = std::max(health, Health::kDegraded);
+  }
+  // The partner's link may then be no worse, and a prepare would only add its tail to the queues.
+  const bool is_congested =
+      is_network_congested_ && is_link_lagging(disk) && !request_.has_epoch_ended();
+  if (is_congested || !status.is_reachable || context_.has_pending_change(disk) ||
+      contains_disk(message_.unreachable_peers(), disk)) {
+    health = Health::kUnreachable;
+  }
+  // An incomplete primary commits nothing, so the next epoch starts where the current one did.
+  const Copy* copy = volume_.is_complete(volume_.primary) ? nullptr : volume_.find_copy(disk.id);
+  const bool is_complete =
+      copy != nullptr &&
+      SequenceRanges{{0, volume_.start_sequence}}.subtract(copy->coverage).empty();
+  return {health, is_complete, get_failure_rank(disk)};
+}
+
+bool ReplacementFinder::is_link_lagging(const Disk& disk) const {
+  return contains_disk(message_.lagging_peers(), disk);
+}
+
+uint32_t ReplacementFinder::get_failure_rank(const Disk& disk) const {
+  const auto& failed_disks = request_.failed_candidates();
+  const auto found = std::ranges::find(failed_disks, to_integer(disk.id));
+  return found == failed_disks.end() ? 0 : static_cast<uint32_t>(found - failed_disks.begin()) + 1;
+}
+
+bool ReplacementFinder::is_reported_faulty(const Disk& disk) const {
+  return contains_disk(message_.unreachable_peers(), disk) || is_link_lagging(disk) ||
+         get_failure_rank(disk) != 0;
+}
+
+// An empty buddy does not let an incomplete member serve. It would only delay the return of a
+// partner that holds the missing data.
+bool ReplacementFinder::may_join_empty() const {
+  return is_member_complete_ || partner_.is_lost ||
+         (context_.monitor.get_status(partner_).is_reachable && !volume_.is_complete(partner_.id));
+}
+
+// A complete member prefers the smallest gap, and an incomplete one the most of its own gap.
+uint64_t ReplacementFinder::count_useful_sequences(const Copy& copy) const {
+  return is_member_complete_
+             ? copy.coverage.count_sequences()
+             : copy.coverage.subtract(volume_.find_copy(member_.id)->coverage).count_sequences();
+}
+
+const Disk* ReplacementFinder::find_retained_copy() const {
+  const Disk* best = nullptr;
+  std::pair<bool, uint64_t> best_score;
+  for (const Copy& copy : volume_.copies) {
+    if (volume_.is_member(copy.disk)) continue;
+    const Disk& disk = context_.get_disk(copy.disk);
+    if (disk.server == member_.server || !placement_.is_usable(disk) || is_reported_faulty(disk))
+      continue;
+    const std::pair score(rate_disk(disk).is_complete, count_useful_sequences(copy));
+    const bool is_well_placed = disk.server->mode == proto::MODE_ACTIVE &&
+                                !context_.monitor.get_status(disk).is_lagging &&
+                                !placement_.is_on_probation(disk) &&
+                                (disk.server->zone_index != member_.server->zone_index ||
+                                 context_.state.zone_names.size() == 1);
+    const bool is_suitable = is_member_complete_
+                                 ? is_well_placed || volume_.copies.size() >= 2 + kMaxRetainedCount
+                                 : score.second > 0;
+    if (is_suitable && (best == nullptr || score > best_score)) {
+      best = &disk;
+      best_score = score;
+    }
+  }
+  return best;
+}
+
+const Disk* ReplacementFinder::find_last_resort() const {
+  const Disk* best = nullptr;
+  std::tuple<bool, uint32_t, Health> best_rank;
+  const auto consider = [&](const Disk& disk, bool is_retained) {
+    if (disk.server == member_.server || volume_.is_member(disk.id)) return;
+    const Candidate candidate = rate_disk(disk);
+    // Placement has rejected every other empty disk for its lack of space.
+    const bool is_untried = is_retained || !placement_.is_usable(disk) || is_reported_faulty(disk);
+    const std::tuple rank(!candidate.is_complete, candidate.failure_rank, candidate.health);
+    if (!is_untried || candidate.health > Health::kDegraded ||
+        (best != nullptr && rank >= best_rank))
+      return;
+    best = &disk;
+    best_rank = rank;
+  };
+  for (const Copy& copy : volume_.copies) {
+    if (may_join_empty() || count_useful_sequences(copy) > 0)
+      consider(context_.get_disk(copy.disk), true);
+  }
+  if (!may_join_empty()) return best;
+  for (const Disk* disk : context_.state.disks_by_index) consider(*disk, false);
+  return best;
+}
+
+}  // namespace buddy

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "control/failover/decision.h"
+#include "control/placement/placement.h"
+
+namespace buddy {
+
+// Finds the best disk that one member could pair with instead of its partner: a retained copy, else
+// an empty disk, else the least harmful of those that are late or have failed a prepare.
+class ReplacementFinder {
+ public:
+  // `message` contains `request`, and is from `member`. Every argument outlives this object.
+  ReplacementFinder(LeaderContext& context, Placement& placement, const Volume& volume,
+                    const Disk& member, const proto::PartnerRequest& request,
+                    const proto::ServerMessage& message);
+
+  // False if the member must keep its partner although other disks may be available.
+  bool is_replacement_allowed() const;
+  // Null if there is none.
+  const Disk* find_replacement() const;
+  // Combines what the controller and the member know about `disk`.
+  Candidate rate_disk(const Disk& disk) const;
+  // Most of the member's links to live servers are lagging, or silent while its pair is stalled.
+  // The fault is then at its end or everywhere, so a new link would be no better.
+  bool is_network_congested() const { return is_network_congested_; }
+
+  uint32_t get_failure_rank(const Disk& disk) const;
+
+ private:
+  bool is_link_lagging(const Disk& disk) const;
+  bool is_reported_faulty(const Disk& disk) const;
+  bool may_join_empty() const;
+  // Higher is better, and 0 is of no use to an incomplete member.
+  uint64_t count_useful_sequences(const Copy& copy) const;
+  const Disk* find_retained_copy() const;
+  const Disk* find_last_resort() const;
+
+  LeaderContext& context_;
+  Placement& placement_;
+  const Volume& volume_;
+  const Disk& member_;
+  const Disk& partner_;
+  const proto::PartnerRequest& request_;
+  const proto::ServerMessage& message_;
+  const bool is_member_complete_;
+  bool is_network_congested_ = false;
+};
+
+}  // namespace buddy

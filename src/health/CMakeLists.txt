@@ -1,0 +1,1 @@
+add_component(health buddy_runtime)

@@ -1,0 +1,126 @@
+#include "health/channel_monitor.h"
+
+#include <utility>
+
+#include "common/seeded_bug.h"
+
+namespace buddy {
+namespace {
+
+// Also a channel that is never silent has its round trip measured, at this multiple of the timeout.
+constexpr int kSampleIntervalFactor = 2;
+
+}  // namespace
+
+ChannelMonitor::ChannelMonitor(Runtime& runtime, Owner& owner, Duration idle_interval)
+    : runtime_(runtime),
+      owner_(owner),
+      idle_interval_(idle_interval),
+      change_time_(runtime.get_time()),
+      unanswered_ping_time_(change_time_),
+      last_ping_time_(change_time_),
+      timer_deadline_(change_time_ + kLimits.min_timeout),
+      timer_(runtime.create_timer([this] { handle_timer(); })) {
+  timer_->start(kLimits.min_timeout);
+}
+
+void ChannelMonitor::set_waiting(bool is_waiting) {
+  if (!is_waiting || is_bug_seeded("requests_are_not_watched")) return wait_start_time_.reset();
+  if (wait_start_time_) return;
+  wait_start_time_ = runtime_.get_time();
+  start_timer(*wait_start_time_);
+}
+
+MonotonicTime ChannelMonitor::record_ping() {
+  last_ping_time_ = runtime_.get_time();
+  if (!unanswered_ping_time_) unanswered_ping_time_ = last_ping_time_;
+  start_timer(last_ping_time_);
+  return last_ping_time_;
+}
+
+void ChannelMonitor::record_echo(MonotonicTime ping_time) {
+  const MonotonicTime now = runtime_.get_time();
+  round_trip_ = now - std::clamp(ping_time, now - kReconnectTimeout, now);
+  estimator_.record_delay(round_trip_, now);
+  estimator_.record_latency(round_trip_, now);
+  unanswered_ping_time_ = ping_time < last_ping_time_ ? std::optional(now) : std::nullopt;
+  is_in_grace_period_ = false;
+  const bool was_connecting = is_connecting();
+  has_echo_ = true;
+  if (health_ == Health::kUnreachable) recovery_end_time_ = now + HealthEstimator::kRecoveryTime;
+  set_health(estimator_.get_health(Duration::zero()));
+  if (was_connecting) owner_.handle_health_change();
+  start_timer(now);
+}
+
+void ChannelMonitor::record_refusal() {
+  if (!is_bug_seeded("refused_connection_is_no_evidence")) set_health(Health::kUnreachable);
+}
+
+bool ChannelMonitor::should_reconnect() const {
+  return health_ == Health::kUnreachable &&
+         runtime_.get_time() >
+             std::max(owner_.get_last_receive_time(), change_time_) + kReconnectTimeout;
+}
+
+// The peer's pings postpone this side's, so an idle link carries one exchange per interval.
+MonotonicTime ChannelMonitor::get_next_ping_time() const {
+  const MonotonicTime receive_time = std::max(owner_.get_last_receive_time(), last_ping_time_);
+  if (!wait_start_time_ && !is_lagging()) {
+    return std::min(receive_time + idle_interval_,
+                    last_ping_time_ + std::max(idle_interval_, kLimits.max_timeout / 2));
+  }
+  const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);
+  return std::min({std::max(receive_time, start_time) + estimator_.get_timeout() / 3,
+                   last_ping_time_ + kSampleIntervalFactor * kLimits.min_timeout});
+}
+
+MonotonicTime ChannelMonitor::get_overdue_time(MonotonicTime ping_time) const {
+  const int factor = health_ == Health::kDegraded && !is_bug_seeded("congested_link_times_out")
+                         ? kCongestionFactor
+                         : 1;
+  const Duration timeout = factor * estimator_.get_timeout();
+  const MonotonicTime silence_start_time = std::max(
+      std::min(wait_start_time_.value_or(ping_time), ping_time), owner_.get_last_receive_time());
+  return std::min(std::max(silence_start_time + timeout, ping_time + timeout * 2 / 3),
+                  ping_time + factor * kReconnectTimeout);
+}
+
+// The timer is only ever advanced, so a busy channel does not restart it for each request.
+void ChannelMonitor::start_timer(MonotonicTime now) {
+  if (health_ == Health::kUnreachable || is_in_grace_period_) return;
+  const MonotonicTime deadline =
+      unanswered_ping_time_ ? get_overdue_time(*unanswered_ping_time_) : get_next_ping_time();
+  if (std::max(deadline, now) >= timer_deadline_) return;
+  timer_deadline_ = std::max(deadline, now);
+  timer_->start(timer_deadline_ - now);
+}
+
+void ChannelMonitor::handle_timer() {
+  const MonotonicTime now = runtime_.get_time();
+  // Time in which this process did not run is no evidence against the peer, which may have shared
+  // the pause.
+  const Duration pause = std::max(now - std::exchange(timer_deadline_, MonotonicTime::max()), 0ns);
+  const bool was_in_grace_period = std::exchange(is_in_grace_period_, false);
+  estimator_.record_delay(pause, now);
+  if (!unanswered_ping_time_) {
+    if (now >= get_next_ping_time()) owner_.send_ping();
+  } else if (now >= get_overdue_time(*unanswered_ping_time_)) {
+    if (was_in_grace_period || is_bug_seeded("own_pause_counts_as_silence")) {
+      estimator_.record_timeout();
+      return set_health(Health::kUnreachable);
+    }
+    is_in_grace_period_ = true;
+    timer_deadline_ = now + std::min(pause, kLimits.min_timeout);
+    return timer_->start(timer_deadline_ - now);
+  }
+  start_timer(now);
+}
+
+void ChannelMonitor::set_health(Health health) {
+  if (std::exchange(health_, health) == health) return;
+  change_time_ = runtime_.get_time();
+  owner_.handle_health_change();
+}
+
+}  // namespace buddy

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "health/health_estimator.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// Estimates the health of the path to one process, over any number of connections.
+//
+// While requests are outstanding, any received byte is progress. After a third of the timeout
+// without progress the monitor sends a ping, which tells a slow peer from a silent one. A peer is
+// unreachable from the timeout or from a refused connection, until it echoes a ping.
+class ChannelMonitor {
+ public:
+  class Owner {
+   public:
+    // MonotonicTime::min() without a connection.
+    virtual MonotonicTime get_last_receive_time() const = 0;
+    // Calls record_ping(), also if there is no connection.
+    virtual void send_ping() = 0;
+    virtual void handle_health_change() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  static constexpr HealthEstimator::Limits kLimits{
+      .min_timeout = 150ms, .max_timeout = 1s, .max_latency = 400ms};
+  // After this silence the owner opens a new connection, because TCP's retransmissions back off for
+  // minutes. A ping that is this old is overdue even if other bytes arrive.
+  static constexpr Duration kReconnectTimeout = 2s;
+  // The first ping of a connection is padded beyond a jumbo frame, so that a path that drops large
+  // packets stays unreachable.
+  static constexpr size_t kPaddingBytes = 9216;
+
+  // Without traffic it pings every `idle_interval`. It starts with an unanswered ping.
+  ChannelMonitor(Runtime& runtime, Owner& owner, Duration idle_interval);
+
+  // Whether requests are outstanding.
+  void set_waiting(bool is_waiting);
+  // A connection attempt counts as a ping too. Returns the time that the echo must carry.
+  MonotonicTime record_ping();
+  void record_echo(MonotonicTime ping_time);
+  void record_refusal();
+
+  Health get_health() const { return health_; }
+  MonotonicTime get_change_time() const { return change_time_; }
+  Duration get_round_trip() const { return round_trip_; }
+  bool is_lagging() const { return estimator_.is_lagging(); }
+  // No ping has been echoed yet, and none is overdue.
+  bool is_connecting() const { return !has_echo_ && health_ != Health::kUnreachable; }
+  // After a common fault, the other paths may be about to recover too.
+  bool has_just_recovered() const { return runtime_.get_time() < recovery_end_time_; }
+  bool should_reconnect() const;
+
+ private:
+  MonotonicTime get_next_ping_time() const;
+  MonotonicTime get_overdue_time(MonotonicTime ping_time) const;
+  void start_timer(MonotonicTime now);
+  void handle_timer();
+  void set_health(Health health);
+
+  Runtime& runtime_;
+  Owner& owner_;
+  const Duration idle_interval_;
+  HealthEstimator estimator_{kLimits};
+  Health health_ = Health::kHealthy;
+  MonotonicTime change_time_;
+  MonotonicTime recovery_end_time_ = MonotonicTime::min();
+  bool has_echo_ = false;
+  Duration round_trip_{};
+
+  std::optional<MonotonicTime> wait_start_time_;
+  std::optional<MonotonicTime> unanswered_ping_time_;
+  MonotonicTime last_ping_time_;
+  // The deadline has passed, and the bytes that arrived meanwhile are being read.
+  bool is_in_grace_period_ = false;
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace buddy

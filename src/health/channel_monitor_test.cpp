@@ -1,0 +1,118 @@
+#include "health/channel_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kMinTimeout = ChannelMonitor::kLimits.min_timeout;
+
+// The peer echoes each ping after round_trip, unless it is silent.
+class ChannelMonitorTest : public testing::Test, public ChannelMonitor::Owner {
+ protected:
+  ChannelMonitorTest() {
+    send_ping();
+    world.run_for(1s);
+  }
+
+  MonotonicTime get_last_receive_time() const override { return receive_time; }
+  void handle_health_change() override {
+    failure_count += monitor.get_health() == Health::kUnreachable ? 1 : 0;
+  }
+  void send_ping() override {
+    ++ping_count;
+    const MonotonicTime ping_time = monitor.record_ping();
+    if (is_silent) return;
+    const auto echo = [this, ping_time] {
+      receive_time = host.get_time();
+      monitor.record_echo(ping_time);
+    };
+    world.schedule(round_trip, echo, &host.get_event_group());
+  }
+
+  Duration measure_detection() {
+    is_silent = true;
+    monitor.set_waiting(true);
+    const Duration start_time = world.get_time();
+    EXPECT_TRUE(
+        world.run_until([this] { return monitor.get_health() == Health::kUnreachable; }, 5s));
+    return world.get_time() - start_time;
+  }
+
+  SimulatedWorld world{1};
+  SimulatedHost& host = world.add_host("host");
+  ChannelMonitor monitor{host, *this, 200ms};
+  Duration round_trip = 1ms;
+  bool is_silent = false;
+  MonotonicTime receive_time = MonotonicTime::min();
+  int ping_count = 0;
+  int failure_count = 0;
+};
+
+TEST_F(ChannelMonitorTest, SilenceCountsFromTheRequest) {
+  world.run_for(50ms);
+  EXPECT_EQ(measure_detection(), kMinTimeout);
+}
+
+TEST_F(ChannelMonitorTest, SlowPeerThatEchoesStaysHealthy) {
+  monitor.set_waiting(true);
+  world.run_for(1min);
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(ChannelMonitorTest, IdleChannelSendsOnePingPerInterval) {
+  ping_count = 0;
+  world.run_for(10s);
+  EXPECT_NEAR(ping_count, 50, 1);
+}
+
+TEST_F(ChannelMonitorTest, TimeoutRisesWithTheRoundTrip) {
+  round_trip = 100ms;
+  world.run_for(1s);
+  round_trip = 350ms;
+  world.run_for(10s);
+  EXPECT_EQ(failure_count, 0);
+  EXPECT_EQ(monitor.get_health(), Health::kHealthy);
+}
+
+TEST_F(ChannelMonitorTest, TimeoutFallsOnQuietNetwork) {
+  round_trip = 100ms;
+  world.run_for(1s);
+  round_trip = 1ms;
+  world.run_for(2 * HealthEstimator::kDelayWindow);
+  EXPECT_LE(measure_detection(), kMinTimeout);
+}
+
+TEST_F(ChannelMonitorTest, LatePeerIsDegradedUntilItRecovers) {
+  round_trip = 500ms;
+  world.run_for(3s);
+  EXPECT_EQ(monitor.get_health(), Health::kDegraded);
+  round_trip = 1ms;
+  world.run_for(2s);
+  EXPECT_EQ(monitor.get_health(), Health::kHealthy);
+}
+
+TEST_F(ChannelMonitorTest, OwnPauseIsNoFailure) {
+  for (int count = 0; count < 20; ++count) {
+    send_ping();
+    host.pause();
+    world.run_for(3s);
+    host.resume();
+    world.run_for(1s);
+  }
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(ChannelMonitorTest, RefusedConnectionIsFailureUntilTheNextEcho) {
+  monitor.record_refusal();
+  receive_time = host.get_time();
+  EXPECT_EQ(monitor.get_health(), Health::kUnreachable);
+  send_ping();
+  world.run_for(2 * round_trip);
+  EXPECT_EQ(monitor.get_health(), Health::kHealthy);
+}
+
+}  // namespace
+}  // namespace buddy

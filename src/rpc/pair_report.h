@@ -1,0 +1,52 @@
+#pragma once
+
+#include "common/units.h"
+#include "health/health.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// What a member knows about its pair. proto::PartnerRequest describes the fields.
+struct PairReport {
+  bool has_epoch_ended = false;
+  Health partner_health = Health::kHealthy;
+  Health client_health = Health::kHealthy;
+  bool is_primary_incomplete = false;
+  bool is_directed = false;
+  bool is_restarted = false;
+  bool is_log_refused = false;
+  Duration age{};
+
+  bool operator==(const PairReport&) const = default;
+
+  // The pair acknowledges nothing until this changes.
+  bool is_stalled() const { return has_epoch_ended || partner_health == Health::kUnreachable; }
+  // The member itself sees a fault.
+  bool has_fault() const {
+    return has_epoch_ended || partner_health != Health::kHealthy || is_primary_incomplete;
+  }
+  // A member repeats its report for as long as this holds.
+  bool is_needed() const { return has_fault() || client_health != Health::kHealthy || is_directed; }
+};
+
+inline void encode_report(const PairReport& report, proto::PartnerRequest& request) {
+  request.set_has_epoch_ended(report.has_epoch_ended);
+  request.set_partner_health(encode_health(report.partner_health));
+  request.set_client_health(encode_health(report.client_health));
+  request.set_is_directed(report.is_directed);
+  request.set_is_restarted(report.is_restarted);
+  request.set_is_log_refused(report.is_log_refused);
+  request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
+}
+
+inline PairReport decode_report(const proto::PartnerRequest& request) {
+  return {.has_epoch_ended = request.has_epoch_ended(),
+          .partner_health = decode_health(request.partner_health()),
+          .client_health = decode_health(request.client_health()),
+          .is_directed = request.is_directed(),
+          .is_restarted = request.is_restarted(),
+          .is_log_refused = request.is_log_refused(),
+          .age = 1ms * request.age_milliseconds()};
+}
+
+}  // namespace buddy
