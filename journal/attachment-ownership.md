@@ -44,6 +44,11 @@ counts only `DISC`.
 - "A process whose connections are all open cannot be reconnecting, so it may start afresh." The
   promise check got `EPERM`: one worker of a fenced process opened a connection in the loop iteration
   in which the others were being closed, and took the volume. Now that holds only if the volume was deleted.
+- Owner numbers started at 1, as volume identifiers do. An independent check pointed a gateway at a
+  second cluster with a volume of the same name, and the guest resumed there. The key cannot tell a
+  re-created cluster from the old one, so each volume's numbers now start at a random value.
+- SIGTERM still detached every volume, so an idle guest's disk could then be deleted without `--force`.
+  It now leaves them attached, as a crash does.
 - Finding a loopback client's process means searching `/proc`. In pid order an open took 72 to 175 ms
   among 1,500 processes, most of it blocking the event loop. Searching the previous result and the newest
   processes first gave 7 to 28 ms.
@@ -77,4 +82,6 @@ clients that do not reconnect, and NBD does not say which those are. So it is a 
 The simulator's guest implements the client interface over NBD, so the workload and the history checker
 apply unchanged. With the old behaviour seeded, 181 of 2,500 schedules fail, 101 of them with wrong data or
 a second writer; with a restart that forgets its sessions, 57 do. Name reuse and a second process were
-at first not detected in 1,200 schedules: the guest gave up at its first refusal, and rarely met another.
+at first not detected in 1,200 schedules: the guest gave up at its first refusal, and the second
+seeded bug was a safe takeover, not the old behaviour. The library, timed 30 times per size, takes 9 to 20 ms to create,
+resize, delete or allow a handover, on 64 MiB and on 500 GB alike.

@@ -73,6 +73,7 @@ def test_client_resumes_after_restart_unless_another_has_attached(cluster, gatew
             assert session_file.exists()
         getattr(gateway, stop_method)()
         gateway.start()
+        assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
         assert qemu.write(0x11)
 
         getattr(gateway, stop_method)()
@@ -80,6 +81,21 @@ def test_client_resumes_after_restart_unless_another_has_attached(cluster, gatew
         gateway.start()
         assert not qemu.write(0x33)
     assert read_byte(cluster) == 0x22
+
+
+def test_client_never_resumes_in_another_cluster(cluster, create_cluster):
+    other = create_cluster()
+    for each in (cluster, other):
+        each.create_volume("disk")
+    assert try_write(other, 0x42)
+    with Gateway(cluster) as gateway, start_qemu(gateway) as qemu:
+        assert qemu.write(0x11)
+        gateway.stop()
+        gateway.config.write_text(
+            f"{other.config.read_text()}\n[gateway]\nlisten = ['unix:{gateway.address}']\n")
+        gateway.start()
+        assert not qemu.write(0xaa)
+    assert read_byte(other) == 0x42
 
 
 def test_second_process_only_reads(cluster, gateway):

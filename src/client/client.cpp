@@ -9,7 +9,6 @@
 #include "client/client_timing.h"
 #include "client/read_sessions.h"
 #include "client/volume_session.h"
-#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -114,8 +113,7 @@ class NativeClient final : public Client, public ReadSessionSource {
     context_.directory.look_up(
         name, [this, token, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
-          if (VolumeId{route->volume()} != token.volume &&
-              !is_bug_seeded("resume_ignores_volume_identifier")) {
+          if (VolumeId{route->volume()} != token.volume) {
             return callback(make_error(ErrorCode::kNotFound,
                                        "volume '{}' has been deleted, and its name used again",
                                        route->name()));

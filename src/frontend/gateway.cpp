@@ -61,6 +61,8 @@ class NbdGateway final : public Gateway {
     on_stopped_ = std::move(on_stopped);
     stop_timer_->start(context_.options.shutdown_timeout);
     context_.sessions.verify_files();
+    // An idle guest reconnects late, and its volume must not look unused meanwhile.
+    context_.exports.retain_volumes();
     for (auto& [number, connection] : connections_) connection.shut_down();
     stop_if_drained();
   }

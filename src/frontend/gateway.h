@@ -60,9 +60,9 @@ class Gateway {
  public:
   virtual ~Gateway() = default;
 
-  // Stops accepting connections and requests, answers the outstanding requests, closes the
-  // connections and detaches the volumes. Then, or after shutdown_timeout, runs `on_stopped`, which
-  // may destroy the gateway. Later calls are ignored.
+  // Stops accepting connections and requests, answers the outstanding requests, and closes the
+  // connections, whose volumes stay attached. Then, or after shutdown_timeout, runs `on_stopped`,
+  // which may destroy the gateway. Later calls are ignored.
   virtual void shut_down(std::function<void()> on_stopped) = 0;
   // Includes the native client's metrics.
   virtual void collect_metrics(MetricList& metrics) const = 0;

@@ -66,7 +66,7 @@ TEST_F(GatewayTest, ReconnectDiscardsUnreadWriteOfClosedConnection) {
   EXPECT_EQ(client.read_range(0, 3), "new");
 }
 
-TEST_F(GatewayTest, ShutdownAnswersOutstandingCommandsAndDetaches) {
+TEST_F(GatewayTest, ShutdownAnswersOutstandingCommandsAndKeepsTheAttachment) {
   NbdTestClient& client = open_export();
   NbdTestClient& negotiating = connect();
   cluster.stalled_name = "disk";
@@ -81,7 +81,7 @@ TEST_F(GatewayTest, ShutdownAnswersOutstandingCommandsAndDetaches) {
   EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
   EXPECT_TRUE(client.wait_until_closed());
   EXPECT_TRUE(world.run_until([&] { return gateway == nullptr; }, 1s));
-  EXPECT_EQ(cluster.detach_count, 1);
+  EXPECT_EQ(cluster.detach_count, 0);
   EXPECT_EQ(cluster.request_count, 1);
 }
 

@@ -51,6 +51,10 @@ void ExportTable::list_exports(Client::Callback<std::vector<std::string>> callba
   client_.list_volumes(std::move(callback));
 }
 
+void ExportTable::retain_volumes() {
+  for (const auto& [name, volume] : volumes_) retained_volumes_.push_back(volume.lock());
+}
+
 std::shared_ptr<AttachedVolume> ExportTable::add_volume(const std::string& name,
                                                         std::shared_ptr<AttachedVolume> volume) {
   log_event(LogLevel::kInfo, "export_opened", "volume={}", name);

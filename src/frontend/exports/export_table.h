@@ -36,6 +36,8 @@ class ExportTable {
   void look_up_export(const std::string& name, Client::Callback<VolumeInfo> callback);
   void list_exports(Client::Callback<std::vector<std::string>> callback);
 
+  // Keeps the volumes that are attached now from being detached.
+  void retain_volumes();
   bool has_unfinished_detach() const { return !detaching_volumes_.empty(); }
 
  private:
@@ -49,6 +51,7 @@ class ExportTable {
   const std::function<void()> on_detached_;
   std::map<std::string, std::weak_ptr<AttachedVolume>> volumes_;
   std::list<std::shared_ptr<AttachedVolume>> detaching_volumes_;
+  std::vector<std::shared_ptr<AttachedVolume>> retained_volumes_;
 };
 
 }  // namespace buddy

@@ -92,7 +92,7 @@ AttachFence::Decision AttachFence::begin_rollback(Sequence snapshot) {
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
   if (const ReplyStatus status = check_other_users(ClientId{}); status != ReplyStatus::kOk)
     return status;
-  const uint64_t owner = newest_.last_owner + 1;
+  const uint64_t owner = generate_owner();
   standbys_.clear();
   return newest_ = {.generation = newest_.generation + 1,
                     .client = ClientId{2 * snapshot},
@@ -199,11 +199,12 @@ AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) 
     const ReplyStatus status = check_other_users(request.client);
     if (status != ReplyStatus::kOk) return status;
   }
-  return replace_holder(request, newest_.last_owner + 1);
+  return replace_holder(request, generate_owner());
 }
 
 AttachFence::Decision AttachFence::decide_resume(const PendingRequest& request) {
   const ClientRequest& header = request.header;
+  if (header.owner > newest_.last_owner) return ReplyStatus::kFenced;
   if (const ReplyStatus status = check_owner(request); status != ReplyStatus::kOk) return status;
   const bool is_standby = header.owner > newest_.owner;
   if (is_standby ? !has_flag(header, kTakeOverFlag)
@@ -224,7 +225,8 @@ AttachFence::Decision AttachFence::admit_standby(const PendingRequest& request) 
   Attachment admitted = remove_permit(newest_);
   standbys_.erase(standbys_.upper_bound(is_retry ? offered_after : admitted.last_owner),
                   standbys_.end());
-  standbys_[++admitted.last_owner] = request.client;
+  admitted.last_owner = generate_owner();
+  standbys_[admitted.last_owner] = request.client;
   return admitted;
 }
 
@@ -285,6 +287,11 @@ std::vector<ClientId> AttachFence::list_standbys(uint64_t owner) const {
     }
   }
   return clients;
+}
+
+uint64_t AttachFence::generate_owner() const {
+  // Other clusters use the same volume identifiers, so a random start keeps their owners out.
+  return (newest_.last_owner == 0 ? runtime_.generate_random() / 2 : newest_.last_owner) + 1;
 }
 
 bool AttachFence::is_holder(const PendingRequest& request, uint64_t generation) const {

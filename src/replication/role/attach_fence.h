@@ -73,6 +73,7 @@ class AttachFence {
   ReplyStatus check_other_users(ClientId client) const;
   // The standbys whose numbers exceed `owner`, and that may be alive.
   std::vector<ClientId> list_standbys(uint64_t owner) const;
+  uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
 

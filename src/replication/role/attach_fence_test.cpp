@@ -10,6 +10,7 @@ namespace {
 constexpr ClientId kClient{1};
 constexpr ClientId kOtherClient{2};
 constexpr ClientId kThirdClient{3};
+constexpr uint64_t kOwner = 8;  // Of the first attach.
 
 class AttachFenceTest : public testing::Test, public ClientDirectory {
  protected:
@@ -46,20 +47,20 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("server");
-  CopyState copy;
+  CopyState copy{.attachment = {.owner = kOwner - 1, .last_owner = kOwner - 1}};
   ClientPresence presence = ClientPresence::kConnected;
   std::optional<AttachFence> fence{std::in_place, host, copy, *this};
 };
 
 TEST_F(AttachFenceTest, OwnerResumesUntilAnotherAttaches) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kOtherClient, kResumeFlag, 1), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kOtherClient, kResumeFlag, kOwner), ReplyStatus::kOk);
   EXPECT_EQ(submit_change(kOtherClient, Operation::kDetach, 0), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, 1), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner), ReplyStatus::kOk);
   EXPECT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kOk);
   EXPECT_EQ(submit_change(kThirdClient, Operation::kDetach, 0), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, 1), ReplyStatus::kFenced);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, 3), ReplyStatus::kUnavailable);
+  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner), ReplyStatus::kFenced);
+  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner + 2), ReplyStatus::kFenced);
 }
 
 TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoClientsAndItsRetryInALaterEpoch) {
@@ -67,17 +68,17 @@ TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoClientsAndItsRetryInALaterEpoch) {
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
   EXPECT_EQ(submit_attach(kOtherClient, kForceFlag), ReplyStatus::kHandoverOffered);
   EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kHandoverOffered);
-  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, 1), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kThirdClient, kStandbyFlag, 1), ReplyStatus::kAttachedElsewhere);
+  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kThirdClient, kStandbyFlag, kOwner), ReplyStatus::kAttachedElsewhere);
   start_epoch();
-  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, 1), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
   EXPECT_EQ(copy.attachment.client, kClient);
 }
 
 TEST_F(AttachFenceTest, StandbyKeepsOthersOutAfterTheHolderHasDetached) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
-  ASSERT_EQ(submit_attach(kOtherClient, kStandbyFlag, 1), ReplyStatus::kOk);
+  ASSERT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kAttachedElsewhere);
   start_epoch();

@@ -156,8 +156,8 @@ void Primary::change_attachment(PendingRequest request) {
     return wait_for_commit({{std::move(request)}, sequence});
   }
   const ReplyStatus status = std::get<ReplyStatus>(decision);
-  // A deposed primary's attachment may be outdated, and these two replies are final.
-  if (status != ReplyStatus::kOk && status != ReplyStatus::kAttachedElsewhere) {
+  // A deposed primary's attachment may be outdated, and these replies are final.
+  if (status != ReplyStatus::kOk && status < ReplyStatus::kAttachedElsewhere) {
     return send_refusal(request, status);
   }
   Buffer report = fence_.make_report(request.header);

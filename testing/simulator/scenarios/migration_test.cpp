@@ -101,9 +101,6 @@ TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
   ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
   ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
   volume = cluster->get_state().volume_ids.at(name);
-  // The old guest was the second owner too, so only the volume's identifier tells them apart.
-  ASSERT_TRUE(open_export(1));
-  cluster->run_for(1s);
   ASSERT_TRUE(cluster->write_blocks(volume, kSector / kSectorsPerBlock));
   restart_gateway(0);
   expect_fenced(old_guest);
