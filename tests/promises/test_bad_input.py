@@ -13,6 +13,7 @@ import pytest
 from harness import MIB
 from transports import NBD_REQUEST_MAGIC, NbdSession, connect_socket
 
+PROTOCOL_VERSION = 2
 CLIENT_LEVEL, CLUSTER_LEVEL = 1, 2
 HELLO_TYPE, RESPONSE_TYPE = 1, 3
 CLIENT_HELLO_TYPE, CLIENT_PING_TYPE, CLIENT_REQUEST_TYPE = 16, 17, 18
@@ -45,7 +46,7 @@ def list_native_addresses(cluster):
 def open_channel(address, level, key):
     connection = socket.create_connection(address, timeout=30)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    hello = struct.pack("<HBx", 1, level) + os.urandom(16)
+    hello = struct.pack("<HBx", PROTOCOL_VERSION, level) + os.urandom(16)
     connection.sendall(encode_frame(HELLO_TYPE, hello))
     challenge = connection.makefile("rb", buffering=0).read(24 + 36)[24:]
     digest = hmac.digest(key, b"buddy-handshake\0" + hello + challenge[:20] + bytes(16), "sha256")
@@ -121,8 +122,8 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     def encode_request(operation, generation, offset_bytes, length_bytes, payload=b""):
         return encode_frame(CLIENT_REQUEST_TYPE, struct.pack(
-            "<8QII", 1, volume["id"], volume["epoch"], generation, 0, 1, offset_bytes, length_bytes,
-            operation, 0), payload)
+            "<10QII", 1, volume["id"], volume["epoch"], generation, 0, 1, offset_bytes,
+            length_bytes, 0, 0, operation, 0), payload)
 
     def exchange(frame):
         """Returns the reply's status, or None if the server closes the connection."""

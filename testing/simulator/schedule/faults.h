@@ -31,6 +31,9 @@ struct FaultKind {
   bool restarts_stall_clock = true;
 };
 
+// A random volume of the block workload, or null.
+const Volume* select_volume(const FaultTarget& target);
+
 // Faults of the network, processes, clocks and the control log.
 std::span<const FaultKind> list_infrastructure_faults();
 std::span<const FaultKind> list_disk_faults();

@@ -33,22 +33,21 @@ FaultRepair pause_gateway(const FaultTarget& target) {
 }
 
 FaultRepair request_reconnect(const FaultTarget& target) {
-  const auto& volumes = target.cluster.get_state().volumes;
-  if (volumes.size() == 0) return {};
-  target.cluster.get_control_client().control_attachment(
-      target.random.select_element(volumes).second.name,
-      {AttachmentCommand::Kind::kRequestReconnect}, [](const Result<AttachmentStatus>&) {});
+  if (const Volume* volume = select_volume(target)) {
+    target.cluster.get_control_client().control_attachment(
+        volume->name, {AttachmentCommand::Kind::kRequestReconnect},
+        [](const Result<AttachmentStatus>&) {});
+  }
   return {};
 }
 
 FaultRepair start_competing_guest(const FaultTarget& target) {
-  const auto& volumes = target.cluster.get_state().volumes;
-  if (volumes.size() == 0) return {};
-  const Volume& volume = target.random.select_element(volumes).second;
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr || !volume->has_started()) return {};
   for (SimulatedClient& client : target.cluster.get_clients()) {
-    if (client.is_guest() && client.is_responsive() && volume.has_started() &&
-        !client.get_attachments().contains(volume.id)) {
-      client.attach_volume(volume.id, volume.name, /*is_forced=*/false);
+    if (client.is_guest() && client.is_responsive() &&
+        !client.get_attachments().contains(volume->id)) {
+      client.attach_volume(volume->id, volume->name, /*is_forced=*/false);
     }
   }
   return {};

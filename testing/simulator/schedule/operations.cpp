@@ -12,13 +12,6 @@ constexpr size_t kMaxServerCount = 7;
 // 0 pauses re-copy.
 constexpr std::array<uint64_t, 4> kBudgets = {0, 64 * kKiB, 512 * kKiB, 100 * kMiB};
 
-const Volume* select_volume(const FaultTarget& target) {
-  const auto& volumes = target.cluster.get_state().volumes;
-  if (volumes.size() == 0) return nullptr;
-  const Volume& volume = target.random.select_element(volumes).second;
-  return LineageWorkload::owns_volume(volume) ? nullptr : &volume;
-}
-
 FaultRepair change_mode(const FaultTarget& target, proto::ServerMode mode) {
   SimulatedAdministrator& administrator = target.cluster.get_administrator();
   administrator.submit_request(make_mode_request(target.server.get_name(), mode));
@@ -150,6 +143,13 @@ constexpr FaultKind kOperations[] = {
 };
 
 }  // namespace
+
+const Volume* select_volume(const FaultTarget& target) {
+  const auto& volumes = target.cluster.get_state().volumes;
+  if (volumes.size() == 0) return nullptr;
+  const Volume& volume = target.random.select_element(volumes).second;
+  return LineageWorkload::owns_volume(volume) ? nullptr : &volume;
+}
 
 std::span<const FaultKind> list_operations() {
   return kOperations;
