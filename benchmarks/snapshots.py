@@ -90,10 +90,15 @@ def measure_speed(cluster: Cluster) -> None:
 
 
 def measure_boot_storm(cluster: Cluster) -> None:
-    """Each clone reads 16 MiB in random 32 KiB requests, beside a volume on the image's servers."""
-    create_filled_volume(cluster, "image", "32G")
+    """Each clone reads 16 MiB in random 32 KiB requests, beside a volume on the image's primary."""
+    cluster.run("settings", "set", "is_rebalance_enabled=false")
+    cluster.run("volume", "create", "neighbor", "--count", 50, "--size", "1G")
+    create_filled_volume(cluster, "image", "100G")
     cluster.run("snapshot", "create", "image@base")
-    neighbor = cluster.get_uri(cluster.create_colocated_volume("neighbor", "image"))
+    primary = cluster.get_members("image")[0]
+    neighbor = next(cluster.get_uri(volume["name"]) for volume in cluster.query("volume", "list")
+                    if volume["name"] != "image"
+                    and primary in (volume["primary"], volume["buddy"]))
     run_fio(neighbor, "write", "1m", 8, DATA_SIZE)
     cluster.run("budget", "set", "--server", 0)
     names = [f"clone{index}" for index in range(CLONE_COUNT)]
@@ -139,7 +144,7 @@ def main() -> int:
                 measure_operations(cluster, size)
         with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
             measure_speed(cluster)
-        with start_cluster(options.buddy, options.directory, "--servers", 6) as cluster:
+        with start_cluster(options.buddy, options.directory, "--servers", 9) as cluster:
             measure_boot_storm(cluster)
     except BenchmarkError as error:
         print(f"error: {error}", file=sys.stderr)
