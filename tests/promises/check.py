@@ -6,6 +6,7 @@ fault that puts volumes outside the conditions of the stall bound names them in 
 "exempt": "all". Its "errors" are those that it may cause there: ["timeout"] by default, and also
 "closed" if it stops a gateway. With "record": FILE_NAME it exempts only that recorder. Only an
 exempt or competing recorder may be fenced. No fault exempts a wrong read or a second writer.
+A snapshot is exempt with its volume.
 """
 
 import argparse
@@ -49,10 +50,11 @@ def add_qemu_backoff(fault):
 
 def get_exempt_faults(faults, entry):
     record = entry["header"]["record"]
+    volume = entry["volume"].partition("@")[0]
     if entry["header"].get("is_qemu"):
         faults = map(add_qemu_backoff, faults)
     return [fault for fault in faults if fault.get("record", record) == record
-            and (fault.get("exempt") == "all" or entry["volume"] in fault.get("exempt", []))]
+            and (fault.get("exempt") == "all" or volume in fault.get("exempt", []))]
 
 
 def limit_failed_requests(history, volume):

@@ -184,7 +184,7 @@ def parse_arguments():
                         help="with --nbd: send the requests through one QEMU process per volume")
     parser.add_argument("--reconnect-delay", type=int, default=120, help="QEMU's, in seconds")
     parser.add_argument("--standby", action="store_true",
-                        help="the destination of a handover, which only reads until SIGUSR1")
+                        help="only read until SIGUSR1, like the destination of a handover")
     parser.add_argument("--binding", help="with --config: the output of build_native_binding")
     parser.add_argument("--force", action="store_true", help="with --config: force the attach")
     parser.add_argument("--mode", choices=["load", "write-all", "read-all"], default="load")

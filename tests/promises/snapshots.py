@@ -12,7 +12,7 @@ from sector_values import SECTOR_BYTES
 
 SNAPSHOTS_PER_FAULT = 3
 MAX_SNAPSHOT_DELAY_SECONDS = 1.5
-# Older ones are deleted, so that the stores merge them during the next faults.
+# Per volume. Others are deleted, so that the stores merge them during the next faults.
 KEPT_SNAPSHOT_COUNT = 2
 
 

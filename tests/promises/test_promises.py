@@ -16,12 +16,15 @@ def run_faults(output_directory, *faults):
 def test_promises_hold_and_a_corrupted_record_fails(scratch_directory):
     run_faults(scratch_directory, "partition_leader_zone", "force_attach", "kill_every_process")
 
-    paths = sorted(scratch_directory.glob("record-*.jsonl"))
-    entries = [json.loads(line) for line in paths[-1].read_text().splitlines()]
-    run = next(run for entry in entries for run in entry.get("runs", []) if run[0])
-    run[0] = 0
-    paths[-1].write_text("".join(json.dumps(entry) + "\n" for entry in entries))
-    assert check_promises(paths, [])["linearizability"].violations
+    # The last two records are final reads of the volumes, and of the snapshots.
+    paths = sorted(scratch_directory.glob("*.jsonl"))
+    for path in paths[-2:]:
+        entries = [json.loads(line) for line in path.read_text().splitlines()]
+        run = next(run for entry in entries for run in entry.get("runs", []) if run[0])
+        run[0] = 0
+        path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+    verdicts = check_promises(paths, [])
+    assert verdicts["linearizability"].violations and verdicts["snapshots"].violations
 
 
 def test_promises_hold_under_gray_failures(scratch_directory):
@@ -30,5 +33,5 @@ def test_promises_hold_under_gray_failures(scratch_directory):
 
 
 def test_promises_hold_for_reconnecting_guests(scratch_directory):
-    run_faults(scratch_directory, "interrupt_guest_gateway", "start_second_guests",
-               "replace_guests_of_paused_gateway", "recreate_volumes_of_guests")
+    run_faults(scratch_directory, "start_second_guests", "replace_guests_of_paused_gateway",
+               "recreate_volumes_of_guests", "roll_back_volumes_of_guests")

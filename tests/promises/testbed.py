@@ -128,7 +128,7 @@ class Testbed:
 
     def start_recorder(self, options, volumes, *arguments, host=None):
         """The recorder runs on `host`, or on the router."""
-        path = self.output_directory / f"record-{len(self.record_paths):02}.jsonl"
+        path = self.output_directory / f"record-{len(self.record_paths):03}.jsonl"
         self.record_paths.append(path)
         return Recorder(path, [*options, *arguments, *volumes], host)
 
@@ -140,7 +140,9 @@ class Testbed:
 
     def start_load(self, *arguments):
         self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments)
+        snapshots = [self.snapshots.take_snapshot(volume) for volume in self.nbd_volumes[1:4]]
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
+                self.start_recorder(self.nbd_options, snapshots, "--standby", *arguments),
                 self.start_recorder(self.native_options, self.native_volumes, *arguments),
                 *self.guests]
 
