@@ -30,6 +30,13 @@ VOLUMES = {
         "max_operations_per_second": 0,
         "writes": [(300 * GIB, 4 * MIB, 3), (0, 4 * KIB, 4), (500 * GIB - 512, 512, 5)],
     },
+    # The snapshot `before` holds the first snapshot_write_count writes.
+    "snapshotted": {
+        "size_bytes": 8 * MIB,
+        "max_operations_per_second": 0,
+        "writes": [(0, 2 * MIB, 6), (MIB, 3 * MIB, 7), (0, 64 * KIB, 0)],
+        "snapshot_write_count": 1,
+    },
     "empty": {"size_bytes": MIB, "max_operations_per_second": 0, "writes": []},
 }
 
@@ -50,7 +57,9 @@ def write_volumes(cluster):
         cluster.create_volume(name, volume["size_bytes"],
                               "--iops", volume["max_operations_per_second"])
         with cluster.connect(name) as handle:
-            for offset, length, seed in volume["writes"]:
+            for index, (offset, length, seed) in enumerate(volume["writes"]):
+                if index == volume.get("snapshot_write_count"):
+                    cluster.run("snapshot", "create", f"{name}@before")
                 if seed == 0:
                     handle.zero(length, offset)
                 else:

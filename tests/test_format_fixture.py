@@ -23,8 +23,12 @@ def get_expected_regions(writes):
 
 def check_content(cluster, volumes):
     for name, volume in volumes.items():
-        for offset, expected in get_expected_regions(volume["writes"]).items():
-            assert cluster.read_volume(name, MIB, offset) == expected, f"{name} at {offset}"
+        exports = {name: volume["writes"]}
+        if count := volume.get("snapshot_write_count"):
+            exports[f"{name}@before"] = volume["writes"][:count]
+        for export, writes in exports.items():
+            for offset, expected in get_expected_regions(writes).items():
+                assert cluster.read_volume(export, MIB, offset) == expected, f"{export} at {offset}"
 
 
 def restore_control_plane(cluster):

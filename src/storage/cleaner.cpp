@@ -39,7 +39,9 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
                            uint64_t index_page_count) {
   const uint64_t segment_blocks = geometry_.get_segment_blocks();
   const uint64_t missing_blocks = get_missing_blocks();
-  const uint64_t pass_blocks = geometry_.get_pass_blocks(table_.get_live_blocks());
+  // With much garbage, a larger pass hardly moves more, and rewrites the index less often.
+  const uint64_t pass_blocks = std::max(geometry_.get_pass_blocks(table_.get_live_blocks()),
+                                        table_.get_garbage_blocks() / 7);
   start_position_ = log_position;
   start_garbage_blocks_ = table_.get_garbage_blocks();
 

@@ -140,15 +140,13 @@ Task<> Device::check_device_reliable() {
   }
 }
 
-Task<> Device::write_probe() {
+Task<> Device::write_if_space(Location location, ByteSpan content) {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  std::memset(block.data(), 0, kBlockBytes);
+  std::memset(copy_bytes(content, block.data()), 0, kBlockBytes - content.size());
   counters_.written_bytes += kBlockBytes;
   ++counters_.flush_count;
-  Completion completion{
-      .operation_name = "write", .location = kProbeLocation, .may_lack_space = true};
-  file_->write(kProbeLocation * kBlockBytes, {block}, /*is_durable=*/true,
-               track_operation(completion));
+  Completion completion{.operation_name = "write", .location = location, .may_lack_space = true};
+  file_->write(location * kBlockBytes, {block}, /*is_durable=*/true, track_operation(completion));
   co_await completion;
 }
 

@@ -34,8 +34,8 @@ class Device {
                                    IoPriority priority = IoPriority::kForeground);
   // Copies the buffers if any is unaligned. A write that is not durable is a background operation.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
-  // A durable write to a block that holds nothing. It ignores a full file system.
-  Task<> write_probe();
+  // Durably writes `content`, padded to one block, or nothing if the file system is full.
+  Task<> write_if_space(Location location, ByteSpan content);
   Task<> sync();
   // Returns false if the file system is full.
   Task<bool> allocate(Location location, uint64_t block_count);

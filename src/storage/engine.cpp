@@ -71,7 +71,7 @@ Task<> Engine::probe_device() {
     stored = decode_superblock(block.span());
     if (stored && stored->log_secret == superblock.log_secret &&
         stored->generation >= min_generation) {
-      co_await device.write_probe();
+      co_await device.write_if_space(kProbeLocation, ByteSpan());
       co_return;
     }
   }

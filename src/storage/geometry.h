@@ -45,11 +45,11 @@ class Geometry {
   // The store is full at this many live blocks, which include the index.
   uint64_t get_max_live_blocks() const { return get_usable_blocks() + get_overhead_blocks() / 8; }
   // Free space that only checkpoints and mutations without data may use. A checkpoint may rewrite
-  // the whole index, which many tombstones can make larger than the usual share.
+  // and extend the whole index, which many tombstones can make larger than the usual share.
   uint64_t get_reserved_blocks() const {
-    return std::max(
-        std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4),
-        index_blocks_ * 5 / 4);
+    const uint64_t usual_blocks =
+        std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4);
+    return std::max(usual_blocks, subtract_saturating(3 * index_blocks_, usual_blocks));
   }
   void set_index_size(uint64_t block_count, uint64_t shard_count) {
     index_blocks_ = block_count;

@@ -170,8 +170,7 @@ Task<> LogReplay::apply_oldest_batch() {
     std::byte* end = copy_bytes(batch.encoded_header.span(), block.data());
     if (batch.encoded_header.size() + log_.last_header.size() <= kBlockBytes)
       copy_bytes(log_.last_header.span(), end);
-    std::vector<Buffer> buffers(1, block);
-    co_await engine_.device.write(batch.location, std::move(buffers), /*is_durable=*/true);
+    co_await engine_.device.write_if_space(batch.location, block.span());
   }
   const bool has_one_header_block =
       header.fields.next_location == batch.location + 1 + header.checksums.size();
