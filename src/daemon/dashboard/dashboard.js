@@ -25,6 +25,7 @@ let samples = [];
 let lastSummary = null;
 let lastSummaryTime = -Infinity;
 let servers = new Map();
+let renderedFleet = "";
 let volumeRequestCount = 0;
 
 // ---- Elements ----
@@ -344,21 +345,34 @@ function createRack(name, members) {
   return rack;
 }
 
-function renderFleet({ fleet }) {
+function renderZones(zones) {
   const racks = new Map();
   for (const server of servers.values()) {
     const key = `${server.zone}/${server.rack}`;
     if (!racks.has(key)) racks.set(key, []);
     racks.get(key).push(server);
   }
-  updateContent("zones", ...fleet.groups.map((zone) => createElement("div", "",
+  updateContent("zones", ...zones.map((zone) => createElement("div", "",
     createElement("h3", zone.up_server_count < zone.server_count ? "warning" : "",
       `${zone.name}: ${zone.up_server_count} of ${zone.server_count} up`),
-    createElement("div", "muted", `${formatSize(zone.free_bytes)} free, ` +
-      `${formatSize(zone.used_bytes)} used, ${formatSize(zone.reserved_bytes)} reserved of ` +
-      formatSize(zone.capacity_bytes)),
+    createElement("div", "muted space", ""),
     ...zone.groups.map((rack) => rack.name).sort(collator.compare)
       .map((name) => createRack(name, racks.get(`${zone.name}/${name}`) ?? [])))));
+}
+
+function renderFleet({ fleet }) {
+  // The map has several elements per server, so it is rebuilt only when a server has changed.
+  const serializedFleet = JSON.stringify([fleet.server_count, fleet.up_server_count,
+    [...servers.values()].map(({ name, zone, rack, state, mode, lossTime }) =>
+      [name, zone, rack, state, mode, state === "up" || lossTime])]);
+  if (serializedFleet !== renderedFleet) renderZones(fleet.groups);
+  renderedFleet = serializedFleet;
+  document.querySelectorAll("#zones .space").forEach((element, index) => {
+    const zone = fleet.groups[index];
+    patchChildren(element, [new Text(`${formatSize(zone.free_bytes)} free, ` +
+      `${formatSize(zone.used_bytes)} used, ${formatSize(zone.reserved_bytes)} reserved of ` +
+      formatSize(zone.capacity_bytes))]);
+  });
 }
 
 // ---- Polling ----
