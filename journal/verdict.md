@@ -36,3 +36,17 @@ checkpoint has found them.
 Replacing the document each second cleared the selection, so the page patches only the nodes that
 differ. History is kept by each controller, one sample per 5 s. Putting it in the control log would
 survive a restart, at the price of log traffic for a chart.
+
+One run with 2,000 server processes (2 partners each) and 150,000 volumes, 300 of them written, on
+tmpfs and on one 32-core machine with a load average near 100:
+
+| measure | result |
+| --- | --- |
+| `status`, `volume top`, `volume show`, `volume list --name`, as whole commands | 76-124 ms |
+| A summary | 133 KB |
+| Redrawing it, with the fleet map patched each time (an earlier run) | 109 ms |
+| Redrawing it, with the map skipped while no server changes | 8 ms |
+| From pausing 666 servers to the zone's name on a standby's page | 1.5 s |
+| Finding one volume, typing included | 0.7 s |
+
+The cost of the traffic reports with all 150,000 volumes active was not measured.

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import BUDDY, GIB, get_error, run_buddy
+from harness import BUDDY, GIB, REPOSITORY, get_error, run_buddy
 
 
 @pytest.mark.parametrize("arguments, expected_text", [
@@ -51,6 +51,15 @@ def test_names_sizes_and_flags_on_a_cluster(cluster):
     for name in names:
         with open(f"/proc/{cluster.get_processes()[name]['pid']}/cmdline") as file:
             assert file.read().endswith(".toml\0--restore\0")
+
+
+def test_home_directory_is_expanded_after_an_equals_sign(scratch_directory, monkeypatch):
+    monkeypatch.setenv("HOME", str(scratch_directory))
+    arguments = ["init", REPOSITORY / "packaging/topology.toml"]
+    run_buddy(*arguments, "--output=~/output", cwd=scratch_directory)
+    assert "'~other/x'" in get_error(
+        run_buddy(*arguments, "--output=~other/x", cwd=scratch_directory, check=False))
+    assert [path.name for path in scratch_directory.iterdir()] == ["output"]
 
 
 def test_drill_finds_a_shipped_scenario_by_name(scratch_directory):

@@ -131,15 +131,16 @@ class BenchCommand : public Command {
     options.add_duration("--changes-from", bench_.changes_start,
                          "Start of the period in which distinct changed bytes are counted");
     options.add_duration("--changes-until", changes_end_, "End of that period");
-    options.add("--affected", affected_path_,
-                "File that names the affected volumes [default: those that have stalled]");
+    options.add_path("--affected", affected_path_,
+                     "File that names the affected volumes [default: those that have stalled]");
     add_choice(options, "--verify", bench_.verify_scope, "What to read back after the load",
                {{"none", VerifyScope::kNone},
                 {"written", VerifyScope::kWritten},
                 {"all", VerifyScope::kAll}});
     options.add_duration("--sample-interval", bench_.sample_interval, "Resolution of the timeline");
-    options.add("--output", output_path_, "Write the result to this JSON file");
-    options.add("--history", history_path_, "Record every request in this file (48 bytes each)");
+    options.add_path("--output", output_path_, "Write the result to this JSON file");
+    options.add_path("--history", history_path_,
+                     "Record every request in this file (48 bytes each)");
   }
 
   Result<> run(const GlobalOptions& global) override {

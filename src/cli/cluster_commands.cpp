@@ -53,7 +53,7 @@ void print_processes(const GlobalOptions& global, const LocalCluster& cluster,
 class ClusterCommand : public Command {
  protected:
   void declare_options(OptionList& options) override {
-    options.add("--dir", directory_, "The cluster's directory").set_required();
+    options.add_path("--dir", directory_, "The cluster's directory").set_required();
   }
 
   Result<> run(const GlobalOptions& global) override {
@@ -78,8 +78,8 @@ class UpCommand : public ClusterCommand {
     options.add("--loops", loop_count_, "Event loops of a server [default: 1]");
     options.add("--set", topology_.assignments,
                 "ROLE.KEY=VALUE for a daemon's configuration, or settings.KEY=VALUE");
-    options.add("--network-namespaces", topology_.network_namespace_directory,
-                "Give each host an address in 10.0.0.0/8, in the namespace TEXT/<address>");
+    options.add_path("--network-namespaces", topology_.network_namespace_directory,
+                     "Give each host an address in 10.0.0.0/8, in the namespace PATH/<address>");
     options.add_flag("--no-start", is_start_skipped_, "Only write the cluster's files");
     options.add_duration("--timeout", timeout_, "How long to wait until volumes can be created");
   }

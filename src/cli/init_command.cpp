@@ -10,7 +10,8 @@ namespace {
 class InitCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add("TOPOLOGY", topology_path_, "Topology file").set_required();
-    options.add("--output", output_directory_, "Directory to write to; its credentials are kept")
+    options
+        .add_path("--output", output_directory_, "Directory to write to; its credentials are kept")
         .set_required();
   }
 

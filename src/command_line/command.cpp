@@ -3,8 +3,8 @@
 namespace buddy {
 
 void GlobalOptions::declare_options(OptionList& options) {
-  options.add("--config", config_path, "Configuration file [default: $BUDDY_CONFIG]").type_name =
-      "FILE";
+  options.add_path("--config", config_path, "Configuration file [default: $BUDDY_CONFIG]")
+      .type_name = "FILE";
   options.add_flag("--json", is_json, "Print JSON instead of a table, also for an error");
 }
 

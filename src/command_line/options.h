@@ -33,6 +33,9 @@ struct Option {
   void set_required() { is_required = true; }
 };
 
+// Replaces a leading "~", which a shell leaves as it is in --option=~/path.
+Result<std::string> expand_home_directory(const std::string& path);
+
 // Each method binds an option to `target`, whose current value is the default. A target may also
 // be a std::optional, which shows whether the option was given, or a std::vector for several
 // values.
@@ -63,6 +66,11 @@ class OptionList {
   Option& add_duration(std::string name, Target& duration, std::string description) {
     return add_parsed(std::move(name), duration, std::move(description), "DURATION", parse_duration,
                       format_duration);
+  }
+
+  Option& add_path(std::string name, std::string& path, std::string description) {
+    return add_parsed(std::move(name), path, std::move(description), "PATH", expand_home_directory,
+                      [](const std::string& value) { return value; });
   }
 
   Option& add_flag(std::string name, bool& is_set, std::string description) {

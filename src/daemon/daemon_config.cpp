@@ -65,10 +65,6 @@ std::string read_listen_host(ConfigTable& table, const std::string& address) {
   return host;
 }
 
-bool is_wildcard_host(const std::string& host) {
-  return host == "0.0.0.0" || host == "::";
-}
-
 // How other machines reach `listen_address` on the machine that has `own_address`.
 std::string select_advertised_address(const std::string& listen_address,
                                       const std::string& own_address) {

@@ -117,6 +117,10 @@ Resolution resolve_address(const std::string& address) {
   return addresses;
 }
 
+bool is_wildcard_host(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
 std::string select_listen_host(const std::string& address) {
   std::string host = parse_host_and_port(address).value_or(HostAndPort{}).host;
   if (!has_host_name(address)) return host;

@@ -46,6 +46,7 @@ std::optional<std::string> get_unix_path(const std::string& address);
 bool has_host_name(const std::string& address);
 Resolution resolve_address(const std::string& address);
 
+bool is_wildcard_host(const std::string& host);
 // The host to listen on for the advertised `address`. A host name may resolve to a loopback address
 // on its own machine, so it selects all interfaces, with IPv6 if the kernel has it.
 std::string select_listen_host(const std::string& address);

@@ -154,8 +154,7 @@ Result<> write_prometheus_targets(const Topology& topology, const fs::path& path
   auto groups = nlohmann::ordered_json::array();
   for (const ProcessSpecification& process : topology.processes) {
     if (!process.has_metrics_port) continue;
-    const bool is_wildcard = process.metrics_host.empty() || process.metrics_host == "0.0.0.0" ||
-                             process.metrics_host == "::";
+    const bool is_wildcard = process.metrics_host.empty() || is_wildcard_host(process.metrics_host);
     const std::string address = is_wildcard ? join_address(process.host, process.get_last_port())
                                             : process.get_metrics_address();
     groups.push_back({{"targets", {address}},

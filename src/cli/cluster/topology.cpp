@@ -86,6 +86,15 @@ void read_location(ConfigTable& entry, ProcessSpecification& process) {
   entry.read_name("rack", process.rack);
 }
 
+// Whether one machine cannot listen on both.
+bool are_overlapping(const std::string& left, const std::string& right) {
+  if (get_unix_path(left) || get_unix_path(right)) return left == right;
+  const HostAndPort first = parse_host_and_port(left).value_or(HostAndPort{});
+  const HostAndPort second = parse_host_and_port(right).value_or(HostAndPort{});
+  return first.port == second.port && (first.host == second.host || is_wildcard_host(first.host) ||
+                                       is_wildcard_host(second.host));
+}
+
 class TopologyReader {
  public:
   explicit TopologyReader(ConfigTable root) : root_(std::move(root)) {}
@@ -231,8 +240,13 @@ class TopologyReader {
   void reserve_listen_address(ConfigTable& entry, const ProcessSpecification& gateway,
                               const std::string& address) {
     HostState& host = hosts_[gateway.host];
-    const auto [owner, is_free] = host.socket_owners.emplace(address, gateway.name);
-    if (is_free) return;
+    const auto owner = std::ranges::find_if(host.socket_owners, [&](const auto& other) {
+      return are_overlapping(address, other.first);
+    });
+    if (owner == host.socket_owners.end()) {
+      host.socket_owners.emplace(address, gateway.name);
+      return;
+    }
     entry.reject("listen", fmt::format("{} and {} both listen on {} on {}: give each its own",
                                        owner->second, gateway.name, address, gateway.host));
   }

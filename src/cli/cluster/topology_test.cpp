@@ -69,6 +69,9 @@ TEST_F(TopologyTest, RejectsConflictsAndInvalidDaemonKeys) {
        ":14: gateway.listen: gateway-a-1 and gateway-a-2 both listen on unix:/run/buddy/nbd.sock"},
       {"[[gateway]]\nhost = 'a'\n[[gateway]]\nhost = 'a'\nlisten = ['unix:/run/./buddy//nbd.sock']",
        "both listen on unix:/run/buddy/nbd.sock"},
+      {"[[gateway]]\nhost = 'a'\nlisten = ['0.0.0.0:10809']\n"
+       "[[gateway]]\nhost = 'a'\nlisten = ['127.0.0.1:10809']",
+       "both listen on 127.0.0.1:10809"},
       {"[[gateway]]\nhost = 'b'\nzone = 'A'", ":14: gateway.zone: 'A' and the earlier 'a' differ"},
       {"[[gateway]]\nhost = 'A'", ":13: gateway.host: 'A' and the earlier 'a' differ only in case"},
       {"[[server]]\nhost = 'b'\nzone = 'a'\nrack = 'A1'", ":15: server.rack: 'A1' and the earlier"},
