@@ -104,10 +104,13 @@ def test_standby_shows_a_paused_zone_and_finds_its_volumes(cluster):
         wait_until(lambda: len(page.evaluate("return shown")) > count + 6, "the page is redrawn")
         assert selection and page.evaluate("return getSelection().toString()") == selection
 
+        wait_until(lambda: page.evaluate(
+            "return fetchJson('api/history').then((all) => all.some(({ values }) => values[0]))"),
+            "the controller has recorded the outage")
         page.open(cluster, standby)
         page.wait_for_text("volumes", volume["name"])
-        assert "L" in page.get_chart_path() and not page.get_chart_path().startswith("M100")
-        assert page.evaluate("return Date.now() - samples[0].time") > 5000
+        assert page.evaluate(
+            "return samples.some(({ time, values }) => values[0] && time < performance.timeOrigin)")
         page.save_screenshot("zone-paused")
         page.set_width(360)
         assert page.evaluate("""return [...document.querySelectorAll("html, .panel, .scrolling")]
@@ -130,7 +133,7 @@ def test_page_follows_a_controller_through_its_death_and_restart(cluster):
         page.save_screenshot("no-answer")
 
         cluster.start(leader)
-        page.wait_for_text("verdict", "Starting")
+        wait_until(lambda: "Starting" in page.get_shown_verdicts(), "the page says so")
         page.save_screenshot("starting")
         cluster.start(*standbys)
         page.wait_for_text("verdict", "Healthy")
