@@ -90,7 +90,7 @@ constexpr std::string_view kBashScript = R"(_buddy_describe() {{
 _buddy_complete() {{
   local topic=buddy word commands options value_options current=${{COMP_WORDS[COMP_CWORD]}}
   _buddy_describe "$topic"
-  for word in "${{COMP_WORDS[@]:1:COMP_CWORD-1}}"; do
+  for word in "${{COMP_WORDS[@]:1:$((COMP_CWORD-1))}}"; do
     [[ " $commands " == *" $word "* ]] || continue
     topic="$topic $word"
     _buddy_describe "$topic"
