@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "common/lifetime.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -32,14 +33,15 @@ class CompletionQueue {
 
  private:
   void deliver_entries() {
-    const std::weak_ptr<bool> lifetime = lifetime_;
+    const Lifetime::Observer lifetime(lifetime_);
     std::list<Entry> entries = std::exchange(entries_, {});
-    for (; !entries.empty() && !lifetime.expired(); entries.pop_front()) deliver_(entries.front());
+    for (; !entries.empty() && !lifetime.has_ended(); entries.pop_front())
+      deliver_(entries.front());
   }
 
   void (*deliver_)(Entry&);
   std::list<Entry> entries_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -23,7 +23,7 @@ bool is_final(ReplyStatus status) {
 }
 
 bool is_persistently_refused(const RequestPart& part) {
-  return part.refusal_count >= 6;
+  return part.refusal_count >= 6 && !is_bug_seeded("success_hides_refused_part");
 }
 
 }  // namespace

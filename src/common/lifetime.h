@@ -13,11 +13,21 @@ class Lifetime {
   Lifetime(const Lifetime&) = delete;
   Lifetime& operator=(const Lifetime&) = delete;
 
+  // For a loop over callbacks, any of which may destroy the owner.
+  class Observer {
+   public:
+    explicit Observer(const Lifetime& lifetime) : token_(lifetime.token_) {}
+    bool has_ended() const { return token_.expired(); }
+
+   private:
+    std::weak_ptr<bool> token_;
+  };
+
   // Returns a function that calls `callback` only while this object exists.
   template <typename Callback>
   auto guard(Callback callback) const {
-    return [token = std::weak_ptr(token_), callback = std::move(callback)](auto&&... arguments) {
-      if (!token.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    return [observer = Observer(*this), callback = std::move(callback)](auto&&... arguments) {
+      if (!observer.has_ended()) callback(std::forward<decltype(arguments)>(arguments)...);
     };
   }
 

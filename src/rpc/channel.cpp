@@ -3,6 +3,7 @@
 #include <list>
 
 #include "common/check.h"
+#include "common/lifetime.h"
 #include "common/log.h"
 #include "common/version.h"
 #include "rpc/frame_codec.h"
@@ -36,8 +37,6 @@ class StreamChannel final : public Channel {
          .on_closed = [this](const Error& error) { close(error); },
          .get_destination = [this] { return shared_->decoder.get_missing_payload(); }});
   }
-
-  ~StreamChannel() override { shared_->is_destroyed = true; }
 
   void send_hello() {
     state_ = State::kAwaitingChallenge;
@@ -86,7 +85,6 @@ class StreamChannel final : public Channel {
   struct SharedState {
     Handlers handlers;
     FrameDecoder decoder;
-    bool is_destroyed = false;
   };
 
   struct QueuedFrame {
@@ -126,7 +124,8 @@ class StreamChannel final : public Channel {
   void handle_data(ByteSpan bytes) {
     last_receive_time_ = runtime_.get_time();
     const std::shared_ptr<SharedState> shared = shared_;
-    while (!bytes.empty() && !shared->is_destroyed) {
+    const Lifetime::Observer lifetime(lifetime_);
+    while (!bytes.empty() && !lifetime.has_ended()) {
       Result<std::optional<Frame>> frame = shared->decoder.decode_frame(bytes);
       if (!frame) return reject_peer(frame.error());
       if (!*frame) return;
@@ -260,6 +259,7 @@ class StreamChannel final : public Channel {
   std::list<QueuedFrame> urgent_frames_;  // Only before the handshake has finished.
   std::list<QueuedFrame> normal_frames_;
   size_t queued_bytes_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace

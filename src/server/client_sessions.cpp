@@ -131,7 +131,7 @@ void ClientSessions::send_notice(ClientId client, const ReconnectNotice& notice)
   }
 }
 
-void ClientSessions::maintain() {
+void ClientSessions::expire_sessions() {
   const MonotonicTime now = runtime_.get_time();
   std::erase_if(close_times_, [now](const auto& entry) {
     return now > entry.second + kClosedSessionGracePeriod;

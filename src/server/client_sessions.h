@@ -24,7 +24,7 @@ class ClientSessions final : public ClientDirectory {
   size_t get_session_count() const { return sessions_.size(); }
 
   // Call every kHeartbeatInterval.
-  void maintain();
+  void expire_sessions();
 
  private:
   class Session;

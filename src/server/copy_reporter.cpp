@@ -21,7 +21,7 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
 
 }  // namespace
 
-void CopyReporter::maintain() {
+void CopyReporter::send_reports_if_due() {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
   if (session_ != host_.get_control_session()) {

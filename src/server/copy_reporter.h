@@ -13,7 +13,7 @@ class CopyReporter {
   explicit CopyReporter(ReplicaHost& host) : host_(host) {}
 
   // Call every kHeartbeatInterval.
-  void maintain();
+  void send_reports_if_due();
   void answer_query(VolumeId volume);
 
  private:

@@ -211,9 +211,9 @@ void DiskService::run_periodic_work() {
   links_.update_connections();
   replicas_.poll();
   control_.send_heartbeat();
-  clients_.maintain();
-  copy_reporter_.maintain();
-  if (control_.is_accepted()) damage_.maintain();
+  clients_.expire_sessions();
+  copy_reporter_.send_reports_if_due();
+  if (control_.is_accepted()) damage_.check_damage_if_due();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
   // Otherwise a failover would discover each faulty idle disk by a prepare that times out.
   if ((is_second_tick || disk_monitor_.is_lagging()) && !is_bug_seeded("idle_disk_is_not_probed")) {
@@ -222,10 +222,11 @@ void DiskService::run_periodic_work() {
   if (!is_second_tick) return;
 
   ForegroundBaseline::Interval interval = statistics_.finish_interval();
-  interval.is_recovering = fill_receiver_.maintain() || !links_.list_unreachable_peers().empty();
+  interval.is_recovering =
+      fill_receiver_.update_sources() || !links_.list_unreachable_peers().empty();
   interval.flow_count = fill_sender_.get_flow_count();
   baseline_.observe_interval(interval);
-  fill_sender_.maintain();
+  fill_sender_.update_flows();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
   report_statistics();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -71,7 +72,7 @@ uint64_t FillFlow::get_chunk_bytes() const {
                                       : paced_bytes;
 }
 
-void FillFlow::maintain() {
+void FillFlow::report_progress() {
   const MonotonicTime now = runtime_.get_time();
   // Feedback may have been disabled.
   schedule_advance();
@@ -149,7 +150,9 @@ void FillFlow::advance_fills() {
     connection_->get_channel().set_low_priority();
   }
   // A slow connect, a closed window or a pause must not delay bytes beyond the lease.
-  connection_->get_channel().set_send_deadline(pacer_.get_expiry());
+  if (!is_bug_seeded("fill_source_sends_after_its_lease")) {
+    connection_->get_channel().set_send_deadline(pacer_.get_expiry());
+  }
   bool can_send = true;
   size_t open_count = 0;
   for (auto& [key, fill] : fills_) {

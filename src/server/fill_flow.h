@@ -43,7 +43,7 @@ class FillFlow : private Connection::Handler {
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
 
   // Call about once a second. Reports progress, and closes a silent channel.
-  void maintain();
+  void report_progress();
 
  private:
   using FillKey = std::pair<uint32_t, Epoch>;  // Priority, then number.

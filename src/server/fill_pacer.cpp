@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
@@ -17,6 +18,7 @@ constexpr uint64_t kMaxChunkBytes = kMiB;
 void FillPacer::set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime now) {
   accrue_tokens(now);
   leased_bytes_per_second_ = bytes_per_second;
+  if (is_bug_seeded("pacer_sends_twice_the_rate")) leased_bytes_per_second_ *= 2;
   expiry_ = expiry;
 }
 
@@ -38,6 +40,8 @@ Duration FillPacer::try_consume(FillCost cost, MonotonicTime now) {
   const auto rate = static_cast<double>(get_rate(now));
   CHECK(rate > 0);
   forward_.awaited_bytes = cost.forward_bytes;
+  if (is_bug_seeded("fill_source_ignores_packet_headers"))
+    forward_.awaited_bytes = cost.forward_bytes * 94 / 100;
   reverse_.awaited_bytes = cost.reverse_bytes;
   accrue_tokens(now);
   const double delay_seconds = std::max(forward_.get_missing_bytes() / (rate * kHeaderFactor),

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "replication/fill/fill_target.h"
 
 namespace buddy {
@@ -115,7 +116,7 @@ class FillReceiver::Source final : private Connection::Handler {
       return false;
     } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload))) {
       reply.header.is_refused = 0;
-      reply.position = store_.get_position();
+      if (!is_bug_seeded("fill_is_reported_before_durable")) reply.position = store_.get_position();
       reply.finishes_fill = header.next_block == kMaxVolumeBlocks;
       reply.received_bytes = received_bytes_[header.volume] += data_bytes;
       if (reply.finishes_fill) received_bytes_.erase(header.volume);
@@ -166,7 +167,7 @@ void FillReceiver::update_gate(bool is_budget_available) {
   for (Source& source : sources_) source.close_connection();
 }
 
-bool FillReceiver::maintain() {
+bool FillReceiver::update_sources() {
   for (Source& source : sources_) {
     source.close_if_silent(host_.get_runtime().get_time());
     source.advance();

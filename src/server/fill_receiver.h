@@ -23,7 +23,7 @@ class FillReceiver {
   void update_gate(bool is_budget_available);
   bool is_gate_open() const { return gate_.is_open(host_.get_runtime().get_time()); }
   // Call about once a second. Returns whether data has arrived since the previous call.
-  bool maintain();
+  bool update_sources();
 
  private:
   class Source;

@@ -53,9 +53,9 @@ bool FillSender::apply_lease(const proto::RateLease& lease) {
   return has_rate_fallen;
 }
 
-void FillSender::maintain() {
+void FillSender::update_flows() {
   std::erase_if(flows_, [](const auto& entry) { return entry.second.is_idle(); });
-  for (auto& [target, flow] : flows_) flow.maintain();
+  for (auto& [target, flow] : flows_) flow.report_progress();
 }
 
 FillFlow& FillSender::get_flow(DiskId target) {

@@ -24,7 +24,7 @@ class FillSender {
 
   void set_feedback_enabled(bool is_enabled) { context_.is_feedback_enabled = is_enabled; }
   // Call about once a second.
-  void maintain();
+  void update_flows();
 
  private:
   FillFlow& get_flow(DiskId target);

@@ -1,6 +1,7 @@
 #include "storage/store.h"
 
 #include "common/check.h"
+#include "common/lifetime.h"
 #include "storage/recovery.h"
 #include "storage/scheduler.h"
 
@@ -210,11 +211,11 @@ class LogStructuredStore final : public Store {
   }
 
   void deliver_callbacks() {
-    const std::weak_ptr<bool> lifetime = lifetime_;
+    const Lifetime::Observer lifetime(lifetime_);
     for (const std::function<void()>& callback : std::exchange(callbacks_, {})) {
       if (failure_) break;
       callback();
-      if (lifetime.expired()) return;
+      if (lifetime.has_ended()) return;
     }
     if (!failure_) return;
     const Error error = *failure_;
@@ -234,7 +235,7 @@ class LogStructuredStore final : public Store {
   std::vector<std::function<void()>> callbacks_;
   bool is_progress_queued_ = false;
   std::unique_ptr<Timer> delivery_timer_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<Scheduler> scheduler_;  // Null until the store is open.
   TaskScope tasks_;

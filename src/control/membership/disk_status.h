@@ -19,7 +19,7 @@ struct DiskStatus {
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   bool is_lagging = false;
   // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
-  MonotonicTime probation_end = MonotonicTime::min();
+  MonotonicTime placement_exclusion_deadline = MonotonicTime::min();
   uint64_t used_bytes = 0;
   uint64_t rate_lease_number = 0;
   // Registered with this leader. Fill orders, directives and leases need that.

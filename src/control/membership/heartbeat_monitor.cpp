@@ -73,7 +73,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   entry.status.rate_lease_number = heartbeat.rate_lease_number();
   entry.status.is_lagging = heartbeat.is_disk_lagging();
   if (is_slow_or_hung(heartbeat.condition()) && !is_bug_seeded("recovered_disk_has_no_probation")) {
-    entry.status.probation_end = entry.receive_time + kProbationDuration;
+    entry.status.placement_exclusion_deadline = entry.receive_time + kProbationDuration;
   }
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
     on_changed_(disk->id);

@@ -64,7 +64,8 @@ bool Placement::is_usable(const Disk& disk) {
 }
 
 bool Placement::is_on_probation(const Disk& disk) const {
-  return context_.runtime.get_time() < context_.monitor.get_status(disk).probation_end;
+  return context_.runtime.get_time() <
+         context_.monitor.get_status(disk).placement_exclusion_deadline;
 }
 
 uint64_t Placement::get_reservable_bytes(const Disk& disk) {

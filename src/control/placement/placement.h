@@ -37,7 +37,7 @@ class Placement {
 
   // Registered, reachable and healthy.
   bool is_usable(const Disk& disk);
-  // See DiskStatus::probation_end.
+  // See DiskStatus::placement_exclusion_deadline.
   bool is_on_probation(const Disk& disk) const;
   // compute_reservable_bytes, less the reservations that are still queued.
   uint64_t get_reservable_bytes(const Disk& disk);

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "common/seeded_bug.h"
 #include "rpc/fill_cost.h"
 #include "rpc/timing.h"
 
@@ -133,10 +134,13 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
                                  opposing_count * (kMinFlowBurst.reverse_bytes + kReplyBurstBytes);
     const double paced_rate = (static_cast<double>(get_budget(link)) -
                                static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
-                              kBurstFactor / kClockFactor;
+                              kBurstFactor /
+                              (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
     // Both directions have one budget, so the opposing leases are at most this link's without them.
-    const double reverse_rate =
+    double reverse_rate =
         opposing_count > 0 ? compute_reverse_rate(paced_rate / kHeaderFactor, opposing_count) : 0;
+    if (is_bug_seeded("budget_ignores_replies_to_small_frames") && opposing_count > 0)
+      reverse_rate = 0.025 * paced_rate;
     const double capacity = (paced_rate - reverse_rate) / kHeaderFactor;
     link_capacities_[link] = static_cast<uint64_t>(std::max(0.0, capacity));
   }

@@ -144,7 +144,7 @@ MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,
       seconds(std::max(settings.hold_down_seconds(), settings.max_hold_down_seconds())));
   const MonotonicTime end =
       std::max(status.change_time + (status.loss_times.empty() ? 0s : hold_down),
-               status.probation_end + hold_down);
+               status.placement_exclusion_deadline + hold_down);
   return entry.bad_condition_time ? std::max(end, *entry.bad_condition_time + hold_down) : end;
 }
 

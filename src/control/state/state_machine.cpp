@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/seeded_bug.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
 #include "rpc/range_codec.h"
@@ -28,7 +29,9 @@ void add_recent_request(ClusterState& state, const proto::RecordedRequest& reque
 }
 
 void end_membership(Copy& copy, Sequence start_sequence) {
-  copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
+  if (!is_bug_seeded("replaced_member_keeps_coverage")) {
+    copy.coverage = copy.coverage.subtract({{start_sequence, kMaxSequence}});
+  }
   copy.keep_through = start_sequence;
 }
 

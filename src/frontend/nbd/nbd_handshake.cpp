@@ -101,8 +101,8 @@ void NbdHandshake::handle_option() {
 template <typename Value, typename Handler>
 Client::Callback<Value> NbdHandshake::wait_for_cluster(Handler handler) {
   state_ = State::kWaitingForCluster;
-  return [this, handler, lifetime = std::weak_ptr(lifetime_)](Result<Value> result) {
-    if (lifetime.expired() || !socket_.is_accepting_input()) return;
+  return [this, handler, lifetime = Lifetime::Observer(lifetime_)](Result<Value> result) {
+    if (lifetime.has_ended() || !socket_.is_accepting_input()) return;
     state_ = State::kOptionHeader;
     if (result) {
       handler(std::move(*result));
@@ -206,8 +206,8 @@ void NbdHandshake::open_export(const std::string& name) {
                .has_structured_replies = has_structured_replies_,
                .meta_contexts = std::move(*contexts)};
   };
-  const auto is_waiting = [this, lifetime = std::weak_ptr(lifetime_)] {
-    return !lifetime.expired() && socket_.is_accepting_input();
+  const auto is_waiting = [this, lifetime = Lifetime::Observer(lifetime_)] {
+    return !lifetime.has_ended() && socket_.is_accepting_input();
   };
   context_.opener.open_export(
       {.export_name = name,

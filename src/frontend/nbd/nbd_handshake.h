@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/lifetime.h"
 #include "frontend/gateway_context.h"
 #include "frontend/nbd/nbd_meta_contexts.h"
 #include "frontend/nbd/nbd_protocol.h"
@@ -71,7 +72,7 @@ class NbdHandshake {
   std::vector<std::string> context_names_;
   std::string context_export_name_;
   std::optional<NegotiatedExport> result_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace buddy

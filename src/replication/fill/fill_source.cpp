@@ -87,6 +87,10 @@ void FillSource::handle_scan(ScanResult result, uint64_t max_data_bytes) {
   host_.get_damage_tracker().record_damage(source_volume_, list_damaged_blocks(result.extents));
   // The controller finds the fill stalled, and orders it again from another source.
   if (parent_snapshot_ && !convert_parent_blocks(result)) return;
+  if (is_bug_seeded("fill_omits_tombstones")) {
+    std::erase_if(result.extents,
+                  [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
+  }
   scan_ = std::move(result);
   set_chunk(max_data_bytes);
 }

@@ -108,7 +108,7 @@ void DamageTracker::forget_copy(VolumeId volume) {
   if (check_ && check_->volume == volume) check_.reset();
 }
 
-void DamageTracker::maintain() {
+void DamageTracker::check_damage_if_due() {
   for (auto& [volume, copy] : copies_) update_sources(volume, copy);
   if (!check_) start_due_check();
 }

@@ -23,14 +23,14 @@ class DamageTracker {
   using SourceLister = std::function<std::vector<DiskId>(VolumeId)>;
 
   // `list_sources` names the other copies of a volume. Nothing changes the store before the first
-  // call of record_damage or maintain.
+  // call of record_damage or check_damage_if_due.
   DamageTracker(ReplicaHost& host, SourceLister list_sources);
 
   void record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks);
   // The copy has been released.
   void forget_copy(VolumeId volume);
   // Call every kHeartbeatInterval, once a controller has accepted the store.
-  void maintain();
+  void check_damage_if_due();
   // Adds the report to a batch that is about to leave, unless its session has received it.
   void add_report(proto::ServerMessage& batch);
   uint64_t count_damaged_blocks() const;

@@ -54,7 +54,7 @@ void Scrubber::scan_next_chunk() {
       {.versions = SequenceRanges::make_complete(),
        .first_block = position_.next_block,
        .max_data_bytes = kChunkBytes},
-      [this, now](const ScanResult& result) { handle_scan(result, now); });
+      lifetime_.guard([this, now](const ScanResult& result) { handle_scan(result, now); }));
 }
 
 void Scrubber::handle_scan(const ScanResult& result, MonotonicTime start_time) {

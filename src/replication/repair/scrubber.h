@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/lifetime.h"
 #include "replication/background_window.h"
 #include "replication/replica_host.h"
 
@@ -38,6 +39,7 @@ class Scrubber {
   ScrubPosition position_;
   std::function<void(ScrubPosition)> save_position_;
   std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
   BackgroundWindow window_;
   uint64_t rate_limit_ = 0;
   MonotonicTime save_time_;

@@ -53,12 +53,15 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   if (has_flag(header, kStandbyFlag)) {
     return is_modification(header.operation) ? ReplyStatus::kInvalidRequest : check_owner(request);
   }
-  if (!is_holder(request, header.attach_generation)) {
+  if (!is_holder(request, header.attach_generation) &&
+      !is_bug_seeded("attach_generation_is_ignored")) {
     // kFenced is final, so it must rest on a committed entry.
     return header.attach_generation < copy_.attachment.generation ? ReplyStatus::kFenced
                                                                   : ReplyStatus::kUnavailable;
   }
-  if (header.connection_number < highest_connection_number_) return ReplyStatus::kSuperseded;
+  if (header.connection_number < highest_connection_number_ &&
+      !is_bug_seeded("connection_number_is_ignored"))
+    return ReplyStatus::kSuperseded;
   highest_connection_number_ = header.connection_number;
   return ReplyStatus::kOk;
 }

@@ -121,9 +121,13 @@ void Primary::refuse_all_requests() {
 ReplyStatus Primary::validate_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
   if (!is_well_formed(request)) return ReplyStatus::kInvalidRequest;
-  if (header.epoch != get_epoch()) return ReplyStatus::kWrongEpoch;
+  if (is_bug_seeded("primary_accepts_older_epoch") ? header.epoch > get_epoch()
+                                                   : header.epoch != get_epoch()) {
+    return ReplyStatus::kWrongEpoch;
+  }
 
-  if (!view_.is_primary_complete || count_requests() >= kMaxQueuedRequests) {
+  if ((!view_.is_primary_complete && !is_bug_seeded("incomplete_primary_serves")) ||
+      count_requests() >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
   if (AttachFence::is_control_operation(header.operation)) {
@@ -132,7 +136,10 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   }
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
-  const uint64_t limit_bytes = divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
+  const uint64_t limit_bytes =
+      is_bug_seeded("block_status_past_size_is_refused")
+          ? view_.size_bytes
+          : divide_rounding_up(view_.size_bytes, kBlockBytes) * kBlockBytes;
   if (header.offset_bytes + header.length_bytes > limit_bytes) {
     return ReplyStatus::kUnavailable;
   }
