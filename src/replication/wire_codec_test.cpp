@@ -61,7 +61,7 @@ TEST(WireCodecTest, FillPayloadRoundTrips) {
   EXPECT_EQ(decoded.extents[2].kind, ExtentKind::kDamaged);
 }
 
-TEST(WireCodecTest, RejectsExtentsThatOverlapOrLieOutsideTheRanges) {
+TEST(WireCodecTest, RejectsExtentsThatDescendOrLieOutsideTheRanges) {
   const SequenceRanges ranges{{0, 5}};
   EXPECT_FALSE(decode_fill_payload(encode_fill_payload(ranges, {{ExtentKind::kZero, 0, 1, 6}}), 1));
   EXPECT_FALSE(decode_fill_payload(

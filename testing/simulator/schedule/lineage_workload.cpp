@@ -3,6 +3,7 @@
 #include "admin/snapshot_requests.h"
 #include "checkers/violation.h"
 #include "control/lineage/lineage_queries.h"
+#include "replication/lineage/snapshot_list.h"
 
 namespace buddy {
 namespace {
@@ -72,6 +73,7 @@ Result<> LineageWorkload::finish() {
     is_busy_ = true;
     read_snapshot(path);
     RETURN_IF_ERROR(wait_until("a read of a snapshot", is_idle));
+    RETURN_IF_ERROR(check_members(path));
   }
   for (const auto& [name, volume] : volumes_) {
     is_busy_ = true;
@@ -272,6 +274,43 @@ void LineageWorkload::read_snapshot(const std::string& path) {
         path, [&snapshot = *handle](auto callback) { snapshot.read(0, kSizeBytes, callback); },
         on_read);
   });
+}
+
+Result<> LineageWorkload::check_members(const std::string& path) {
+  const proto::SnapshotReference snapshot = *resolve_snapshot(cluster_.get_state(), path);
+  const VolumeId id{snapshot.volume()};
+  for (const DiskId Volume::*member : {&Volume::primary, &Volume::buddy}) {
+    Store* store = nullptr;
+    const auto is_listed = [&] {
+      const DiskId disk = cluster_.get_volume(id).*member;
+      const std::vector<Store*> stores = cluster_.get_server(disk).list_stores();
+      const auto found = std::ranges::find(stores, disk, &Store::get_disk_id);
+      store = found == stores.end() ? nullptr : *found;
+      return cluster_.is_synchronized(id) && store != nullptr &&
+             has_snapshot(*store->find_copy(id), snapshot.sequence());
+    };
+    if (!cluster_.run_until(is_listed, kFinishTimeout)) {
+      return make_violation("snapshots: {} is never on two complete members", path);
+    }
+    const auto result = std::make_shared<std::optional<ReadResult>>();
+    store->read_blocks(
+        id, 0, kBlockCount, [result](ReadResult read) { *result = std::move(read); },
+        snapshot.sequence());
+    const DiskId disk = store->get_disk_id();
+    // A rebalancing move may release the copy meanwhile, and damage is the repair's concern.
+    if (!cluster_.run_until([&] { return result->has_value(); }) ||
+        !cluster_.get_volume(id).is_member(disk))
+      continue;
+    const ReadResult read = result->value_or(ReadResult());
+    if (!read.damaged_blocks.empty()) continue;
+    ++cluster_.get_observations().counters["lineage.member_read"];
+    if (const Result<> equal = snapshots_.at(path).candidates.front().check_data(0, read.data);
+        !equal) {
+      return make_violation("snapshots: {} on {}: {}", path, cluster_.get_server(disk).get_name(),
+                            equal.error().message);
+    }
+  }
+  return {};
 }
 
 void LineageWorkload::check_changes(const std::string& earlier_path,

@@ -75,6 +75,8 @@ class LineageWorkload {
   void open_snapshot(const std::string& path,
                      const std::function<void(const std::shared_ptr<OpenSnapshot>&)>& on_opened);
   void read_snapshot(const std::string& path);
+  // Reads the snapshot from the store of each member, since clients reach only the primary.
+  Result<> check_members(const std::string& path);
   void check_changes(const std::string& earlier_path, const std::string& later_path);
   void delete_snapshot(const std::string& path);
   void clone_snapshot(const std::string& path);
