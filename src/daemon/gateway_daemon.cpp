@@ -6,6 +6,7 @@
 
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
+#include "daemon/gateway_loops.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 #include "runtime/process_identity.h"
@@ -46,16 +47,16 @@ Result<> run_gateway(const GatewayConfig& config) {
   RETURN_IF_ERROR(socket_directories);
   auto loop = create_daemon_loop(config);
   RETURN_IF_ERROR(loop);
-  auto gateway = start_gateway(**loop, options);
-  RETURN_IF_ERROR(gateway);
+  GatewayLoops gateway(**loop, options);
+  RETURN_IF_ERROR(gateway.start());
   for (const std::string& address : options.listen_addresses) {
     const auto path = get_unix_path(address);
     if (path && config.is_group_access_enabled && chmod(path->c_str(), 0660) != 0) {
       return make_file_error("change the mode of", *path);
     }
   }
-  return run_daemon_loop(**loop, config, make_collector(**gateway),
-                         [&] { (*gateway)->shut_down([&] { (*loop)->stop(); }); });
+  return run_daemon_loop(**loop, config, std::bind_front(&GatewayLoops::collect_metrics, &gateway),
+                         [&] { gateway.shut_down([&] { (*loop)->stop(); }); });
 }
 
 }  // namespace buddy

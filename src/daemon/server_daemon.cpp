@@ -2,14 +2,11 @@
 // metrics endpoint, so that a server with one loop needs no further thread.
 
 #include <algorithm>
-#include <future>
-#include <iterator>
 #include <list>
-#include <semaphore>
-#include <thread>
 
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
+#include "daemon/loop_thread.h"
 #include "server/server.h"
 
 namespace buddy {
@@ -20,13 +17,6 @@ class ServerLoop {
  public:
   explicit ServerLoop(EventLoop& main_loop) : main_loop_(main_loop) {}
 
-  ~ServerLoop() {
-    if (!thread_.joinable()) return;
-    if (loop_ != nullptr) loop_->stop();
-    may_exit_.release();
-    thread_.join();
-  }
-
   Result<> start(ServerOptions options, std::function<void(Result<>)> on_stopped) {
     options_ = std::move(options);
     on_stopped_ = std::move(on_stopped);
@@ -34,8 +24,11 @@ class ServerLoop {
       start_on(main_loop_);
       return {};
     }
-    thread_ = std::thread([this] { run_thread(); });
-    return start_result_.get_future().get();
+    const auto on_start = [this](EventLoop& loop) {
+      start_on(loop);
+      return Result<>();
+    };
+    return thread_.start(on_start, [this] { server_.reset(); });
   }
 
   // Only for loop 0.
@@ -47,15 +40,13 @@ class ServerLoop {
     });
   }
 
-  void collect_metrics(std::function<void(MetricList)> on_collected) {
-    loop_->post([this, on_collected = std::move(on_collected)]() mutable {
-      MetricList metrics;
-      if (!is_stopped_) server_->collect_metrics(metrics);
-      for (Metric& metric : metrics) {
-        metric.labels.emplace_back("loop", std::to_string(options_.loop_index));
-      }
-      main_loop_.post(std::bind_front(std::move(on_collected), std::move(metrics)));
-    });
+  MetricSource get_metric_source() {
+    return {loop_, [this](MetricList& metrics) {
+              if (!is_stopped_) server_->collect_metrics(metrics);
+              for (Metric& metric : metrics) {
+                metric.labels.emplace_back("loop", std::to_string(options_.loop_index));
+              }
+            }};
   }
 
  private:
@@ -67,49 +58,15 @@ class ServerLoop {
     });
   }
 
-  void run_thread() {
-    auto loop = create_event_loop();
-    if (!loop) {
-      start_result_.set_value(tl::unexpected(loop.error()));
-      return;
-    }
-    start_on(**loop);
-    start_result_.set_value({});
-    loop_->run();
-    // The main thread may still be inside EventLoop::stop.
-    may_exit_.acquire();
-    server_.reset();
-  }
-
   EventLoop& main_loop_;
   ServerOptions options_;
   std::function<void(Result<>)> on_stopped_;
-  std::promise<Result<>> start_result_;
-  std::binary_semaphore may_exit_{0};
   EventLoop* loop_ = nullptr;
   // These two belong to the thread of loop_.
   std::unique_ptr<Server> server_;
   bool is_stopped_ = false;
-  std::thread thread_;
+  LoopThread thread_;
 };
-
-void collect_all_metrics(std::list<ServerLoop>& loops,
-                         std::function<void(MetricList)> on_collected) {
-  struct Collection {
-    size_t pending_count;
-    std::function<void(MetricList)> on_collected;
-    MetricList metrics;
-  };
-  const auto collection =
-      std::make_shared<Collection>(Collection{loops.size(), std::move(on_collected)});
-  for (ServerLoop& loop : loops) {
-    loop.collect_metrics([collection](MetricList metrics) {
-      std::ranges::move(metrics, std::back_inserter(collection->metrics));
-      if (--collection->pending_count == 0)
-        collection->on_collected(std::move(collection->metrics));
-    });
-  }
-}
 
 }  // namespace
 
@@ -135,10 +92,13 @@ Result<> run_server(const ServerConfig& config) {
   for (ServerOptions& options : *loop_options) {
     RETURN_IF_ERROR(loops.emplace_back(**main_loop).start(std::move(options), on_stopped));
   }
+  std::vector<MetricSource> sources;
+  sources.reserve(loops.size());
+  for (ServerLoop& loop : loops) sources.push_back(loop.get_metric_source());
   const auto has_started = [&] { return !is_stopping && loops.front().is_store_open(); };
-  RETURN_IF_ERROR(run_daemon_loop(**main_loop, config,
-                                  std::bind_front(collect_all_metrics, std::ref(loops)), shut_down,
-                                  has_started));
+  RETURN_IF_ERROR(run_daemon_loop(
+      **main_loop, config, std::bind_front(collect_from_loops, std::ref(**main_loop), sources),
+      shut_down, has_started));
   return first_failure;
 }
 

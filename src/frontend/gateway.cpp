@@ -35,19 +35,22 @@ class NbdGateway final : public Gateway {
                         [this] { stop_if_drained(); }),
             SessionTable(runtime, context_.options, [this] { context_.opener.retry_requests(); }),
             ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
-            MemoryBudget(runtime, options.max_total_buffer_bytes,
-                         options.max_connection_buffer_bytes),
+            MemoryBudget(
+                runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
+                options.loop_group != nullptr ? &options.loop_group->buffer_bytes : nullptr),
             {}},
         stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
 
   Result<> listen() {
     for (const std::string& address : context_.options.listen_addresses) {
-      auto listener = context_.runtime.listen(
-          address, [this, index = listeners_.size()](std::unique_ptr<Stream> stream) {
-            accept(std::move(stream), *session_files_[index]);
-          });
-      RETURN_IF_ERROR(listener);
-      listeners_.push_back(std::move(*listener));
+      if (context_.options.loop_index == 0) {
+        auto listener = context_.runtime.listen(
+            address, [this, index = listeners_.size()](std::unique_ptr<Stream> stream) {
+              accept(std::move(stream), index);
+            });
+        RETURN_IF_ERROR(listener);
+        listeners_.push_back(std::move(*listener));
+      }
       const auto session_file = context_.sessions.open_file(address);
       RETURN_IF_ERROR(session_file);
       session_files_.push_back(*session_file);
@@ -56,7 +59,7 @@ class NbdGateway final : public Gateway {
   }
 
   void shut_down(std::function<void()> on_stopped) override {
-    if (listeners_.empty()) return;
+    if (std::exchange(is_stopping_, true)) return;
     listeners_.clear();
     on_stopped_ = std::move(on_stopped);
     stop_timer_->start(context_.options.shutdown_timeout);
@@ -65,6 +68,11 @@ class NbdGateway final : public Gateway {
     context_.exports.retain_volumes();
     for (auto& [number, connection] : connections_) connection.shut_down();
     stop_if_drained();
+  }
+
+  void adopt_connection(std::unique_ptr<Stream> stream, const MovedConnection& moved) override {
+    if (!is_stopping_)
+      add_connection(std::move(stream), moved.address_index).continue_handshake(moved);
   }
 
   void collect_metrics(MetricList& metrics) const override {
@@ -87,18 +95,28 @@ class NbdGateway final : public Gateway {
   }
 
  private:
-  void accept(std::unique_ptr<Stream> stream, SessionFile& session_file) {
-    if (connections_.size() >= context_.options.max_connection_count) {
+  void accept(std::unique_ptr<Stream> stream, size_t address_index) {
+    const LoopGroup* group = context_.options.loop_group;
+    if ((group != nullptr ? group->connection_count.load() : connections_.size()) >=
+        context_.options.max_connection_count) {
       ++context_.counters.refused_connection_count;
       return log_event(LogLevel::kWarning, "nbd_connection_refused", "max_connection_count={}",
                        context_.options.max_connection_count);
     }
+    add_connection(std::move(stream), address_index).start_handshake();
+  }
+
+  NbdConnection& add_connection(std::unique_ptr<Stream> stream, size_t address_index) {
+    if (LoopGroup* group = context_.options.loop_group) ++group->connection_count;
     const uint64_t number = ++last_connection_number_;
-    connections_.try_emplace(number, context_, std::move(stream), session_file,
-                             [this, number] { remove_connection(number); });
+    return connections_
+        .try_emplace(number, context_, std::move(stream), address_index,
+                     *session_files_[address_index], [this, number] { remove_connection(number); })
+        .first->second;
   }
 
   void remove_connection(uint64_t number) {
+    if (LoopGroup* group = context_.options.loop_group) --group->connection_count;
     connections_.erase(number);
     stop_if_drained();
   }
@@ -116,7 +134,7 @@ class NbdGateway final : public Gateway {
   GatewayContext context_;
   std::map<uint64_t, NbdConnection> connections_;
   uint64_t last_connection_number_ = 0;
-  // Empty after shut_down().
+  bool is_stopping_ = false;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<SessionFile*> session_files_;  // By listen address.
   std::function<void()> on_stopped_;

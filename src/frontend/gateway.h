@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "common/metrics.h"
 #include "common/result.h"
+#include "frontend/loop_group.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -53,6 +54,10 @@ struct GatewayOptions {
   uint64_t max_total_buffer_bytes = 1 * kGiB;
   // How long shut_down waits for outstanding requests.
   Duration shutdown_timeout = 10s;
+
+  // Null with one loop.
+  LoopGroup* loop_group = nullptr;
+  size_t loop_index = 0;
 };
 
 // Destroying it is equivalent to a crash.
@@ -64,6 +69,7 @@ class Gateway {
   // connections, whose volumes stay attached. Then, or after shutdown_timeout, runs `on_stopped`,
   // which may destroy the gateway. Later calls are ignored.
   virtual void shut_down(std::function<void()> on_stopped) = 0;
+  virtual void adopt_connection(std::unique_ptr<Stream> stream, const MovedConnection& moved) = 0;
   // Includes the native client's metrics.
   virtual void collect_metrics(MetricList& metrics) const = 0;
 };

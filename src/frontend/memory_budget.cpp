@@ -6,6 +6,7 @@ namespace buddy {
 namespace {
 
 constexpr uint64_t kLightAccountBytes = 1 * kMiB;
+constexpr Duration kSharedRetryDelay = 5ms;
 
 }  // namespace
 
@@ -16,15 +17,20 @@ MemoryBudget::Account::~Account() {
 
 bool MemoryBudget::Account::try_reserve(uint64_t size_bytes) {
   const uint64_t new_used_bytes = used_bytes_ + size_bytes;
-  const uint64_t new_total_bytes = budget_.used_bytes_ + size_bytes;
+  const uint64_t new_total_bytes = budget_.total_bytes_ += size_bytes;
   const bool is_light = used_bytes_ == 0 || new_used_bytes <= kLightAccountBytes;
   if (is_light ? new_total_bytes + size_bytes <= budget_.total_limit_bytes_
                : new_total_bytes <= budget_.total_limit_bytes_ / 2 &&
                      new_used_bytes <= budget_.account_limit_bytes_) {
     used_bytes_ = new_used_bytes;
-    budget_.used_bytes_ = new_total_bytes;
+    budget_.used_bytes_ += size_bytes;
     return true;
   }
+  // Another thread's release starts no timer here.
+  budget_.total_bytes_ -= size_bytes;
+  const bool is_shared = &budget_.total_bytes_ != &budget_.unshared_bytes_;
+  if (is_shared && !budget_.notification_timer_->is_started())
+    budget_.notification_timer_->start(kSharedRetryDelay);
   if (!is_waiting_) budget_.waiting_accounts_.push_back(this);
   is_waiting_ = true;
   return false;
@@ -35,13 +41,15 @@ void MemoryBudget::Account::release(uint64_t size_bytes) {
   CHECK_LE(size_bytes, used_bytes_);
   used_bytes_ -= size_bytes;
   budget_.used_bytes_ -= size_bytes;
+  budget_.total_bytes_ -= size_bytes;
   if (!budget_.waiting_accounts_.empty()) budget_.notification_timer_->start(Duration::zero());
 }
 
 MemoryBudget::MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes,
-                           uint64_t account_limit_bytes)
+                           uint64_t account_limit_bytes, std::atomic<uint64_t>* shared_bytes)
     : total_limit_bytes_(total_limit_bytes),
       account_limit_bytes_(account_limit_bytes),
+      total_bytes_(shared_bytes != nullptr ? *shared_bytes : unshared_bytes_),
       notification_timer_(runtime.create_timer([this] { notify_waiting_accounts(); })) {}
 
 void MemoryBudget::notify_waiting_accounts() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -34,8 +35,10 @@ class MemoryBudget {
     bool is_waiting_ = false;
   };
 
-  // An empty account may exceed account_limit_bytes with one reservation.
-  MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes, uint64_t account_limit_bytes);
+  // An empty account may exceed account_limit_bytes with one reservation. The budgets of several
+  // threads have one total limit if they have the same `shared_bytes`.
+  MemoryBudget(Runtime& runtime, uint64_t total_limit_bytes, uint64_t account_limit_bytes,
+               std::atomic<uint64_t>* shared_bytes = nullptr);
 
   uint64_t get_used_bytes() const { return used_bytes_; }
 
@@ -45,6 +48,8 @@ class MemoryBudget {
   const uint64_t total_limit_bytes_;
   const uint64_t account_limit_bytes_;
   uint64_t used_bytes_ = 0;
+  std::atomic<uint64_t> unshared_bytes_ = 0;
+  std::atomic<uint64_t>& total_bytes_;
   std::list<Account*> waiting_accounts_;
   std::unique_ptr<Timer> notification_timer_;
 };

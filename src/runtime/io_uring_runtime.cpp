@@ -122,6 +122,12 @@ class IoUringLoop final : public EventLoop {
     return find_address_hint(address);
   }
 
+  FileDescriptor try_release_socket(Stream& stream) override { return try_take_socket(stream); }
+
+  std::unique_ptr<Stream> adopt_socket(FileDescriptor socket) override {
+    return create_accepted_stream(context_, std::move(socket));
+  }
+
   Result<std::unique_ptr<File>> open_file(const std::string& path) override {
     return open_direct_file(*context_.ring, path);
   }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/result.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -21,6 +22,11 @@ class EventLoop : public Runtime {
   // Runs `callback` on the loop for each SIGTERM or SIGINT, which then no longer end the process.
   // At most one loop of a process may have a handler.
   virtual void set_termination_handler(std::function<void()> callback) = 0;
+
+  // These two move an accepted connection to another loop. `stream` is one of this loop's, and
+  // paused. The result is closed while the stream still sends or receives.
+  virtual FileDescriptor try_release_socket(Stream& stream) = 0;
+  virtual std::unique_ptr<Stream> adopt_socket(FileDescriptor socket) = 0;
 };
 
 // Also raises the process's soft limit on open files to the hard limit.

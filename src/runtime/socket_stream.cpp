@@ -109,6 +109,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   int get_socket() const { return socket_.get(); }
 
+  FileDescriptor try_take_socket() {
+    const bool is_idle =
+        state_ == State::kConnected && !receive_.is_in_flight() && get_unsent_bytes() == 0;
+    return is_idle ? std::move(socket_) : FileDescriptor();
+  }
+
   // No handler runs afterwards.
   void close() {
     failure_timer_.reset();
@@ -292,6 +298,8 @@ class SocketStream final : public Stream {
       : connection_(std::move(connection)) {}
   ~SocketStream() override { connection_->close(); }
 
+  FileDescriptor try_take_socket() { return connection_->try_take_socket(); }
+
   void set_handlers(Handlers handlers) override { connection_->set_handlers(std::move(handlers)); }
   void send(Buffer buffer) override {
     if (SendQueue* queue = connection_->prepare_send()) queue->push(std::move(buffer));
@@ -350,6 +358,10 @@ std::unique_ptr<Stream> create_accepted_stream(LoopContext& context, FileDescrip
   auto connection = std::make_shared<Connection>(context, "the peer");
   connection->adopt_socket(std::move(socket));
   return std::make_unique<SocketStream>(std::move(connection));
+}
+
+FileDescriptor try_take_socket(Stream& stream) {
+  return dynamic_cast<SocketStream&>(stream).try_take_socket();
 }
 
 std::unique_ptr<Stream> connect_stream(LoopContext& context, Resolver& resolver,

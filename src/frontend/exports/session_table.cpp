@@ -16,7 +16,8 @@ constexpr Duration kCleanupInterval = 10s;
 // host also outlasts a reboot of this one.
 std::string get_file_path(const GatewayOptions& options, const std::string& listen_address) {
   const std::filesystem::path directory = options.state_directory;
-  return get_unix_path(listen_address).value_or(directory / listen_address) + ".sessions";
+  return get_unix_path(listen_address).value_or(directory / listen_address) +
+         (options.loop_index == 0 ? "" : fmt::format(".{}", options.loop_index)) + ".sessions";
 }
 
 }  // namespace

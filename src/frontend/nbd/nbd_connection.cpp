@@ -3,8 +3,10 @@
 namespace buddy {
 
 NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> stream,
-                             SessionFile& session_file, std::function<void()> on_finished)
+                             size_t address_index, SessionFile& session_file,
+                             std::function<void()> on_finished)
     : context_(context),
+      address_index_(address_index),
       socket_(
           std::move(stream),
           {.consume_input = [this](ByteSpan& input) { consume_input(input); },
@@ -15,8 +17,14 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
       handshake_(socket_, context, session_file),
       handshake_timer_(context.runtime.create_timer(
           [this] { socket_.close_with_error("the handshake timed out"); })),
+      move_timer_(context.runtime.create_timer([this] { try_move(); })),
       finish_timer_(context.runtime.create_timer(std::move(on_finished))) {
   handshake_timer_->start(context.options.handshake_timeout);
+}
+
+void NbdConnection::continue_handshake(const MovedConnection& moved) {
+  handshake_.skip_replies(moved.answered_option_count);
+  socket_.inject_input(moved.input);
 }
 
 void NbdConnection::shut_down() {
@@ -28,6 +36,7 @@ void NbdConnection::shut_down() {
 void NbdConnection::consume_input(ByteSpan& input) {
   if (!transmission_) {
     handshake_.consume_input(input);
+    if (handshake_.get_move()) move_timer_->start(Duration::zero());
     if (auto negotiated = handshake_.take_result()) start_transmission(std::move(*negotiated));
   }
   if (transmission_) transmission_->consume_input(input);
@@ -37,6 +46,20 @@ void NbdConnection::start_transmission(NegotiatedExport negotiated) {
   handshake_timer_->stop();
   transmission_.emplace(socket_, std::move(negotiated), context_.memory, context_.counters,
                         [this] { finish_if_idle(); });
+}
+
+// Repeats until the stream's receive is cancelled. Unsent replies end in handle_drained.
+void NbdConnection::try_move() {
+  const std::optional<MovedConnection>& move = handshake_.get_move();
+  if (!move || !socket_.is_open() || socket_.get_unsent_bytes() > 0) return;
+  const bool has_moved = socket_.try_move_stream([&](Stream& stream, ByteSpan input) {
+    MovedConnection moved = *move;
+    moved.address_index = address_index_;
+    moved.input.insert(moved.input.end(), input.begin(), input.end());
+    return context_.options.loop_group->try_move_connection(context_.options.loop_index, stream,
+                                                            moved);
+  });
+  if (!has_moved) move_timer_->start(100us);
 }
 
 void NbdConnection::handle_drained() {

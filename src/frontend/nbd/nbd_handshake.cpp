@@ -27,12 +27,14 @@ std::string to_string(ByteSpan bytes) {
   return true;
 }
 
+void append_bytes(std::vector<std::byte>& destination, ByteSpan bytes) {
+  destination.insert(destination.end(), bytes.begin(), bytes.end());
+}
+
 }  // namespace
 
 NbdHandshake::NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file)
-    : socket_(socket), context_(context), session_file_(session_file) {
-  socket_.send_struct(nbd::Greeting{});
-}
+    : socket_(socket), context_(context), session_file_(session_file) {}
 
 void NbdHandshake::consume_input(ByteSpan& input) {
   is_consuming_ = true;
@@ -76,8 +78,15 @@ void NbdHandshake::handle_option_header() {
 
 void NbdHandshake::handle_option() {
   state_ = State::kOptionHeader;
+  is_option_answered_ = answered_option_count_ > 0;
+  if (is_option_answered_) --answered_option_count_;
+  if (option_.option == nbd::kOptionSetMetaContext ||
+      (option_.option == nbd::kOptionStructuredReply && !has_structured_replies_)) {
+    record_option();
+  }
   switch (option_.option) {
     case nbd::kOptionExportName:
+      if (request_move(to_string(option_data_))) return;
       return open_export(to_string(option_data_));
     case nbd::kOptionAbort:
       send_reply(nbd::kReplyAck);
@@ -96,6 +105,28 @@ void NbdHandshake::handle_option() {
       return send_reply(nbd::kReplyUnsupported, {},
                         fmt::format("option {} is not supported", option_.option.value()));
   }
+}
+
+// It replaces the effect of an earlier option of its type.
+void NbdHandshake::record_option() {
+  std::erase_if(recorded_options_,
+                [this](const auto& entry) { return entry.first == option_.option; });
+  std::vector<std::byte>& bytes = recorded_options_.emplace_back(option_.option.value(), 0).second;
+  append_bytes(bytes, encode_struct(option_));
+  append_bytes(bytes, option_data_);
+}
+
+bool NbdHandshake::request_move(const std::string& export_name) {
+  const LoopGroup* group = context_.options.loop_group;
+  if (group == nullptr) return false;
+  const size_t loop_index = group->select_loop(get_volume_name(export_name));
+  if (loop_index == context_.options.loop_index) return false;
+  state_ = State::kFinished;
+  move_ = {.loop_index = loop_index, .answered_option_count = recorded_options_.size()};
+  record_option();
+  append_bytes(move_->input, encode_struct(client_flags_));
+  for (const auto& [type, bytes] : recorded_options_) append_bytes(move_->input, bytes);
+  return true;
 }
 
 template <typename Value, typename Handler>
@@ -132,6 +163,7 @@ void NbdHandshake::handle_info_or_go() {
       data.size() != request_count * sizeof(nbd::Big16)) {
     return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
   }
+  if (request_move(name)) return;
   if (option_.option == nbd::kOptionGo) return open_export(name);
   context_.exports.look_up_export(
       get_volume_name(name),
@@ -247,6 +279,7 @@ void NbdHandshake::send_cluster_error(const Error& error) {
 }
 
 void NbdHandshake::send_reply(nbd::OptionReplyType type, ByteSpan fields, std::string_view text) {
+  if (is_option_answered_) return;
   socket_.send_struct(nbd::OptionReplyHeader{
       .option = option_.option, .type = type, .length_bytes = fields.size() + text.size()});
   socket_.send_copy(fields);

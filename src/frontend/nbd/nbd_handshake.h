@@ -24,8 +24,12 @@ struct NegotiatedExport {
 // The server side of the fixed newstyle handshake. It handles one option at a time.
 class NbdHandshake {
  public:
-  // Sends the greeting.
   NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file);
+
+  // The first options of the input have been answered by another loop.
+  void skip_replies(size_t option_count) { answered_option_count_ = option_count; }
+  // Set once the client has named another loop's volume. No further input is consumed.
+  const std::optional<MovedConnection>& get_move() const { return move_; }
 
   // Stops at the end of the handshake, and while an option waits for the cluster or for the client
   // to read its replies. Resumes the socket's input when the cluster has answered.
@@ -40,6 +44,9 @@ class NbdHandshake {
   void handle_client_flags();
   void handle_option_header();
   void handle_option();
+  void record_option();
+  // Returns true if the export belongs to another loop.
+  bool request_move(const std::string& export_name);
   void handle_list();
   void handle_info_or_go();
   void handle_structured_reply();
@@ -66,6 +73,12 @@ class NbdHandshake {
   nbd::Big32 client_flags_ = 0;
   nbd::OptionHeader option_;
   std::vector<std::byte> option_data_;
+
+  // The options that have set the state below, encoded and in order, by type.
+  std::vector<std::pair<uint32_t, std::vector<std::byte>>> recorded_options_;
+  size_t answered_option_count_ = 0;
+  bool is_option_answered_ = false;
+  std::optional<MovedConnection> move_;
 
   bool has_structured_replies_ = false;
   // The selected metadata contexts, and the export for which they were selected.

@@ -33,6 +33,13 @@ void NbdSocket::resume_input() {
   stream_->set_receive_paused(false);
 }
 
+bool NbdSocket::try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move) {
+  stream_->set_receive_paused(true);
+  if (!try_move(*stream_, ByteSpan(backlog_).subspan(consumed_backlog_bytes_))) return false;
+  close();
+  return true;
+}
+
 void NbdSocket::stop_input() {
   is_input_stopped_ = true;
   if (is_open()) stream_->set_receive_paused(true);

@@ -38,6 +38,10 @@ class NbdSocket {
 
   // Not from inside consume_input.
   void resume_input();
+  // As if the bytes had arrived. Call it before any have.
+  void inject_input(ByteSpan bytes) { handle_data(bytes); }
+  // Calls try_move(stream, unconsumed input) with the stream paused, and closes if it returns true.
+  bool try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move);
   // Discards all further input.
   void stop_input();
   // Stops the input, and closes once everything has been sent.

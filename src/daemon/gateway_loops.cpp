@@ -1,0 +1,107 @@
+#include "daemon/gateway_loops.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/log.h"
+
+namespace buddy {
+namespace {
+
+// Adds up the loops' samples. A metric that is a condition holds if it does for every loop.
+MetricList combine_metrics(MetricList samples) {
+  MetricList metrics;
+  for (Metric& sample : samples) {
+    const auto metric = std::ranges::find_if(metrics, [&](const Metric& other) {
+      return other.name == sample.name && other.labels == sample.labels;
+    });
+    if (metric == metrics.end()) {
+      metrics.push_back(std::move(sample));
+    } else if (sample.name.ends_with("_connected")) {
+      metric->value = std::min(metric->value, sample.value);
+    } else {
+      metric->value += sample.value;
+    }
+  }
+  return metrics;
+}
+
+}  // namespace
+
+GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
+    : main_loop_(main_loop), options_(std::move(options)) {
+  options_.loop_group = this;
+}
+
+void GatewayLoops::shut_down(std::function<void()> on_stopped) {
+  if (std::exchange(is_stopping_, true)) return;
+  const auto count_stop = [this, on_stopped = std::move(on_stopped)] {
+    if (--running_count_ == 0) on_stopped();
+  };
+  for (Member& member : members_) {
+    if (member.loop == nullptr) continue;
+    member.loop->post([=, this, &member] {
+      member.gateway->shut_down([=, this] { main_loop_.post(count_stop); });
+    });
+  }
+}
+
+void GatewayLoops::collect_metrics(std::function<void(MetricList)> on_collected) {
+  std::vector<MetricSource> sources;
+  for (Member& member : members_) {
+    if (member.loop == nullptr) continue;
+    sources.push_back({member.loop, [&member](MetricList& metrics) {
+                         member.gateway->collect_metrics(metrics);
+                       }});
+  }
+  collect_from_loops(main_loop_, sources,
+                     [on_collected = std::move(on_collected)](MetricList samples) {
+                       on_collected(combine_metrics(std::move(samples)));
+                     });
+}
+
+size_t GatewayLoops::select_loop(const std::string& volume_name) const {
+  return compute_checksum(std::as_bytes(std::span(volume_name))) % kLoopCount;
+}
+
+bool GatewayLoops::try_move_connection(size_t source_index, Stream& stream,
+                                       const MovedConnection& connection) {
+  const auto socket =
+      std::make_shared<FileDescriptor>(members_[source_index].loop->try_release_socket(stream));
+  if (!socket->is_open()) return false;
+  main_loop_.post([this, socket, connection] {
+    if (is_stopping_ || !ensure_started(connection.loop_index)) return;
+    Member& member = members_[connection.loop_index];
+    member.loop->post([&member, socket, connection] {
+      member.gateway->adopt_connection(member.loop->adopt_socket(std::move(*socket)), connection);
+    });
+  });
+  return true;
+}
+
+Result<> GatewayLoops::start_on(EventLoop& loop, size_t index) {
+  GatewayOptions options = options_;
+  options.loop_index = index;
+  auto gateway = start_gateway(loop, options);
+  RETURN_IF_ERROR(gateway);
+  members_[index].loop = &loop;
+  members_[index].gateway = std::move(*gateway);
+  ++running_count_;
+  return {};
+}
+
+bool GatewayLoops::ensure_started(size_t index) {
+  Member& member = members_[index];
+  if (member.loop != nullptr) return true;
+  member.thread = std::make_unique<LoopThread>();
+  const Result<> result =
+      member.thread->start([&](EventLoop& loop) { return start_on(loop, index); },
+                           [&member] { member.gateway.reset(); });
+  if (result) return true;
+  log_event(LogLevel::kError, "gateway_loop_failed", "loop={} error=\"{}\"", index,
+            result.error().message);
+  member.thread.reset();
+  return false;
+}
+
+}  // namespace buddy

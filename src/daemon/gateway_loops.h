@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+
+#include "daemon/loop_thread.h"
+#include "frontend/gateway.h"
+
+namespace buddy {
+
+// Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection.
+// Except for those of LoopGroup, the methods are for the main thread. See journal/gateway-loops.md.
+class GatewayLoops final : public LoopGroup {
+ public:
+  GatewayLoops(EventLoop& main_loop, GatewayOptions options);
+
+  Result<> start() { return start_on(main_loop_, 0); }
+  // As in Gateway.
+  void shut_down(std::function<void()> on_stopped);
+  void collect_metrics(std::function<void(MetricList)> on_collected);
+
+  size_t select_loop(const std::string& volume_name) const override;
+  bool try_move_connection(size_t source_index, Stream& stream,
+                           const MovedConnection& connection) override;
+
+ private:
+  static constexpr size_t kLoopCount = 8;
+
+  struct Member {
+    EventLoop* loop = nullptr;         // Null until it has started.
+    std::unique_ptr<Gateway> gateway;  // Belongs to the thread of `loop`.
+    std::unique_ptr<LoopThread> thread;
+  };
+
+  Result<> start_on(EventLoop& loop, size_t index);
+  // Returns false if the loop cannot start.
+  bool ensure_started(size_t index);
+
+  EventLoop& main_loop_;
+  GatewayOptions options_;
+  bool is_stopping_ = false;
+  size_t running_count_ = 0;
+  std::array<Member, kLoopCount> members_;
+};
+
+}  // namespace buddy
