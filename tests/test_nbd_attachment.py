@@ -67,7 +67,8 @@ def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway
 def test_client_resumes_after_restart_unless_another_has_attached(cluster, gateway, stop_method):
     with start_qemu(gateway, reconnect_seconds=5) as qemu:
         # A running gateway replaces a lost session file at the next change.
-        (session_file,) = cluster.directory.glob("[s1]*.sessions")
+        (session_file,) = (path for path in cluster.directory.glob("[s1]*.sessions")
+                           if path.stat().st_size > 0)
         session_file.unlink()
         with connect_uri(gateway.get_uri("disk")):
             assert session_file.exists()

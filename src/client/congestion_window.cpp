@@ -11,6 +11,8 @@ constexpr Duration kSmallWindowTolerance = 1ms;
 constexpr Duration kMinNetworkTolerance = 100us;
 constexpr Duration kMaxDiskTimeTolerance = 2ms;
 constexpr Duration kUncontendedTolerance = 20ms;
+// With this multiple of the jitter as the tolerance, most replies on an empty path are timely.
+constexpr int kJitterFactor = 6;
 // The server's queues are fair, so they need a bound but not a short one.
 constexpr Duration kServerTolerance = 30ms;
 constexpr uint64_t kMinServerLimitedBytes = 128 * kKiB;
@@ -86,14 +88,12 @@ void CongestionWindow::handle_sample(const Sample& sample) {
       (std::clamp<Duration>(disk_time, 0s, kMaxDiskTimeTolerance) - mean_disk_time_) / 16;
 
   const MonotonicTime now = sample.reply_time;
-  Duration network_delay = stages_[kClientNetwork].add_sample(now, latency - sample.server_time);
+  Duration network_excess = add_delay(kClientNetwork, sample, latency - sample.server_time);
   if (sample.buddy_round_trip) {
-    network_delay =
-        std::max(network_delay, stages_[kBuddyNetwork].add_sample(now, *sample.buddy_round_trip));
+    network_excess =
+        std::max(network_excess, add_delay(kBuddyNetwork, sample, *sample.buddy_round_trip));
   }
-  const Duration network_excess = network_delay - get_network_tolerance();
-  const Duration excess = std::max(
-      network_excess, stages_[kServer].add_sample(now, sample.server_time) - kServerTolerance);
+  const Duration excess = std::max(network_excess, add_delay(kServer, sample, sample.server_time));
   const Bottleneck bottleneck = network_excess > 0s ? Bottleneck::kNetwork
                                 : excess > 0s       ? Bottleneck::kServer
                                                     : Bottleneck::kNone;
@@ -140,6 +140,15 @@ Duration CongestionWindow::get_network_tolerance() const {
   const double block_count = static_cast<double>(size_bytes_) / kBlockBytes;
   return kMinNetworkTolerance + mean_disk_time_ +
          from_seconds(to_seconds(kSmallWindowTolerance) / std::sqrt(block_count));
+}
+
+Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration delay) {
+  PathDelay& path = stages_[stage];
+  if (bytes_in_flight_ <= kInitialBytes)
+    path.update_jitter(sample.send_time, sample.reply_time, delay);
+  const Duration queue_delay = path.add_sample(sample.reply_time, delay);
+  const Duration tolerance = stage == kServer ? kServerTolerance : get_network_tolerance();
+  return queue_delay - std::max(tolerance, kJitterFactor * path.get_jitter());
 }
 
 void CongestionWindow::update_bases(const Sample& sample, uint64_t min_bytes) {

@@ -53,7 +53,7 @@ class CongestionWindow {
 
   void handle_sample(const Sample& sample);
   // The delays of the previous members say nothing about the new ones.
-  void handle_path_change() { stages_ = {}; }
+  void handle_path_change() { std::ranges::for_each(stages_, &PathDelay::reset_base); }
   // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
   void handle_loss();
 
@@ -67,6 +67,8 @@ class CongestionWindow {
   bool is_busy_since(MonotonicTime time) const;
   uint64_t get_min_bytes(Bottleneck bottleneck) const;
   Duration get_network_tolerance() const;
+  // Returns by how much `delay` is late.
+  Duration add_delay(Stage stage, const Sample& sample, Duration delay);
   void update_bases(const Sample& sample, uint64_t min_bytes);
   void increase_size(const Sample& sample);
   void decrease_size(const Sample& sample, Bottleneck bottleneck);

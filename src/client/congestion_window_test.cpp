@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/world/random.h"
+
 namespace buddy {
 namespace {
 
@@ -52,6 +54,15 @@ TEST_F(CongestionWindowTest, IgnoresJitterAndPauses) {
     for (const Duration round_trip : {1ms, 8ms, 5ms, 9ms, 7ms, 1ms, 300ms}) run_round(round_trip);
   }
   EXPECT_EQ(get_size_bytes(), kMaxBytesInFlight);
+}
+
+TEST_F(CongestionWindowTest, GrowsAlthoughJitterDelaysAlmostEveryReply) {
+  Random random(1);
+  window.handle_loss();
+  for (int count = 0; count < 1000; ++count) {
+    run_round(random.generate_between(0ms, 15ms) + random.generate_between(0ms, 15ms));
+  }
+  EXPECT_GT(get_size_bytes(), 128 * kKiB);
 }
 
 TEST_F(CongestionWindowTest, QueueOfOtherVolumesDoesNotLimitQuietVolume) {

@@ -23,9 +23,24 @@ class PathDelay {
     for (Duration* value : {&base_, &period_minimum_, &minimum_, &next_minimum_}) {
       *value = std::min(*value, delay);
     }
-    // The share allows for the jitter of a long path.
-    return delay - base_ - base_ / 16;
+    return delay - base_;
   }
+
+  // Only for a volume with little in flight: behind many bytes of its own stream, every attempt
+  // takes about the longest delay.
+  void update_jitter(MonotonicTime send_time, MonotonicTime now, Duration delay) {
+    if (send_time < round_start_) return;
+    const Duration change = std::chrono::abs(delay - std::exchange(round_delay_, delay));
+    // A standing queue also changes, but by a small share of its length.
+    const bool is_jitter = change > (delay - change - std::min(minimum_, delay)) / 4;
+    jitter_ =
+        is_jitter && change > jitter_ ? jitter_ * 5 / 4 : std::max(jitter_ * 5 / 6, kMinJitter);
+    round_start_ = now;
+  }
+  // About the median change of the delay between round trips.
+  Duration get_jitter() const { return jitter_; }
+  // Another path probably has a similar jitter.
+  void reset_base() { base_ = period_minimum_ = minimum_ = next_minimum_ = Duration::max(); }
 
   void start_period() { period_minimum_ = Duration::max(); }
   // The volume has had too little in flight since start_period() to cause a delay.
@@ -38,6 +53,11 @@ class PathDelay {
 
  private:
   static constexpr Duration kMemory = 10s;
+  static constexpr Duration kMinJitter = 50us;
+
+  Duration jitter_ = kMinJitter;
+  Duration round_delay_{};
+  MonotonicTime round_start_{};
 
   Duration base_ = Duration::max();
   Duration period_minimum_ = Duration::max();
