@@ -1,5 +1,8 @@
 # Overload
 
+The first part is the design that made a saturated network recover. [Fair shares](#fair-shares) replaced
+its rules A, B and C.
+
 ## Problem
 
 At 400,000 writes/s, requests waited 31 s with no fault, and 99,000 reconfigurations happened in 45 s
@@ -135,3 +138,59 @@ All nine servers and etcd share that disk.
 No volume was stalled a second after fio had ended. In a separate run without Buddy, a 4 KiB `O_DSYNC`
 write beside the depth-32 jobs took 234 ms on average and at most 413 ms. No healthy disk exists in this state, so no failover can help, and
 nothing was changed. Why single operations of the servers took over 1.5 s, and three over 10 s, was not found.
+
+## Fair shares
+
+One tenant still stalled every quiet volume. Unless stated, figures are from the simulator: three
+servers, 24 quiet volumes, and a tenant with 16 requests of 256 KiB per volume. They are the quiet
+volumes' p99 in ms, and the tenant's share of the capacity.
+
+| case | 768 KiB window | with `DiskScheduler` | and `CongestionWindow` |
+| --- | --- | --- | --- |
+| Disks of 250 MiB/s, 40 readers | 74, 99% | 4.9, 99% | 3.0, 99% |
+| Disks of 50 MiB/s, 40 readers | 11,800, 69%, 44 reconfigurations | 33, 95% | 11, 96% |
+| Disks of 3,000 operations/s, 40 readers | 38,000, 66%, 44 reconfigurations | 20, 91% | 4.1, 96% |
+| A link of 100 MiB/s, 1 writer | 18, 97% | | 1.7, 99% |
+| The same, 40 writers | 12,700 | | 3.0, 98% |
+| A link of 12 MiB/s, 40 writers | unfinished, 1,218 reconfigurations | | 15, 94% |
+
+The store was replaced between the last two columns. In the first, the link also carried the traffic
+between the servers.
+
+A disk's queue is ours to reorder, and a network's is not. So there are two mechanisms.
+
+### The disk
+
+The limit on running operations compares their latency with that of operations that found the disk
+unloaded. A minimum would be zero after one read of a hole. At the lowest limit every operation is
+unloaded, so a disk that becomes slower corrects the reference by itself.
+
+| wrong guess | what happened |
+| --- | --- |
+| An operation with nothing running is unloaded | A throttled device still owes the previous batch, so the reference grew with the limit: p99 10 ms. The second such operation gives 5 ms. |
+| The second highest of eight samples is a safe reference | Checkpoints raise it. The median took 40 writers from 38 to 27 ms. |
+| Shorter parts always help | Batches of 64 KiB make the store zero its segments: 39% of the bandwidth instead of 84%. Parts are at least 128 KiB. |
+| A tight client window can keep the disk's queue short | A tolerance of 1 ms gave 3.1 ms on a fast disk, but 55% of a slow one. |
+
+### The network
+
+| design | result |
+| --- | --- |
+| Once per round trip, against the minimum of the last second, plus a quarter | 40 volumes never empty the queue, so it became the base: 119 ms on 12 MiB/s. With a filter over four samples, seconds. |
+| The base rises only while the window is one block, or unused | 28 ms. With 40 volumes on a fast link it still crept to 12 ms in 2 s: each volume at the floor accepted the others' queue. |
+| Each decrease withdraws half of that rise | No growth in 25 s. |
+| No pacing | Acknowledgements wait behind the window's own burst: one writer used 36% of 50 MiB/s server links. With pacing and eight parts, 97%. |
+| Two late round trips shrink the window | 1.6 to 2.2 times the quiet p99 on 400 MiB/s. On a real machine at a load average of 50, bulk transfers lost 85% to 92%. Now replies must be late for 50 ms. |
+| A fixed tolerance | With 0 to 15 ms of jitter per link, a writer got 0.3 MiB/s of 10. The tolerance now follows the jitter, which is measured only with little in flight. |
+| A read's confirmation counts as server time | Readers on saturated server links: 11 ms instead of 2.5, for 65% instead of 58%. |
+
+A rate with a fractional window would shorten the queue of 40 volumes on a slow link below one block
+each. It was rejected on paper: at 90% utilization, random arrivals queue about as much.
+
+### Left
+
+- The p99 is within twice the unloaded one only for one volume on a link, and for reads on some disks. On a
+  throttled disk a quiet write waits for a part of 128 KiB on each member, and for the store's own I/O.
+- Busy volumes' shares of a link differ by up to a factor of four.
+- Reads on saturated server links leave 40% unused. A confirmation waits behind replies at both
+  members, and then releases a burst. Pacing the replies in the server was not tried.
