@@ -12,7 +12,8 @@ constexpr Duration kMinNetworkTolerance = 100us;
 constexpr Duration kMaxDiskTimeTolerance = 2ms;
 constexpr Duration kUncontendedTolerance = 20ms;
 // With this multiple of the jitter as the tolerance, most replies on an empty path are timely.
-constexpr int kJitterFactor = 6;
+constexpr int kJitterFactor = 9;
+constexpr Duration kMaxJitterTolerance = 30ms;
 // The server's queues are fair, so they need a bound but not a short one.
 constexpr Duration kServerTolerance = 30ms;
 constexpr uint64_t kMinServerLimitedBytes = 128 * kKiB;
@@ -144,11 +145,15 @@ Duration CongestionWindow::get_network_tolerance() const {
 
 Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration delay) {
   PathDelay& path = stages_[stage];
-  if (bytes_in_flight_ <= kInitialBytes)
-    path.update_jitter(sample.send_time, sample.reply_time, delay);
+  // Otherwise the changes of a queue that busy volumes cause would raise their own tolerance.
+  const bool is_path_unloaded =
+      size_bytes_ <= kBlockBytes || !is_busy_since(sample.send_time) ||
+      (bytes_in_flight_ <= kInitialBytes && sample.other_bytes <= 2 * kInitialBytes);
+  if (is_path_unloaded) path.update_jitter(sample.send_time, sample.reply_time, delay);
   const Duration queue_delay = path.add_sample(sample.reply_time, delay);
   const Duration tolerance = stage == kServer ? kServerTolerance : get_network_tolerance();
-  return queue_delay - std::max(tolerance, kJitterFactor * path.get_jitter());
+  return queue_delay -
+         std::max(tolerance, std::min(kJitterFactor * path.get_jitter(), kMaxJitterTolerance));
 }
 
 void CongestionWindow::update_bases(const Sample& sample, uint64_t min_bytes) {

@@ -34,6 +34,7 @@ class CongestionWindow {
     std::optional<Duration> buddy_round_trip;
     // With is_contended also if another volume is active in this client.
     DiskAdvice advice;
+    uint64_t other_bytes = 0;
 
     Duration get_latency() const { return reply_time - send_time; }
   };

@@ -32,7 +32,7 @@ class PathDelay {
     if (send_time < round_start_) return;
     const Duration change = std::chrono::abs(delay - std::exchange(round_delay_, delay));
     // A standing queue also changes, but by a small share of its length.
-    const bool is_jitter = change > (delay - change - std::min(minimum_, delay)) / 4;
+    const bool is_jitter = change > (delay - change - std::min(minimum_, delay)) / 3;
     jitter_ =
         is_jitter && change > jitter_ ? jitter_ * 5 / 4 : std::max(jitter_ * 5 / 6, kMinJitter);
     round_start_ = now;
@@ -53,7 +53,7 @@ class PathDelay {
 
  private:
   static constexpr Duration kMemory = 10s;
-  static constexpr Duration kMinJitter = 50us;
+  static constexpr Duration kMinJitter = 30us;
 
   Duration jitter_ = kMinJitter;
   Duration round_delay_{};

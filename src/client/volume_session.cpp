@@ -352,7 +352,8 @@ void VolumeSession::record_delays(const RequestPart& part, const ClientReply& re
                          .buddy_round_trip = part.request->is_modification()
                                                  ? std::optional(reply.buddy_round_trip)
                                                  : std::nullopt,
-                         .advice = advice});
+                         .advice = advice,
+                         .other_bytes = context_.charged_bytes - charged_bytes_});
 }
 
 void VolumeSession::release_charge(RequestPart& part) {

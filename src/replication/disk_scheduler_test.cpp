@@ -56,14 +56,17 @@ class DiskSchedulerTest : public testing::Test {
   std::deque<Reader> readers;
 };
 
-TEST_F(DiskSchedulerTest, SharesBytesEquallyAtAnyQueueDepth) {
+TEST_F(DiskSchedulerTest, SharesCostEquallyAtAnySizeAndQueueDepth) {
   start_loop(add_reader(), 256 * kKiB, 32);
   start_loop(add_reader(), 256 * kKiB, 4);
-  start_loop(add_reader(), 192 * kKiB, 128);
+  start_loop(add_reader(), 64 * kKiB, 128);
   EXPECT_GT(measure_utilization(), 0.95);
-  for (const Reader& reader : readers) {
-    EXPECT_NEAR(reader.finished_bytes, 333 * kMiB, 33 * kMiB);
-  }
+  // A read costs its bytes plus 28 KiB.
+  const auto get_cost = [this](size_t index, double size_kib) {
+    return static_cast<double>(readers[index].finished_bytes) * (size_kib + 28) / size_kib;
+  };
+  EXPECT_NEAR(get_cost(1, 256) / get_cost(0, 256), 1, 0.05);
+  EXPECT_NEAR(get_cost(2, 64) / get_cost(0, 256), 1, 0.05);
 }
 
 TEST_F(DiskSchedulerTest, LightVolumeOvertakesBacklogs) {
