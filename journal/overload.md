@@ -182,6 +182,7 @@ unloaded, so a disk that becomes slower corrects the reference by itself.
 | No pacing | Acknowledgements wait behind the window's own burst: one writer used 36% of 50 MiB/s server links. With pacing and eight parts, 97%. |
 | Two late round trips shrink the window | 1.6 to 2.2 times the quiet p99 on 400 MiB/s. On a real machine at a load average of 50, bulk transfers lost 85% to 92%. Now replies must be late for 50 ms. |
 | A fixed tolerance | With 0 to 15 ms of jitter per link, a writer got 0.3 MiB/s of 10. The tolerance now follows the jitter, which is measured only with little in flight. |
+| Jitter measured by every small window, quickly, or by a client's quiet volumes | The queue's own changes count as jitter, and raise the tolerance: 130 ms on a real cluster, and 3.9 and 7.5 times the quiet p99 beside one writer. These gave a new volume 87% to 100% of its rate under jitter, where it now gets 26% to 51%. |
 | A read's confirmation counts as server time | Readers on saturated server links: 11 ms instead of 2.5, for 65% instead of 58%. |
 
 A rate with a fractional window would shorten the queue of 40 volumes on a slow link below one block

@@ -12,7 +12,9 @@ constexpr Duration kMinNetworkTolerance = 100us;
 constexpr Duration kMaxDiskTimeTolerance = 2ms;
 constexpr Duration kUncontendedTolerance = 20ms;
 // With this multiple of the jitter as the tolerance, most replies on an empty path are timely.
-constexpr int kJitterFactor = 9;
+constexpr int kJitterFactor = 12;
+// The transfer times of a volume's own requests cause about this much.
+constexpr Duration kIgnoredJitter = 150us;
 constexpr Duration kMaxJitterTolerance = 30ms;
 // The server's queues are fair, so they need a bound but not a short one.
 constexpr Duration kServerTolerance = 30ms;
@@ -148,12 +150,13 @@ Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration
   // Otherwise the changes of a queue that busy volumes cause would raise their own tolerance.
   const bool is_path_unloaded =
       size_bytes_ <= kBlockBytes || !is_busy_since(sample.send_time) ||
-      (bytes_in_flight_ <= kInitialBytes && sample.other_bytes <= 2 * kInitialBytes);
+      (bytes_in_flight_ <= kInitialBytes / 2 && sample.other_bytes <= 2 * kInitialBytes);
   if (is_path_unloaded) path.update_jitter(sample.send_time, sample.reply_time, delay);
   const Duration queue_delay = path.add_sample(sample.reply_time, delay);
   const Duration tolerance = stage == kServer ? kServerTolerance : get_network_tolerance();
   return queue_delay -
-         std::max(tolerance, std::min(kJitterFactor * path.get_jitter(), kMaxJitterTolerance));
+         std::max(tolerance, std::min(kJitterFactor * (path.get_jitter() - kIgnoredJitter),
+                                      kMaxJitterTolerance));
 }
 
 void CongestionWindow::update_bases(const Sample& sample, uint64_t min_bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "common/units.h"
@@ -30,14 +31,18 @@ class PathDelay {
   // takes about the longest delay.
   void update_jitter(MonotonicTime send_time, MonotonicTime now, Duration delay) {
     if (send_time < round_start_) return;
+    const bool is_rising = delay > round_delay_;
+    const bool has_turned = std::exchange(was_rising_, is_rising) != is_rising;
     const Duration change = std::chrono::abs(delay - std::exchange(round_delay_, delay));
-    // A standing queue also changes, but by a small share of its length.
-    const bool is_jitter = change > (delay - change - std::min(minimum_, delay)) / 3;
-    jitter_ =
-        is_jitter && change > jitter_ ? jitter_ * 5 / 4 : std::max(jitter_ * 5 / 6, kMinJitter);
+    // A standing queue also changes, but in one direction or by a small share of its length.
+    const bool is_jitter = has_turned && change > (delay - change - std::min(minimum_, delay)) / 3;
+    changes_[change_count_++ % changes_.size()] = is_jitter ? change : 0s;
+    auto sorted = changes_;
+    std::ranges::sort(sorted);
+    jitter_ = sorted[sorted.size() / 2 + 1];
     round_start_ = now;
   }
-  // About the median change of the delay between round trips.
+  // A typical change of the delay between round trips.
   Duration get_jitter() const { return jitter_; }
   // Another path probably has a similar jitter.
   void reset_base() { base_ = period_minimum_ = minimum_ = next_minimum_ = Duration::max(); }
@@ -53,9 +58,11 @@ class PathDelay {
 
  private:
   static constexpr Duration kMemory = 10s;
-  static constexpr Duration kMinJitter = 30us;
 
-  Duration jitter_ = kMinJitter;
+  std::array<Duration, 9> changes_{};
+  size_t change_count_ = 0;
+  Duration jitter_{};
+  bool was_rising_ = false;
   Duration round_delay_{};
   MonotonicTime round_start_{};
 

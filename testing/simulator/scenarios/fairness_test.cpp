@@ -231,13 +231,13 @@ TEST_F(FairnessTest, TrimsSaturateDisks) {
   EXPECT_LE(figures.p99, 8 * figures.idle_p99);
 }
 
-TEST_F(FairnessTest, JitterDoesNotLimitTenant) {
+TEST_F(FairnessTest, JitterDoesNotCollapseWindow) {
   for (const Duration max_delay : {2ms, 15ms}) {
     start_volumes({1, Kind::kWrite, 16 * kKiB, 32});
     get_network().set_conditions({.minimum_delay = 0ms, .maximum_delay = max_delay});
     const Figures figures = measure_overload(250 * max_delay);
-    // A write crosses four links. The tenant's whole queue is 0.5 MiB.
-    EXPECT_GE(figures.tenant_mib_per_second, 0.8 * 0.5 / to_seconds(4 * max_delay));
+    // A write crosses four links. At least an eighth of the tenant's 0.5 MiB stays in flight.
+    EXPECT_GE(figures.tenant_mib_per_second, 0.5 / 8 / to_seconds(4 * max_delay));
   }
 }
 
