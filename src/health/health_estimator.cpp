@@ -27,7 +27,7 @@ void HealthEstimator::record_latency(Duration latency, MonotonicTime now) {
     is_lagging_ = true;
     is_degraded_ = is_degraded_ || late_duration_ >= kDegradationTime;
   } else if (now < late_sample_time_ + kRecoveryTime || is_bug_seeded("degradation_never_ends")) {
-    late_duration_ -= std::min(late_duration_, interval / 2);
+    late_duration_ -= std::min(late_duration_, interval / 4);
   } else {
     // A relapse then counts sooner.
     late_duration_ -= std::min(late_duration_, interval / 8);

@@ -22,13 +22,14 @@ TEST_F(PartialServiceTest, BuddyTakesOverFromBusyPrimaryThatMissedResize) {
   EXPECT_EQ(&get_primary(), old_buddy);
 }
 
-TEST_F(PartialServiceTest, SlowPrimaryReplacesSlowBuddyThatBlocksWrites) {
+TEST_F(PartialServiceTest, SlowPrimaryReplacesSlowBuddy) {
   start_cluster();
   isolate_from_controllers(*old_primary);
   isolate_from_controllers(*old_buddy);
   set_disk_conditions(*old_primary, {.minimum_latency = 450ms, .maximum_latency = 450ms});
   set_disk_conditions(*old_buddy, {.minimum_latency = 1300ms, .maximum_latency = 1300ms});
   cluster->run_for(20s);
+  ASSERT_TRUE(is_member(*old_buddy));
   get_network().heal_partitions();
   // The controller cannot tell which of the two is slower.
   isolate_from_controllers(*old_buddy);
@@ -116,6 +117,9 @@ TEST_F(PartialServiceTest, OtherMemberProposesAfterFailedAttempt) {
   const Duration start_time = cluster->get_world().get_time();
   const Epoch epoch = get_epoch();
   cluster->run_for(1ms);
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+    set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
+  });
   ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
   EXPECT_EQ(&get_primary(), old_buddy);
   EXPECT_LT(cluster->get_world().get_time() - start_time, 2s);
