@@ -1,0 +1,104 @@
+# Finding the re-copy rate
+
+With default budgets the replay was the storm: on one machine the write p99 went from 2.8 to 1,311 ms. The old
+feedback started at the whole lease, looked once a second at the server's own write latency, and stopped at a tenth
+of the lease, which was still more than any of the tested links could spare.
+
+## The test bed
+
+Drills on a shared machine were too noisy to tune on, so `buddy simulate-heal` came first: the production servers,
+client and load generator on simulated hardware. It calibrates one kind of resource so that the busiest one is 30% or
+70% used. Three things had to change before its numbers meant anything.
+
+- At 70%, two zones cannot carry the load, and requests timed out before any re-copy began. The bottleneck is now lifted
+  from the cut to the end of the hold-down. Overload during an outage is a separate problem.
+- The reference run had other arrivals and sizes, and the p99 of mixed sizes varied by 30% from that alone. The load
+  generator now draws them independently of timing.
+- With re-copy paused, the p99 is still up to 2.9 times the fault-free one at 70%, because all primaries are in two zones
+  until the rebalancer moves them. No rate can fix that, so the matrix reports both references.
+
+Figures below are simulated, seed 1: the worse group's p99 in the worst 10 s, and the heal after the hold-down. The
+store and the client changed during this work, so only rows within one table compare.
+
+## A window per flow
+
+From LEDBAT++ come the target relative to a base delay, and the slow start that ends early. From Swift come windows below one
+request, with pacing: at full scale 20,000 flows share a zone link, and one frame each would be a long queue. Neither base
+delay fits. A flow that starts in the middle of a heal never sees an empty queue, and unsynchronized slowdowns do not drain a
+queue that thousands of flows share. A server has something better: minutes of its own write latency, on the same disks and paths.
+
+| step, each on top of the last | zone 30% small | disk 30% small | processor 30% mixed | disk 30% mixed |
+| --- | --- | --- | --- | --- |
+| The old feedback | 459 ms, 5.4 s | 9.2 ms, 1.0 s | 49 ms, 1.7 s | 55 ms, 1.4 s |
+| A window that keeps the p90 of the delays at a target | 4.9 ms, 6.9 s | 7.4 ms, 26 s | 15 ms, over 40 s | 37 ms, over 40 s |
+| The median instead | 4.1 ms, 7.2 s | 7.4 ms, 4.6 s | 16 ms, 27 s | 47 ms, 28 s |
+| Back-off limited to 4 times the delay; a floor of 4% of the write rate | 4.4 ms, 6.6 s | 6.9 ms, 3.3 s | 16 ms, 16 s | 43 ms, 10 s |
+
+- **The p90 was the wrong guess.** The goal is a p99, so a high quantile seemed right. But checkpoints and large requests make
+  a tenth of the delays late whatever the flow does. The window then took a random walk, and spent most of its time near the
+  floor, where samples are rare. The median answers the question that the flow can act on: is there a standing queue?
+- One late reply made a slow flow wait 270 ms for a queue that had lasted 7 ms. Hence the limit on the back-off.
+- A fixed floor of 16 KiB/s left flows to the busiest server starved at 70% use. A share of the write rate scales with the
+  hardware, and gives the hot volumes' sources the most. The last row made both changes at once.
+- The allowance was first 5% of the p99. On a slow link (6 servers, 400 requests/s) that healed in 61 s, 10% in 24 s and 20% in
+  9 s, at 10.8, 9.7 and 11.8 ms. Paused re-copy gave 10.8 ms, and fixed budgets 32 s at 10.2 ms and 16 s at 11.3 ms. It is 10%.
+- Frames of half a window capped a flow on a 10 ms path at a fifth of the link, since a frame's own transmission counts as
+  delay. Above 32 KiB they now follow the allowance.
+
+## Feeding the allocator instead
+
+Commit `755e9e8` has no window. Sources report their late replies every 200 ms, and the leader keeps an estimate of each
+link's spare rate: times 1.5 until the first congestion, then times 1.06 or 0.85. Its attractions were max-min shares by
+backlog, and a view of a whole shared link.
+
+| case | window per flow | allocator |
+| --- | --- | --- |
+| zone 30% small | 4.1 ms, 8.4 s | 102 ms, 10.8 s |
+| zone 30% mixed | 25 ms, 24 s | 26 ms, 21 s |
+| rack 30% mixed | 37 ms, 18 s | 39 ms, 27 s |
+| server 30% boot storm | 5.1 ms, 8.5 s | 19 ms, 12 s |
+| server 70% small | 14 ms, 20 s | 15 ms, 51 s |
+| disk 30% small | 6.9 ms, 6.1 s | 11 ms, 25 s |
+| disk 30% mixed | 55 ms, 12 s | 98 ms, over 90 s |
+| processor 30% mixed | 17 ms, 18 s | 22 ms, 28 s |
+
+It loses for reasons that tuning is unlikely to remove, though only one set of constants was tried. A rate that is 10% too high for 200 ms
+is a queue of 20 ms, while a window bounds the queue by construction. It cannot tell which link of a late path is the congested one,
+so it slows all of them. And it adds work to the leader when the leader is busiest. The window stays.
+
+## The p99 that stayed high after almost all volumes had healed
+
+On 204 servers, the affected volumes' p99 stayed near 200 ms for 30 s with almost every volume healthy. The simulator shows the
+same with the old feedback (`--bottleneck server --use-percent 50 --outage 30 --rate 2000`): in the window that starts with 11 of 267 volumes
+left, the p99 is 1,376 ms for affected volumes and 106 ms for the others.
+
+Volumes were the wrong thing to count. The smallest replay goes first, so the last volumes are the hottest: they have most of the
+changed bytes, and send most of the affected group's writes. Their replays run between their own primary and buddy, where the few remaining
+flows inherit whole server budgets. So the queue sits exactly on the path of the writes that make up the p99. This was not traced on
+the 204 servers themselves. With the window, that run's worst p99 is 12 ms for both groups, and it heals in 47 s instead of 18 s.
+
+## Moving back
+
+Admitted volumes move back as fast as their fills finish, which the windows now pace. Volumes with a large replay move
+back before admission, and all of a disk's did so at once, in the order of their identifiers. Each disk now takes one per 20 ms, the
+largest first. That gain was not measured by itself.
+
+## Ceilings, partners and the scrub
+
+The ceilings no longer have to guess the spare capacity, so they are set by the rebuild of a 41 TB server (fleet simulator, 201 servers, two or
+three seeds; the model gives fills 70% of what the foreground leaves).
+
+| server budget | partners | disks | two copies again |
+| --- | --- | --- | --- |
+| 640 MiB/s | 16 | 1 GiB/s | 130 and 141 min |
+| 640 MiB/s | 24 | 1 GiB/s | 114 and 124 min |
+| 640 MiB/s | 32 | 1 GiB/s | 87 and 89 min |
+| 1 GiB/s | 16 | 1 GiB/s | 130 to 142 min |
+| 1 GiB/s | 16 | 2 GiB/s | 69 to 82 min |
+
+With 1 GiB/s disks the budget is not the limit. The likely reason is that the lost server's partners are also each other's new buddies, so the same
+disks read and write. 32 partners would meet 2 hours on those disks, but double every server's links and heartbeats for good, and
+expose twice as many servers for two thirds of the time, which makes a loss likelier. The default stays 16, with 1 GiB/s per server.
+
+The scrub uses the same window, with the minimum of its own read delays as the base. It always runs, so the foreground's median would
+include it, and the target would creep upwards. Its position shares the store's owner record.
