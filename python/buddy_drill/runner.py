@@ -109,6 +109,7 @@ class DrillRunner:
         placement: Placement = {
             volume["name"]: (volume["primary"], volume["buddy"])
             for volume in self._admin.query_json("volume", "list")
+            if volume["name"].startswith(VOLUME_PREFIX)
         }
         hold_down_seconds = self._admin.query_json("settings", "show")["hold_down_seconds"]
         with announce_phase("Attaching them"):
