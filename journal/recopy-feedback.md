@@ -44,6 +44,8 @@ queue that thousands of flows share. A server has something better: minutes of i
   9 s, at 10.8, 9.7 and 11.8 ms. Paused re-copy gave 10.8 ms, and fixed budgets 32 s at 10.2 ms and 16 s at 11.3 ms. It is 10%.
 - Frames of half a window capped a flow on a 10 ms path at a fifth of the link, since a frame's own transmission counts as
   delay. Above 32 KiB they now follow the allowance.
+- Idle servers have no write latency to learn from. On a noisy real disk their fills sat at the floor for 20 s with nobody to protect.
+  Two servers that have both been idle for 5 s now allow 20 ms.
 
 ## Feeding the allocator instead
 

@@ -42,7 +42,9 @@ struct FillReply {
   Epoch number{};
   // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
   uint64_t next_block = 0;
-  uint64_t is_refused = 0;
+  uint32_t is_refused = 0;
+  // The target has no foreground requests that the flow could delay.
+  uint32_t is_idle = 0;
 };
 
 }  // namespace buddy

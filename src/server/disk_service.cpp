@@ -34,7 +34,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
-      fill_receiver_(*this),
+      fill_receiver_(*this, statistics_),
       scrubber_(*this, baseline_.get_limits(), control_.get_scrub_position(),
                 [this](ScrubPosition position) { control_.save_scrub_position(position); }),
       copy_reporter_(*this),
@@ -134,8 +134,12 @@ LinkContext DiskService::make_link_context() {
   return {.runtime = runtime_,
           .credential = options_.credential,
           .disk = store_.get_disk_id(),
-          .on_frame = [this](const std::shared_ptr<PeerLink>& link,
-                             Frame& frame) { return replicas_.handle_peer_frame(link, frame); },
+          .on_frame =
+              [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
+                if (frame.type == FrameType::kAppend)
+                  statistics_.record_foreground(runtime_.get_time());
+                return replicas_.handle_peer_frame(link, frame);
+              },
           .on_change = [this] { schedule_poll(); },
           .on_echo = [this](VolumeId volume) { replicas_.notify_replica(volume); }};
 }

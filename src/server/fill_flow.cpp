@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kUnavailableVolumePriority = 0;
 // Such a fill ends an outage, so it may delay other volumes, but heartbeats must stay timely.
 constexpr Duration kUrgentAllowedDelay = 40ms;
+// Between idle servers, which have no write latency to learn a slow or noisy disk from.
+constexpr Duration kIdleAllowedDelay = 20ms;
 constexpr size_t kMaxOpenFills = 4;
 // Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
 // own burst.
@@ -57,12 +59,14 @@ void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
   schedule_advance();
 }
 
-void FillFlow::record_delay(const SentFrame& sent) {
+void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
   // The source's disk and the path to the target's disk each delay other foreground requests.
   const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
   context_.statistics.record_fill_reply(sent.window_bytes, delay);
   BackgroundLimits limits = context_.baseline.get_limits();
-  if (is_urgent_) limits.allowed_delay = kUrgentAllowedDelay;
+  const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
+  if (is_idle) limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
+  if (is_urgent_) limits.allowed_delay = std::max(limits.allowed_delay, kUrgentAllowedDelay);
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
@@ -98,7 +102,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
-  if (!sent.is_open) record_delay(sent);
+  if (!sent.is_open) record_delay(sent, reply.is_idle != 0);
   schedule_advance();
 
   const auto found = fills_.find(sent.key);

@@ -70,7 +70,7 @@ class FillFlow : private Connection::Handler {
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
   void schedule_advance(Duration delay = Duration::zero());
-  void record_delay(const SentFrame& sent);
+  void record_delay(const SentFrame& sent, bool is_target_idle);
   uint64_t get_chunk_bytes() const;
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.

@@ -127,6 +127,8 @@ class FillReceiver::Source final : private Connection::Handler {
 
   void send_reply(Reply& reply) {
     if (!owner_.is_gate_open()) close_connection();
+    reply.header.is_idle =
+        owner_.statistics_.is_idle(owner_.host_.get_runtime().get_time()) ? 1 : 0;
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
@@ -146,8 +148,9 @@ class FillReceiver::Source final : private Connection::Handler {
   std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
 };
 
-FillReceiver::FillReceiver(ReplicaHost& host)
+FillReceiver::FillReceiver(ReplicaHost& host, const TrafficStatistics& statistics)
     : host_(host),
+      statistics_(statistics),
       results_(
           host.get_runtime(), [&host]() -> auto& { return host.get_control_batch(); }) {}
 

@@ -7,6 +7,7 @@
 #include "server/connection.h"
 #include "server/fill_port_gate.h"
 #include "server/fill_result_batcher.h"
+#include "server/traffic_statistics.h"
 
 namespace buddy {
 
@@ -14,7 +15,7 @@ namespace buddy {
 // reports finished fills to the controller. The sources' windows bound what waits here.
 class FillReceiver {
  public:
-  explicit FillReceiver(ReplicaHost& host);
+  FillReceiver(ReplicaHost& host, const TrafficStatistics& statistics);
   ~FillReceiver();
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
@@ -29,6 +30,7 @@ class FillReceiver {
   class Source;
 
   ReplicaHost& host_;
+  const TrafficStatistics& statistics_;
   FillResultBatcher results_;
   FillPortGate gate_;
   std::list<Source> sources_;

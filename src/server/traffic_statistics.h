@@ -14,6 +14,9 @@ class TrafficStatistics {
  public:
   void record_reply(const PendingRequest& request, ReplyStatus status, MonotonicTime now);
   void record_fill(uint64_t data_bytes, bool is_full_copy);
+  // A client's request, or a primary's append.
+  void record_foreground(MonotonicTime now) { idle_time_ = now + kIdleTimeout; }
+  bool is_idle(MonotonicTime now) const { return now >= idle_time_; }
   void record_fill_reply(uint64_t frame_bytes, Duration delay);
 
   // Returns the traffic since the previous call.
@@ -23,6 +26,8 @@ class TrafficStatistics {
   void collect_metrics(MetricList& metrics) const;
 
  private:
+  static constexpr Duration kIdleTimeout = 5s;
+
   struct Counters {
     uint64_t read_count = 0;
     uint64_t write_count = 0;
@@ -47,6 +52,7 @@ class TrafficStatistics {
   LatencyHistogram current_latency_;
   LatencyHistogram finished_latency_;
   ForegroundBaseline::Interval interval_;
+  MonotonicTime idle_time_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

@@ -33,6 +33,19 @@ TEST_F(RecoveryLoadTest, CrashLoopKeepsCopyProgressAndRecoveryCanBePaused) {
   EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes * 5 / 4);
 }
 
+TEST_F(RecoveryLoadTest, IdleServersWithNoisyDisksCopyFarAboveTheFloor) {
+  ClusterOptions options = make_options(/*wait_seconds=*/10);
+  options.settings.set_server_bytes_per_second(100 * kMiB);
+  start_cluster(options);
+  replace_buddy();
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    set_disk_conditions(server, {.minimum_latency = 100us, .maximum_latency = 12ms});
+  }
+  ASSERT_TRUE(wait_for_fill_bytes(kBlockBytes));
+  // The floor would take over a minute.
+  EXPECT_TRUE(wait_until_synchronized(5s));
+}
+
 TEST_F(RecoveryLoadTest, SaturatedLinkCausesBackPressureAndNoReconfiguration) {
   start_cluster();
   const Epoch epoch = get_epoch();
