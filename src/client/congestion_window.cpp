@@ -31,6 +31,8 @@ constexpr double kMaxDecreaseShare = 0.75;
 constexpr double kIncreaseScaleBytes = 32;
 // It is added once more for every this many round trips without a decrease.
 constexpr double kRoundsPerAcceleration = 8;
+// A longer round trip counts as several, so that the time to recover does not grow with it.
+constexpr Duration kMaxRoundDuration = 20ms;
 
 // Without pacing and short parts, a window travels as one burst and leaves the links idle between.
 constexpr uint64_t kPacedPartCount = 8;
@@ -154,9 +156,12 @@ Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration
   if (is_path_unloaded) path.update_jitter(sample.send_time, sample.reply_time, delay);
   const Duration queue_delay = path.add_sample(sample.reply_time, delay);
   const Duration tolerance = stage == kServer ? kServerTolerance : get_network_tolerance();
+  // On a path with much jitter, a smaller window would make a large request time out.
+  const Duration max_jitter_tolerance =
+      size_bytes_ < kInitialBytes ? Duration::max() : kMaxJitterTolerance;
   return queue_delay -
          std::max(tolerance, std::min(kJitterFactor * (path.get_jitter() - kIgnoredJitter),
-                                      kMaxJitterTolerance));
+                                      max_jitter_tolerance));
 }
 
 void CongestionWindow::update_bases(const Sample& sample, uint64_t min_bytes) {
@@ -179,8 +184,10 @@ void CongestionWindow::increase_size(const Sample& sample) {
   const auto size_bytes = static_cast<double>(size_bytes_);
   const double round_share = std::min(static_cast<double>(sample.size_bytes) / size_bytes, 1.0);
   timely_round_count_ += round_share;
-  const double step_bytes = std::sqrt(size_bytes * kIncreaseScaleBytes) *
-                            (1 + timely_round_count_ / kRoundsPerAcceleration);
+  const double step_bytes =
+      std::sqrt(size_bytes * kIncreaseScaleBytes) *
+      (1 + timely_round_count_ / kRoundsPerAcceleration) *
+      std::max(1.0, to_seconds(sample.get_latency()) / to_seconds(kMaxRoundDuration));
   const double increase_bytes =
       std::ceil(round_share * (is_starting ? size_bytes : std::min(step_bytes, size_bytes)));
   size_bytes_ = std::min(size_bytes_ + static_cast<uint64_t>(increase_bytes), kMaxBytesInFlight);

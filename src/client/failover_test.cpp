@@ -140,6 +140,12 @@ TEST_F(ClientFailoverTest, RequestsHandoverAndFollowsBuddyWithoutController) {
   EXPECT_EQ(retry.epoch, Epoch{11});
 }
 
+TEST_F(ClientFailoverTest, PathThatDropsLargePacketsStaysUnreachableAfterReconnect) {
+  network.get_link(primary_host, client_host).conditions.max_segment_bytes = 1500;
+  network.reset_connections(client_host, &primary_host);
+  EXPECT_EQ(take_request(buddy, 1s).operation, Operation::kHandover);
+}
+
 TEST_F(ClientFailoverTest, OwnPauseCausesNoHandoverOrReconnect) {
   client_host.pause();
   world.run_for(3s);

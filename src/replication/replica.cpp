@@ -298,8 +298,7 @@ bool Replica::is_unproven() const {
 
 PairReport Replica::make_report() const {
   // A hung disk cannot record a promise. A new volume is started by its primary.
-  const bool is_hung = to_health(host_.get_condition()) == Health::kUnreachable &&
-                       !is_bug_seeded("hung_member_reports");
+  const bool is_hung = to_health(host_.get_condition()) == Health::kUnreachable;
   const bool awaits_start =
       view_.epoch == Epoch{} && view_.primary != disk_ && !view_.is_partner_lost;
   if (!is_member() || is_hung || awaits_start) return {};

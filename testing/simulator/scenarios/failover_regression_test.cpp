@@ -410,6 +410,8 @@ TEST_F(RegressionTest, RestartedMemberThatLearnsOfItsCommitLateReplacesItsPartne
 
 TEST_F(RegressionTest, RestartedMemberWhosePromiseDidNotCommitKeepsItsPartner) {
   start_cluster();
+  // Otherwise the primary would propose first.
+  isolate_from_controllers(*old_primary);
   restart_buddy_with_slow_disk(1ms);
   cluster->crash_server(*old_primary);
   // The next leader repeats the view of the epoch that the previous process had promised.
