@@ -45,7 +45,9 @@ void Proposal::advance() {
   if (step_ == Step::kPreparing) {
     const bool is_worse = link_->get_health() > initial_candidate_health_ &&
                           !is_bug_seeded("failing_candidate_is_awaited");
-    const Duration extension = link_->is_lagging() ? (kCongestionFactor - 1) * kAttemptTimeout : 0s;
+    // A repeated prepare would only add its tail to the queue that delays this one.
+    const Duration extension =
+        std::max(kCongestionFactor * link_->get_round_trip() - kAttemptTimeout, 0ns);
     if (is_worse || now >= deadline_ + extension) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
