@@ -30,6 +30,8 @@ about 500,000 states: at most one member gets a grant, the two never wait for ea
 | A client at a 250 ms round trip moved its primary | Its pings waited behind its own writes, and the idle buddy looked better. | Lateness moves a role only to a path that is three times faster. |
 | A paused client found its primary degraded | One echo of 2 s filled the whole allowance. | One sample counts at most half. |
 | Held seed 1993 recorded coverage that a copy lacked | **Caused by the rewrite:** a directive bypassed the rule that a restarted member pairs only with its partner. | Directives pass `may_follow_directive`, which shares that rule. |
+| Held seed 220002782 stalled for 5 s | **Caused by the congestion rule:** one late echo after a heal gave an attempt on a cut link 8 s. | An attempt lasts four round trips, and at least 2 s. That seed now has 4.2 s. |
+| Seed 501605 stalled for 5 s without a failover | A jitter of 80-330 ms kept the client's window at one block. Scaling the tolerance by the base delay did nothing, because the base was from before the fault. | Below the initial window all measured jitter is tolerated, and a long round trip counts as several. |
 | Members took no turns | With GCC 12, `(c ? a : b) = {x, y}` did not store to `b`. | A named reference. |
 
 ## Costs
@@ -54,3 +56,5 @@ average of 60-100, at 2,000 skewed requests/s over 100 volumes, three alternatin
 
 The files of failure detection and reconfiguration went from 55 named durations to 29, but from 2,810 lines to 3,403.
 That count includes other features of `Replica`. The goal of less code was missed.
+
+Without a fault, 300 s of the same load on that machine caused no failover, although one request took 1.1 s.
