@@ -104,3 +104,41 @@ expose twice as many servers for two thirds of the time, which makes a loss like
 
 The scrub uses the same window, with the minimum of its own read delays as the base. It always runs, so the foreground's median would
 include it, and the target would creep upwards. Its position shares the store's owner record.
+
+## The heal matrix
+
+`python3 benchmarks/heal_matrix.py`, simulated, seed 1. A case names the bottleneck, its use in percent,
+and the load. The p99 is the worse group's in the worst 10 s. The heal excludes the hold-down of 5 s. "Paused" has the outage but no
+re-copy: it shows the cost of having every primary in two zones. The last column is the fastest fixed budget that meets the p99 goal.
+
+| case | p99 ms: fault-free | paused | default | heal s: default | best fixed budget |
+| --- | --- | --- | --- | --- | --- |
+| zone-30-small | 1.5 | 1.7 | 4.6 | 8.1 | 15.7 |
+| zone-30-mixed | 22.5 | 23.6 | 23.6 | **26.9** | 11.4 |
+| zone-30-boot | 1.9 | 2.0 | **5.1** | 9.6 | 17.2 |
+| zone-70-small | 5.9 | 16.4 | **29.7** | 54.1 | 36.3 |
+| zone-70-mixed | 122.9 | 360.4 | **409.6** | 25.3 | 25.1 |
+| rack-30-small | 2.0 | 2.2 | **5.1** | 8.9 | 22.8 |
+| rack-30-mixed | 32.8 | 36.9 | 38.9 | **18.2** | 9.5 |
+| rack-30-boot | 2.4 | 2.7 | **5.4** | 8.8 | 22.7 |
+| rack-70-small | 9.2 | 13.3 | **17.4** | 62.7 | none |
+| rack-70-mixed | 188.4 | 221.2 | 229.4 | 15.2 | 17.5 |
+| server-30-small | 2.6 | 2.7 | **5.4** | 7.0 | 32.6 |
+| server-30-mixed | 57.3 | 63.5 | 65.5 | 9.3 | 9.0 |
+| server-30-boot | 2.9 | 3.3 | **5.6** | 7.7 | 34.6 |
+| server-70-small | 10.8 | 12.3 | 13.8 | 22.2 | 24.5 |
+| server-70-mixed | 360.4 | 507.9 | 442.4 | 15.3 | 11.5 |
+| disk-30-small | 3.7 | 4.1 | **7.7** | 7.1 | 29.5 |
+| disk-30-mixed | 86.0 | 43.0 | **106.5** | 13.7 | 44.3 |
+| disk-30-boot | 3.6 | 3.7 | **6.7** | 7.0 | 25.1 |
+| disk-70-small | 53.2 | 47.1 | **90.1** | 10.1 | none |
+| disk-70-mixed | 557.1 | 688.1 | 655.4 | **12.9** | 4.8 |
+| processor-30-small | 1.5 | 1.5 | 3.1 | 2.1 | 1.7 |
+| processor-30-mixed | 15.4 | 16.4 | **19.5** | **21.0** | 5.3 |
+| processor-30-boot | 1.7 | 1.9 | 3.8 | 2.1 | 1.3 |
+| processor-70-small | 8.7 | 10.2 | **15.4** | 11.6 | 10.7 |
+| processor-70-mixed | 90.1 | 77.8 | **98.3** | 22.7 | none |
+
+The runs had 0 false suspicions. Of 25 cases, 5 keep the p99 under 5 ms or within 1.2 times the fault-free run, and 10 within 1.2 times
+the higher of that and the paused run. 21 heal within 1.5 times the best fixed budget, hold-down included. Misses of the last two goals are bold.
+These runs had an allowance a quarter higher than today's.
