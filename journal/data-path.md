@@ -1,7 +1,7 @@
 # Data path: roofline and tuning
 
 Figures come from an idle machine with 32 AMD EPYC cores and one virtual disk.
-[performance.md](../docs/performance.md) has the disk's limits, and [baseline.md](baseline.md) the
+[measurements-0.1.0.md](measurements-0.1.0.md#performance) has the disk's limits, and [baseline.md](baseline.md) the
 alternating comparison. Each experiment of the first three sections is a single run of 2-6 s; repeats
 differ by about 10%.
 

@@ -4,7 +4,7 @@
 
 The simulators do not charge for packets, wake-ups or a slow processor. These runs put 2,000 server
 processes and 150,000 volumes on virtual machines whose traffic passes through user-space tunnels on
-their own cores. `docs/results.md` has the figures; this is what was learned on the way.
+their own cores. `measurements-0.1.0.md` has the figures; this is what was learned on the way.
 
 ## Sizing
 
