@@ -122,6 +122,7 @@ void Scheduler::update_burst_allowance() {
 void Scheduler::update_after_checkpoint() {
   live_blocks_ = engine_.table.get_live_blocks();
   update_burst_allowance();
+  engine_.update_space_limits();
   unmerged_blocks_ = engine_.copies.count_unmerged_blocks();
   check_fragmentation();
 }

@@ -113,6 +113,13 @@ TEST_F(StoreLoadTest, FileShrinksAgainAfterBurst) {
   EXPECT_LT(get_file().get_allocated_bytes(), data_bytes * 1.55);
 }
 
+TEST_F(StoreLoadTest, ReleaseEndsBurstAndReturnsSpace) {
+  fill_store(8 * kTiB, 256.0 * kMiB / (7.2 * kTiB));
+  for (const VolumeId volume : store->list_copies()) store->release_copy(volume, Epoch{2});
+  world.run_for(10s);
+  EXPECT_LT(get_file().get_allocated_bytes(), 16 * kMiB);
+}
+
 class StoreDefragmentationTest : public StoreLoadTest {
  protected:
   StoreDefragmentationTest() {
