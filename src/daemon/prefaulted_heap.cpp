@@ -16,16 +16,19 @@ constexpr Duration kPopulateInterval = 50ms;
 
 }  // namespace
 
+uintptr_t reserve_huge_page_heap(size_t size_bytes) {
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  const std::unique_ptr<void, decltype(&free)> heap(aligned_alloc(kPageBytes, size_bytes), free);
+  if (heap) madvise(heap.get(), size_bytes, MADV_HUGEPAGE);
+  return reinterpret_cast<uintptr_t>(heap.get());
+}
+
 PrefaultedHeap::PrefaultedHeap(Runtime& runtime, std::function<size_t()> get_volume_count)
     : get_volume_count_(std::move(get_volume_count)),
       timer_(runtime.create_timer([this] { populate_page(); })) {
-  mallopt(M_MMAP_MAX, 0);
-  mallopt(M_TRIM_THRESHOLD, -1);
-  const std::unique_ptr<void, decltype(&free)> heap(aligned_alloc(kPageBytes, kHeapBytes), free);
-  if (!heap) return;
-  start_address_ = reinterpret_cast<uintptr_t>(heap.get());
-  madvise(heap.get(), kHeapBytes, MADV_HUGEPAGE);
-  timer_->start(kPopulateInterval);
+  start_address_ = reserve_huge_page_heap(kHeapBytes);
+  if (start_address_ != 0) timer_->start(kPopulateInterval);
 }
 
 void PrefaultedHeap::populate_page() {

@@ -11,11 +11,6 @@ namespace {
 constexpr Duration kRegistrationRetryDelay = 1s;
 // A new term is saved at once, a new index at most this often.
 constexpr Duration kSaveInterval = 10s;
-// The prepares of many grants finish one candidate at a time. For a while after such grants, a
-// batch waits for the other commit requests, because each message costs the leader two packets.
-constexpr int kMinGrantCountForBatchDelay = 24;
-constexpr Duration kBatchDelay = 30ms;
-constexpr Duration kBatchDelayPeriod = 1s;
 
 }  // namespace
 
@@ -43,7 +38,7 @@ uint64_t ControlSession::get_session() const {
 
 proto::ServerMessage& ControlSession::get_batch() {
   if (!batch_timer_->is_started()) {
-    batch_timer_->start(runtime_.get_time() < batch_delay_end_time_ ? kBatchDelay : 0s);
+    batch_timer_->start(batch_delay_.get_delay(runtime_.get_time()));
   }
   return batch_;
 }
@@ -76,7 +71,7 @@ void ControlSession::start_session() {
   is_refused_ = false;
   batch_.Clear();
   batch_timer_->stop();
-  batch_delay_end_time_ = {};
+  batch_delay_ = {};
   registration_timer_->stop();
   handlers_.on_session_started();
   send_registration();
@@ -126,9 +121,7 @@ void ControlSession::handle_frame(const Frame& frame) {
   }
   if (is_deposed || get_session() == 0) return;
   remember_position(message);
-  if (message.grants_size() >= kMinGrantCountForBatchDelay) {
-    batch_delay_end_time_ = runtime_.get_time() + kBatchDelayPeriod;
-  }
+  batch_delay_.handle_message(message, runtime_.get_time());
   handlers_.on_message(message);
 }
 

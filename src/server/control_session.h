@@ -6,6 +6,7 @@
 #include "replication/repair/scrubber.h"
 #include "rpc/control.pb.h"
 #include "rpc/controller_connection.h"
+#include "server/batch_delay.h"
 #include "server/server_options.h"
 #include "storage/store.h"
 
@@ -88,7 +89,7 @@ class ControlSession {
   bool is_position_saved_ = true;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;
-  MonotonicTime batch_delay_end_time_{};
+  BatchDelay batch_delay_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> registration_timer_;
   std::unique_ptr<ControllerConnection> connection_;

@@ -1,2 +1,2 @@
-add_component(simulator_commands buddy_admin buddy_command_line buddy_fleet buddy_heal)
+add_component(simulator_commands buddy_admin buddy_command_line buddy_daemon buddy_fleet buddy_heal)
 add_program(buddy-simulator buddy_simulator_commands)

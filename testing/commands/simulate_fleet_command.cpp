@@ -6,6 +6,7 @@
 #include "command_line/command.h"
 #include "command_line/output.h"
 #include "config/config_table.h"
+#include "daemon/prefaulted_heap.h"
 #include "fleet/fleet_simulation.h"
 
 namespace buddy {
@@ -164,6 +165,8 @@ class SimulateFleetCommand : public Command {
     auto scenario = load_scenario(path_);
     RETURN_IF_ERROR(scenario);
     RETURN_IF_ERROR(apply_overrides(*scenario));
+    // As in a real controller.
+    if (is_time_charged_) reserve_huge_page_heap(4 * kGiB);
     const auto report = fleet::run_fleet_simulation(*scenario);
     RETURN_IF_ERROR(report);
 

@@ -44,6 +44,7 @@ void ModelServer::start_session() {
   update_flows();
   flows_.clear();
   batch_.Clear();
+  batch_delay_ = {};
   proto::ServerMessage message;
   *message.mutable_registration()->mutable_description() = description_;
   message.mutable_registration()->set_is_first(!is_accepted_);
@@ -117,7 +118,7 @@ void ModelServer::erase_volume(VolumeId volume, uint64_t reported_bytes) {
 }
 
 proto::ServerMessage& ModelServer::get_batch() {
-  if (!batch_timer_->is_started()) batch_timer_->start(Duration::zero());
+  if (!batch_timer_->is_started()) batch_timer_->start(batch_delay_.get_delay(host_.get_time()));
   return batch_;
 }
 
@@ -136,6 +137,7 @@ void ModelServer::send_batch() {
 
 void ModelServer::handle_message(const proto::ControllerMessage& message) {
   is_awaiting_reply_ = false;
+  batch_delay_.handle_message(message, host_.get_time());
   if (message.has_register_reply()) {
     is_accepted_ = message.register_reply().outcome() == proto::REGISTRATION_ACCEPTED;
     repeat_proposals(/*is_new_session=*/true);

@@ -8,6 +8,7 @@
 
 #include "fleet/model_flow.h"
 #include "rpc/controller_connection.h"
+#include "server/batch_delay.h"
 #include "server/fill_result_batcher.h"
 
 namespace buddy::fleet {
@@ -81,6 +82,7 @@ class ModelServer {
   Duration next_report_time_{};
   Duration next_full_report_time_{};
   proto::ServerMessage batch_;
+  BatchDelay batch_delay_;
 
   std::map<DiskId, ModelFlow> flows_;
   uint64_t lease_number_ = 0;

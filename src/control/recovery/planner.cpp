@@ -18,9 +18,10 @@ constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
-// While this many volumes fail over, planning leaves the processor to the core for this long.
-constexpr size_t kMassFailoverVolumeCount = 2000;
-constexpr Duration kMassFailoverDuration = 2s;
+// While this many volumes change per interval, they fail over, and planning leaves them the
+// processor.
+constexpr size_t kMassFailoverChangeCount = 4000;
+constexpr Duration kMassFailoverInterval = 200ms;
 
 // A first-in, first-out queue without duplicates.
 template <typename Value>
@@ -62,8 +63,8 @@ class Planner final : public RecoveryPlanner {
   }
 
   void on_volume_changed(VolumeId volume) override {
-    // Work that is under way must not wait behind the volumes of a mass outage.
-    (queue_.is_admitted(volume) ? changed_admitted_volumes_ : changed_volumes_).push(volume);
+    if (!queue_.is_admitted(volume)) ++change_count_;
+    enqueue_volume(volume);
     request_tick();
   }
 
@@ -135,10 +136,8 @@ class Planner final : public RecoveryPlanner {
     const MonotonicTime now = get_time();
     disks_.update(now);
     rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
-    if (!disks_.is_mass_outage()) failover_end_time_ = now + kMassFailoverDuration;
     plan_volumes(changed_admitted_volumes_, now);
-    if (!disks_.is_mass_outage() || now >= failover_end_time_ ||
-        changed_volumes_.size() < kMassFailoverVolumeCount) {
+    if (!is_mass_failover(now)) {
       plan_volumes(changed_volumes_, now);
       expand_changed_disks();
     }
@@ -155,6 +154,19 @@ class Planner final : public RecoveryPlanner {
     timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
   }
 
+  // Work that is under way must not wait behind the volumes of a mass outage.
+  void enqueue_volume(VolumeId volume) {
+    (queue_.is_admitted(volume) ? changed_admitted_volumes_ : changed_volumes_).push(volume);
+  }
+
+  bool is_mass_failover(MonotonicTime now) {
+    if (now >= interval_end_time_) {
+      interval_end_time_ = now + kMassFailoverInterval;
+      previous_change_count_ = std::exchange(change_count_, 0);
+    }
+    return std::max(change_count_, previous_change_count_) >= kMassFailoverChangeCount;
+  }
+
   void plan_volumes(UniqueQueue<VolumeId>& volumes, MonotonicTime now) {
     const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
     while (executor_.get_work_count() < end && !volumes.empty()) {
@@ -167,7 +179,7 @@ class Planner final : public RecoveryPlanner {
   void expand_changed_disks() {
     for (size_t count = 0; count < 2 * kVolumesPerTick && !changed_disks_.empty(); ++count) {
       for (const VolumeId volume : state_.disks.find(changed_disks_.pop())->volumes) {
-        on_volume_changed(volume);
+        enqueue_volume(volume);
         ++count;
       }
     }
@@ -208,7 +220,10 @@ class Planner final : public RecoveryPlanner {
   RecoveryReporter reporter_;
   VolumeId last_swept_volume_{};
   MonotonicTime next_sweep_time_;
-  MonotonicTime failover_end_time_ = get_time() + kMassFailoverDuration;
+  // The changes of volumes without an admitted step, in the current and the previous interval.
+  size_t change_count_ = 0;
+  size_t previous_change_count_ = 0;
+  MonotonicTime interval_end_time_;
   MonotonicTime next_stall_check_time_;
   bool is_busy_ = false;
   std::unique_ptr<Timer> timer_;
