@@ -51,6 +51,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   reconfigurator_.handle_message(*sender, message);
   confirmer_.handle_message(*sender, message);
   damage_.handle_message(*sender, message);
+  verifier_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   lineages_.handle_message(*sender, message);
   if (message.has_statistics() || !message.copy_reports().empty()) {
@@ -101,6 +102,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
   for (const DiskId disk : change.former_disks) {
     if (volume != nullptr && volume->is_member(disk)) continue;
     sessions_.send_view(context_.get_disk(disk), change.id, volume);
+    verifier_.query_copy(context_.get_disk(disk), change.id);
   }
   if (volume != nullptr) {
     sessions_.send_view(context_.get_disk(volume->primary), change.id, volume);
@@ -127,6 +129,7 @@ void Leader::handle_disk_change(DiskId disk) {
 
 void Leader::handle_session_change(const Disk& disk) {
   copies_.handle_session_change(disk);
+  verifier_.handle_session_change(disk);
   sent_settings_.resize(context_.state.disks.size());
   sent_settings_[disk.index].clear();
   send_settings(disk);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/admin/admin_service.h"
+#include "control/membership/copy_verifier.h"
 #include "control/membership/damage_recorder.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/volume_confirmer.h"
@@ -43,6 +44,7 @@ class Leader {
   Placement placement_;
   Registrar registrar_;
   DamageRecorder damage_{context_, sessions_};
+  CopyVerifier verifier_{context_, sessions_};
   Reconfigurator reconfigurator_;
   RouteService routes_;
   CopyOperations copies_;

@@ -56,13 +56,23 @@ bool Replica::is_disposable() const {
 
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
-  if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
+  const bool is_proof = request.header.operation == Operation::kProveLog;
+  if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover && !is_proof) {
     const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();
     primary->handle_request(std::move(request));
-    if (starts_stall) poll();
+    const bool ends_epoch =
+        primary->has_admitted_client() && !is_bug_seeded("attach_continues_its_epoch");
+    if (ends_epoch) end_role();
+    if (starts_stall || ends_epoch) poll();
     return;
   }
-  const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
+  if (is_proof && request.header.epoch == view_.epoch && is_unproven()) {
+    witness_ = {request.client, request.header.attach_generation, request.header.offset_bytes};
+    poll();
+  }
+  const ReplyStatus refusal =
+      !is_proof && is_unproven() ? ReplyStatus::kNeedsProof : ReplyStatus::kNotPrimary;
+  const ReplyStatus status = is_primary() ? ReplyStatus::kOk : refusal;
   host_.send_reply(request, {0, status, view_.epoch}, {});
   if (is_handover && view_.buddy == disk_) {
     handover_ = {decode_health(request.header.flags),
@@ -293,7 +303,9 @@ void Replica::record_role_epoch(Epoch epoch) {
 
 // A new volume has no data that a rollback could have lost.
 bool Replica::is_unproven() const {
-  return is_restarted_ && view_.epoch != Epoch{};
+  if (!is_restarted_ || !is_member() || view_.epoch == Epoch{}) return false;
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  return copy == nullptr || !is_log_proven(*copy, witness_);
 }
 
 PairReport Replica::make_report() const {

@@ -309,6 +309,13 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
 
 void SimulatedCluster::handle_state_change() {
   for (const auto& [id, disk] : get_state().disks) {
+    for (const auto& [volume_id, limit] : disk.watermark_limits) {
+      const Volume* volume = get_state().volumes.find(volume_id);
+      if (volume != nullptr && !disk.is_lost && volume->find_copy(id) == nullptr &&
+          get_observations().damaged_disks.contains(volume->primary)) {
+        get_observations().diverged_volumes.insert(volume_id);
+      }
+    }
     // A delayed removal also takes a disk that the server has formatted since the request.
     if (disk.is_lost && disk.server->mode == proto::MODE_REMOVED)
       get_observations().damaged_disks.insert(id);

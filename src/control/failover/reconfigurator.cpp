@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/membership/copy_verifier.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -64,6 +65,10 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   const Disk& candidate = *grant->candidate;
   context_.add_position(sender, request.primary_position());
   context_.add_position(candidate, request.buddy_position());
+  if (request.has_watermark_limit() && volume->has_started() && !volume->is_member(candidate.id)) {
+    const Disk& replaced = context_.get_disk(volume->get_other_member(sender.id));
+    context_.queue.add_entry(make_watermark_limit_entry(id, replaced, request.watermark_limit()));
+  }
   const uint64_t log_index = grant->commit_index =
       context_.queue.add_commit(id, epoch, sender, candidate, request.start_sequence());
   context_.get_activity(id).pending_index = log_index;

@@ -76,7 +76,7 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   // The partner's link may then be no worse, and a prepare would only add its tail to the queues.
   const bool is_congested =
       is_network_congested_ && is_link_lagging(disk) && !request_.has_epoch_ended();
-  if (is_congested || !status.is_reachable || context_.has_pending_change(disk) ||
+  if (is_congested || !status.is_reachable || disk.is_unverified(volume_) || context_.has_pending_change(disk) ||
       contains_disk(message_.unreachable_peers(), disk)) {
     health = Health::kUnreachable;
   }
@@ -100,7 +100,7 @@ uint32_t ReplacementFinder::get_failure_rank(const Disk& disk) const {
 
 bool ReplacementFinder::is_reported_faulty(const Disk& disk) const {
   return contains_disk(message_.unreachable_peers(), disk) || is_link_lagging(disk) ||
-         get_failure_rank(disk) != 0;
+         get_failure_rank(disk) != 0 || disk.is_unverified(volume_);
 }
 
 // An empty buddy does not let an incomplete member serve. It would only delay the return of a

@@ -114,7 +114,10 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
   add_address(recipient, volume->primary);
   add_address(recipient, volume->buddy);
   for (const Copy& copy : volume->copies) {
-    if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
+    if (volume->is_member(copy.disk) || copy.coverage.empty() ||
+        context_.get_disk(copy.disk).is_unverified(*volume)) {
+      continue;
+    }
     view.add_retained(to_integer(copy.disk));
     add_address(recipient, copy.disk);
   }

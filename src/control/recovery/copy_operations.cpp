@@ -210,7 +210,8 @@ Epoch CopyOperations::start_fill(const FillPlan& plan) {
       plan.is_parent_copy ? check_parent_copy(*volume, plan) : check_history_fill(*volume, plan);
   if (!checked || !sessions_.has_session(*checked->source) ||
       context_.has_pending_change(*checked->source) ||
-      context_.has_pending_change(*checked->target)) {
+      context_.has_pending_change(*checked->target) || checked->source->is_unverified(*volume) ||
+      checked->target->is_unverified(*volume)) {
     return {};
   }
   const Fill& fill = *checked;

@@ -136,6 +136,10 @@ struct Disk {
   uint64_t primary_count = 0;
   absl::btree_set<VolumeId> lost_volumes;  // Those with a lost copy here.
 
+  bool is_unverified(const Volume& volume) const {
+    return watermark_limits.contains(volume.id) && !volume.is_member(id);
+  }
+
   const proto::CopyDamage* find_damage(VolumeId volume) const {
     const auto copy =
         std::ranges::find(damage.copies(), to_integer(volume), &proto::CopyDamage::volume);
@@ -213,10 +217,6 @@ struct ClusterState {
       }
     }
     return covered_twice;
-  }
-
-  bool is_unverified(const Volume& volume, DiskId disk) const {
-    return !volume.is_member(disk) && disks.find(disk)->watermark_limits.contains(volume.id);
   }
 
   bool has_damaged_member(const Volume& volume) const {

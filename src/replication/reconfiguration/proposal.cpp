@@ -96,6 +96,7 @@ void Proposal::send_commit() {
   request.set_start_sequence(start_sequence_);
   request.set_primary_position(host_.get_store().get_durable_position());
   request.set_buddy_position(candidate_position_);
+  if (is_restarted_) request.set_watermark_limit(copy.get_last_sequence());
 }
 
 }  // namespace buddy
