@@ -24,6 +24,11 @@ uintptr_t reserve_huge_page_heap(size_t size_bytes) {
   return reinterpret_cast<uintptr_t>(heap.get());
 }
 
+void populate_heap(uintptr_t address, size_t size_bytes) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the range belongs to the allocator again.
+  madvise(reinterpret_cast<void*>(address), size_bytes, MADV_POPULATE_WRITE);
+}
+
 PrefaultedHeap::PrefaultedHeap(Runtime& runtime, std::function<size_t()> get_volume_count)
     : get_volume_count_(std::move(get_volume_count)),
       timer_(runtime.create_timer([this] { populate_page(); })) {
@@ -34,9 +39,7 @@ PrefaultedHeap::PrefaultedHeap(Runtime& runtime, std::function<size_t()> get_vol
 void PrefaultedHeap::populate_page() {
   const size_t target_bytes = std::min(get_volume_count_() * kBytesPerVolume, kHeapBytes);
   if (populated_bytes_ + kPageBytes <= target_bytes) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): the range belongs to the allocator again.
-    madvise(reinterpret_cast<void*>(start_address_ + populated_bytes_), kPageBytes,
-            MADV_POPULATE_WRITE);
+    populate_heap(start_address_ + populated_bytes_, kPageBytes);
     populated_bytes_ += kPageBytes;
   }
   timer_->start(kPopulateInterval);

@@ -10,6 +10,7 @@ namespace buddy {
 
 // Makes the allocator take its next `size_bytes` from huge pages. Returns their address, or 0.
 uintptr_t reserve_huge_page_heap(size_t size_bytes);
+void populate_heap(uintptr_t address, size_t size_bytes);
 
 // Keeps the allocator inside address space that is marked for huge pages, and populates as much of
 // it as a leader needs. A failover visits most volumes in random order, which misses the TLB with

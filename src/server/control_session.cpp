@@ -21,7 +21,7 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
       store_(store),
       handlers_(std::move(handlers)),
       incarnation_(runtime.generate_random() | 1),
-      batch_timer_(runtime.create_timer([this] { send_batch(); })),
+      batch_timer_(runtime, [this] { send_batch(); }),
       registration_timer_(runtime.create_timer([this] { send_registration(); })),
       connection_(
           connect_controllers(runtime, options.controller_addresses, options.credential,
@@ -37,14 +37,12 @@ uint64_t ControlSession::get_session() const {
 }
 
 proto::ServerMessage& ControlSession::get_batch() {
-  if (!batch_timer_->is_started()) {
-    batch_timer_->start(batch_delay_.get_delay(runtime_.get_time()));
-  }
+  batch_timer_.start();
   return batch_;
 }
 
 void ControlSession::expedite_batch() {
-  if (batch_timer_->is_started()) batch_timer_->start(Duration::zero());
+  batch_timer_.expedite();
 }
 
 void ControlSession::send_heartbeat() {
@@ -57,7 +55,7 @@ void ControlSession::send_heartbeat() {
 void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(store_.get_disk_id()));
   heartbeat.set_incarnation(incarnation_);
-  heartbeat.set_lacks_leader(!connection_->has_session() || is_awaiting_reply_);
+  heartbeat.set_lacks_leader(!connection_->has_session() || batch_timer_.is_awaiting_reply());
   if (!connection_->has_session()) *heartbeat.mutable_decisive_position() = decisive_position_;
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
@@ -70,8 +68,7 @@ void ControlSession::start_session() {
   ++session_count_;
   is_refused_ = false;
   batch_.Clear();
-  batch_timer_->stop();
-  batch_delay_ = {};
+  batch_timer_.reset();
   registration_timer_->stop();
   handlers_.on_session_started();
   send_registration();
@@ -101,7 +98,7 @@ void ControlSession::send_registration() {
 void ControlSession::send_batch() {
   if (get_session() != 0) {
     handlers_.complete_batch(batch_);
-    is_awaiting_reply_ |= has_requests(batch_);
+    batch_timer_.record_sent_batch(batch_);
     connection_->send_to_leader(FrameType::kServerMessage, batch_);
   }
   batch_.Clear();
@@ -112,7 +109,6 @@ void ControlSession::handle_frame(const Frame& frame) {
   if (frame.type != FrameType::kControllerMessage || !frame.decode_message(message)) {
     return log_event(LogLevel::kWarning, "controller_frame_invalid", "type={}", frame.type);
   }
-  is_awaiting_reply_ = false;
   // After a restart, a deposed leader may be the first to answer.
   const bool is_deposed = connection_->get_term() < record_.term;
   if (message.has_register_reply() &&
@@ -121,7 +117,7 @@ void ControlSession::handle_frame(const Frame& frame) {
   }
   if (is_deposed || get_session() == 0) return;
   remember_position(message);
-  batch_delay_.handle_message(message, runtime_.get_time());
+  batch_timer_.handle_message(message);
   handlers_.on_message(message);
 }
 

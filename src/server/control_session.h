@@ -6,7 +6,7 @@
 #include "replication/repair/scrubber.h"
 #include "rpc/control.pb.h"
 #include "rpc/controller_connection.h"
-#include "server/batch_delay.h"
+#include "server/batch_timer.h"
 #include "server/server_options.h"
 #include "storage/store.h"
 
@@ -14,11 +14,6 @@ namespace buddy {
 
 // What becomes of a store that this process may no longer use.
 enum class StoreDisposal { kReopen, kQuarantine };
-
-// Whether volumes wait for the leader's reply to `message`.
-inline bool has_requests(const proto::ServerMessage& message) {
-  return !message.partner_requests().empty() || !message.commit_requests().empty();
-}
 
 // A server's session with the controllers: registration, heartbeats and outgoing batches. It
 // also remembers, durably, the cluster and the highest control-log position that it has seen.
@@ -41,7 +36,7 @@ class ControlSession {
   // 0 without a session, or before the first acceptance.
   uint64_t get_session() const;
 
-  // Leaves at the end of this loop iteration, or 30 ms later just after many grants.
+  // Leaves at the end of this loop iteration, or later in a mass failover.
   proto::ServerMessage& get_batch();
   // Ends that delay for the current batch.
   void expedite_batch();
@@ -81,16 +76,13 @@ class ControlSession {
   const uint64_t incarnation_;
   bool is_accepted_ = false;
   bool is_refused_ = false;
-  // No message has arrived since a request for a grant or a commit left.
-  bool is_awaiting_reply_ = false;
   uint64_t session_count_ = 0;
   DurableRecord record_;
   proto::LogPosition decisive_position_;
   bool is_position_saved_ = true;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;
-  BatchDelay batch_delay_;
-  std::unique_ptr<Timer> batch_timer_;
+  BatchTimer batch_timer_;
   std::unique_ptr<Timer> registration_timer_;
   std::unique_ptr<ControllerConnection> connection_;
 };

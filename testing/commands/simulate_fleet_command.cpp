@@ -166,7 +166,10 @@ class SimulateFleetCommand : public Command {
     RETURN_IF_ERROR(scenario);
     RETURN_IF_ERROR(apply_overrides(*scenario));
     // As in a real controller.
-    if (is_time_charged_) reserve_huge_page_heap(4 * kGiB);
+    if (is_time_charged_) {
+      const size_t heap_bytes = std::min(scenario->volume_count / 512 + 1, 2048U) * 2 * kMiB;
+      populate_heap(reserve_huge_page_heap(heap_bytes), heap_bytes);
+    }
     const auto report = fleet::run_fleet_simulation(*scenario);
     RETURN_IF_ERROR(report);
 

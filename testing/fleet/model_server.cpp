@@ -4,7 +4,6 @@
 
 #include "common/check.h"
 #include "rpc/timing.h"
-#include "server/control_session.h"
 
 namespace buddy::fleet {
 
@@ -16,7 +15,7 @@ ModelServer::ModelServer(FleetModel& model, DiskId disk, proto::ServerDescriptio
       controller_addresses_(std::move(controller_addresses)),
       host_(model.get_world().add_host(description_.name())),
       tick_timer_(host_.create_timer([this] { run_tick(); })),
-      batch_timer_(host_.create_timer([this] { send_batch(); })) {}
+      batch_timer_(host_, [this] { send_batch(); }) {}
 
 void ModelServer::start_process() {
   host_.restore_power();
@@ -44,7 +43,7 @@ void ModelServer::start_session() {
   update_flows();
   flows_.clear();
   batch_.Clear();
-  batch_delay_ = {};
+  batch_timer_.reset();
   proto::ServerMessage message;
   *message.mutable_registration()->mutable_description() = description_;
   message.mutable_registration()->set_is_first(!is_accepted_);
@@ -69,7 +68,7 @@ void ModelServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(disk_));
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_sent_time(host_.get_time().time_since_epoch().count());
-  heartbeat.set_lacks_leader(!connection_->has_session() || is_awaiting_reply_);
+  heartbeat.set_lacks_leader(!connection_->has_session() || batch_timer_.is_awaiting_reply());
   heartbeat.set_used_bytes(used_bytes_);
   heartbeat.set_rate_lease_number(lease_number_);
 }
@@ -118,7 +117,7 @@ void ModelServer::erase_volume(VolumeId volume, uint64_t reported_bytes) {
 }
 
 proto::ServerMessage& ModelServer::get_batch() {
-  if (!batch_timer_->is_started()) batch_timer_->start(batch_delay_.get_delay(host_.get_time()));
+  batch_timer_.start();
   return batch_;
 }
 
@@ -130,14 +129,13 @@ void ModelServer::send_batch() {
       }
     }
   }
-  is_awaiting_reply_ |= is_accepted_ && has_requests(batch_);
+  if (is_accepted_) batch_timer_.record_sent_batch(batch_);
   if (is_accepted_) connection_->send_to_leader(FrameType::kServerMessage, batch_);
   batch_.Clear();
 }
 
 void ModelServer::handle_message(const proto::ControllerMessage& message) {
-  is_awaiting_reply_ = false;
-  batch_delay_.handle_message(message, host_.get_time());
+  batch_timer_.handle_message(message);
   if (message.has_register_reply()) {
     is_accepted_ = message.register_reply().outcome() == proto::REGISTRATION_ACCEPTED;
     repeat_proposals(/*is_new_session=*/true);

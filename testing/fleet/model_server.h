@@ -8,7 +8,7 @@
 
 #include "fleet/model_flow.h"
 #include "rpc/controller_connection.h"
-#include "server/batch_delay.h"
+#include "server/batch_timer.h"
 #include "server/fill_result_batcher.h"
 
 namespace buddy::fleet {
@@ -76,26 +76,21 @@ class ModelServer {
 
   uint64_t incarnation_ = 0;
   bool is_accepted_ = false;
-  bool is_awaiting_reply_ = false;
   std::vector<DiskId> partners_;
   std::set<VolumeId> proposing_volumes_;
   Duration next_report_time_{};
   Duration next_full_report_time_{};
   proto::ServerMessage batch_;
-  BatchDelay batch_delay_;
 
   std::map<DiskId, ModelFlow> flows_;
   uint64_t lease_number_ = 0;
   std::map<DiskId, uint64_t> leased_rates_;
   std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
 
-  FillResultBatcher fill_results_{host_, [this]() -> auto& {return get_batch();
-}
-};  // namespace buddy::fleet
-std::unique_ptr<Timer> tick_timer_;
-std::unique_ptr<Timer> batch_timer_;
-std::unique_ptr<ControllerConnection> connection_;
-}
-;
+  FillResultBatcher fill_results_{host_, std::bind_front(&ModelServer::get_batch, this)};
+  std::unique_ptr<Timer> tick_timer_;
+  BatchTimer batch_timer_;
+  std::unique_ptr<ControllerConnection> connection_;
+};
 
 }  // namespace buddy::fleet

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMinWaitRetryDelay = 20ms;
 constexpr Duration kMaxWaitRetryDelay = kHeartbeatInterval;
 constexpr int kWaitRetryDivisor = 8;
+// Bounds the rate of all those reports together.
+constexpr Duration kWaitRetryDelayPerVolume = 100us;
 // For a pair that serves. It is also the lifetime of a report, and the interval of directives.
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kDirectiveLifetime = 5s;
@@ -107,8 +109,9 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     const Volume& volume, const Disk& sender, const proto::PartnerRequest& request,
     const proto::ServerMessage& message) {
   MemberReport report{.pair = decode_report(request)};
-  const Duration wait_delay =
-      std::clamp(report.pair.age / kWaitRetryDivisor, kMinWaitRetryDelay, kMaxWaitRetryDelay);
+  const Duration load_delay = kWaitRetryDelayPerVolume * static_cast<int64_t>(reports_.size());
+  const Duration wait_delay = std::clamp(std::max(report.pair.age / kWaitRetryDivisor, load_delay),
+                                         kMinWaitRetryDelay, kMaxWaitRetryDelay);
   // A leader that is cut off from its log could commit nothing, and its grants would only end
   // epochs.
   if (!context_.log.is_leadership_confirmed()) return tl::unexpected(kMaxWaitRetryDelay);

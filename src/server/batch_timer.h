@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "rpc/control.pb.h"
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// Decides when a server's batch leaves for the leader, which pays more for a packet than for a
+// request. That is at the end of the loop iteration, except in a mass failover:
+//
+// - While reports are unanswered, so that batches grow with the leader's backlog.
+// - Just after many grants, whose prepares finish one candidate at a time.
+class BatchTimer {
+ public:
+  BatchTimer(Runtime& runtime, std::function<void()> send_batch)
+      : runtime_(runtime), timer_(runtime.create_timer(std::move(send_batch))) {}
+
+  // Call it whenever something is added to the batch.
+  void start() {
+    if (!timer_->is_started()) timer_->start(get_delay());
+  }
+  void expedite() {
+    if (timer_->is_started()) timer_->start(0s);
+  }
+  // For a new session.
+  void reset() {
+    timer_->stop();
+    has_unanswered_reports_ = has_unanswered_commits_ = false;
+    prepare_end_time_ = {};
+  }
+
+  void record_sent_batch(const proto::ServerMessage& batch) {
+    has_unanswered_reports_ |= !batch.partner_requests().empty();
+    has_unanswered_commits_ |= !batch.commit_requests().empty();
+  }
+  void handle_message(const proto::ControllerMessage& message) {
+    if (message.grants_size() >= kMinGrantCount) {
+      prepare_end_time_ = runtime_.get_time() + kPreparePeriod;
+    }
+    has_unanswered_commits_ = false;
+    if (std::exchange(has_unanswered_reports_, false)) expedite();
+  }
+  // No message has arrived since a request left.
+  bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_commits_; }
+
+ private:
+  static constexpr Duration kMaxReplyDelay = 400ms;
+  static constexpr int kMinGrantCount = 24;
+  static constexpr Duration kPreparePeriod = 1s;
+  static constexpr Duration kPrepareDelay = 30ms;
+
+  Duration get_delay() const {
+    if (has_unanswered_reports_) return kMaxReplyDelay;
+    return runtime_.get_time() < prepare_end_time_ ? kPrepareDelay : 0s;
+  }
+
+  Runtime& runtime_;
+  std::unique_ptr<Timer> timer_;
+  bool has_unanswered_reports_ = false;
+  bool has_unanswered_commits_ = false;
+  MonotonicTime prepare_end_time_{};
+};
+
+}  // namespace buddy
