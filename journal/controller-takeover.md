@@ -130,3 +130,26 @@ after a long delay, and an election in etcd is such a delay just when the timeou
 
 The cost is that a command, or a lookup by name, waits 1.5 s instead of 0.5 s for a leader that is paused or cut
 off while no volume is in trouble. A killed leader closes its sessions, which counts as waiting.
+
+## The leader's time at 10,000 servers
+
+A profile of the controller's callbacks alone was flat, and all cache misses. The largest term was packets: 1.4
+per volume. Each figure is one run with 4,000 servers on a machine at two to three times its capacity, so
+only the counts are comparable.
+
+| change | packets in 4 s |
+| --- | --- |
+| Before | 361,000 |
+| With the new failure detection, whose waiting members report again after 5 ms | 527,000 |
+| A server holds its next batch while reports are unanswered, and the retry delay grows with the number of waiting volumes | 164,000 |
+
+- **Wrong guess:** that the model only lacked the servers' delay of 30 ms after 24 grants. Links now fail one by
+  one, so no message had 24 grants. Holding the batch needs no threshold, and costs nothing on an idle leader.
+- The simulator paused a busy controller and resumed its events in random order, which was quadratic and unlike
+  the event loop. They now run in order. It also lacked the real controller's populated huge pages.
+- Planning paused only after the heartbeats had shown an outage, which is now after the failover has begun. It
+  follows the rate of commits instead.
+- Threads and shards were not built. What remains is spread evenly: a third for applying commits and sending
+  views, a quarter for grants, and the rest for packets.
+
+The comparison policies stay selectable on real clusters: `configuration.md` documents them as settings.

@@ -21,3 +21,24 @@ Member 1 is unreachable, member 2 has rebooted, and member 3 runs. The danger is
 A server reports the position only without a session, so no view can still be on its way, and only the last
 one that came with a view, a release or a term: any later one may be an idle record that no standby has read.
 Reboots of both remaining hosts have no proof, since no controller then has a state to compare.
+
+## A server
+
+Heartbeats record a store's position, so only the last moments before a crash can be rolled back unseen.
+The attached client saw exactly those. Each reply now carries the watermark, and a restarted member asks the
+client for the highest. The idea is one comparison, but it had three holes.
+
+| hole | closed by |
+| --- | --- |
+| The client may have been replaced in those moments, and the rolled-back log still names it. | An attach ends its epoch, so its commit records both positions. That also proves a detached volume without any client. It costs one reconfiguration per attach. A handover pays at the permit, so that the destination's first write still needs no control plane. |
+| The absent primary's acknowledgement may still be on its way. | The client abandons every attempt before it answers. |
+| The absent member may have *committed* a write that no client saw acknowledged. The new history reuses its sequence, and the replay would leave that block wrong for good. | The commit records where the proven log ended. The absent copy is unusable until its watermark has been compared with that, and is discarded if it is higher. |
+
+Rejected for the third: an upper bound from the client's unanswered writes. After a power loss nearly every
+busy volume has some. Seed 878 found a fourth hole: a damaged tail entry moves `start_sequence` past the
+watermark, which only the partner's log justifies. Such a log is never proven.
+
+Not built: recording a clean stop. It would add only volumes whose client has ended without a detach.
+
+`two_zone_reboots` is not a matter of proof. Its volumes lose their primary while the buddy has a gap, and wait
+for that gap at the scenario's budget.
