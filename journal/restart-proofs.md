@@ -38,6 +38,9 @@ Rejected for the third: an upper bound from the client's unanswered writes. Afte
 busy volume has some. Seed 878 found a fourth hole: a damaged tail entry moves `start_sequence` past the
 watermark, which only the partner's log justifies. Such a log is never proven.
 
+A volume with a snapshot is never proven: taking one, or rolling back to it, appends entries that no client
+sees. Ending the epoch there too would lift that limit.
+
 Not built: recording a clean stop. It would add only volumes whose client has ended without a detach.
 
 `two_zone_reboots` is not a matter of proof. Its volumes lose their primary while the buddy has a gap, and wait

@@ -191,7 +191,9 @@ bool StallChecker::is_restarted(const SimulatedServer& server, const Volume& vol
 // The only client that ever attached is the holder, unless a handover is under way.
 bool StallChecker::can_client_prove_log(const SimulatedServer& server, const Volume& volume,
                                         DiskId disk) {
-  if (deployment_.get_observations().histories[volume.id].has_competing_attaches()) return false;
+  if (deployment_.get_observations().histories[volume.id].has_competing_attaches() ||
+      !volume.get_lineage().snapshots().empty())
+    return false;
   return std::ranges::any_of(server.list_stores(), [&](const Store* store) {
     const CopyState* copy = store->get_disk_id() == disk ? store->find_copy(volume.id) : nullptr;
     return copy != nullptr && is_exclusive(find_newest_attachment(*copy)) &&

@@ -76,8 +76,8 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   // The partner's link may then be no worse, and a prepare would only add its tail to the queues.
   const bool is_congested =
       is_network_congested_ && is_link_lagging(disk) && !request_.has_epoch_ended();
-  if (is_congested || !status.is_reachable || disk.is_unverified(volume_) || context_.has_pending_change(disk) ||
-      contains_disk(message_.unreachable_peers(), disk)) {
+  if (is_congested || !status.is_reachable || disk.is_unverified(volume_) ||
+      context_.has_pending_change(disk) || contains_disk(message_.unreachable_peers(), disk)) {
     health = Health::kUnreachable;
   }
   // An incomplete primary commits nothing, so the next epoch starts where the current one did.
