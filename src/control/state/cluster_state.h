@@ -30,8 +30,8 @@ struct Copy {
   SequenceRanges coverage;
   // For a former member, the start_sequence of the configuration that replaced it. Otherwise 0.
   Sequence keep_through = 0;
-  // Volume::get_reserved_bytes() counts in Disk::reserved_bytes. True once the copy has been
-  // complete or admitted as a full copy; false for a buddy that joined empty.
+  // Volume::get_reserved_bytes() counts in Disk::reserved_bytes. True for the first members, and
+  // once the planner has reserved the space; false for a buddy that joined empty.
   bool is_reserved = false;
 };
 
