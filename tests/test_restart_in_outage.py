@@ -1,6 +1,8 @@
 """Restarts while a zone is down: a disk serves or votes only with a proof that it is current."""
 
+import json
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -8,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from test_monitoring import fetch_text
 
 DATA = os.urandom(65536)
 
@@ -29,6 +32,19 @@ def wait_for_etcd_log(cluster, text):
     wait_until(lambda: text in path.read_text(), f"etcd-2 logs: {text}")
 
 
+def wait_until_controller_is_current(cluster, name):
+    """A standby reads the log every 50 ms, and can prove only what it has read."""
+    expected_index = cluster.get_status()["control"]["log_index"]
+    groups = json.loads((cluster.directory / "prometheus_targets.json").read_text())
+    address, = (group["targets"][0] for group in groups if name in group["labels"].values())
+
+    def fetch_log_index():
+        page = fetch_text(address, "/metrics")
+        return int(re.search(r"^buddy_controller_log_index (\d+)$", page, re.MULTILINE)[1])
+
+    wait_until(lambda: fetch_log_index() >= expected_index, f"{name} has read the log")
+
+
 def reboot_control_host(cluster):
     cluster.kill("controller-2", "etcd-2")
     (get_etcd_directory(cluster) / "etcd/member/fingerprint").unlink()
@@ -38,6 +54,7 @@ def reboot_control_host(cluster):
 def test_control_host_reboots_while_another_is_down(cluster):
     cluster.kill("controller-1", "etcd-1", cluster.get_volume("disk")["primary"])
     cluster.write_volume("disk", DATA[::-1])
+    wait_until_controller_is_current(cluster, "controller-3")
     reboot_control_host(cluster)
     wait_for_etcd_log(cluster, "prove the disk current")
     cluster.create_volume("second")
