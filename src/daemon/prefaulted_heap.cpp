@@ -20,8 +20,9 @@ uintptr_t reserve_huge_page_heap(size_t size_bytes) {
   mallopt(M_MMAP_MAX, 0);
   mallopt(M_TRIM_THRESHOLD, -1);
   const std::unique_ptr<void, decltype(&free)> heap(aligned_alloc(kPageBytes, size_bytes), free);
+  const auto address = reinterpret_cast<uintptr_t>(heap.get());
   if (heap) madvise(heap.get(), size_bytes, MADV_HUGEPAGE);
-  return reinterpret_cast<uintptr_t>(heap.get());
+  return address;
 }
 
 void populate_heap(uintptr_t address, size_t size_bytes) {
