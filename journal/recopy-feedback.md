@@ -142,3 +142,22 @@ re-copy: it shows the cost of having every primary in two zones. The last column
 The runs had 0 false suspicions. Of 25 cases, 5 keep the p99 under 5 ms or within 1.2 times the fault-free run, and 10 within 1.2 times
 the higher of that and the paused run. 21 heal within 1.5 times the best fixed budget, hold-down included. Misses of the last two goals are bold.
 These runs had an allowance a quarter higher than today's.
+## Real drills
+
+No quiet machine was available, so these confirm the counts and the order of magnitude, one run each.
+
+| drill, on 32 vCPUs with a load average of 55 to 85 | p99 without the fault | after the heal | heal | false suspicions |
+| --- | --- | --- | --- | --- |
+| The default-budget drill that had 1,311 ms, first run | 10 ms | 17 ms | 12.7 s | 0 |
+| The same, on a busier machine | 33 ms | 98 ms | 15.6 s | 0 |
+| `heal/zone-link-30` | 16 ms | 20 ms | 14.8 s | 0 |
+| `heal/disk-30`, against the time before the cut | 29 ms | 25 ms | 12.8 s | 0 |
+| `heal/boot-storm`, likewise | 33 ms | 22 ms | 11.5 s | 0 |
+
+`heal/quick` has no queue overflow, and 120 with feedback disabled. With a queue of 100 ms neither run had any, so that check could not fail.
+
+A batch of all drills, 8 at a time on 4 vCPUs each, lost a third of its processor time to the hypervisor. Even its reference runs had p99s of seconds,
+and five drills broke the stall bound, with no false suspicion in any that finished. The low-budget drills still missed their heal goals there: the zone
+drills and `second-zone` by up to 1.2 s, `server-kill` by 0.3 s, `controller-kill` by 4.7 s and `random-racks` by 6.3 s. The first are the known
+margins (87% of a budget is payload, and the return takes 0.6 s to notice), and `controller-kill` waits 3.2 s for the old leases. `random-racks` used 57% of its
+budget, probably because the window yielded to the starved processors. The 30% and 70% of the disk and processor drills are estimates, not measured.
