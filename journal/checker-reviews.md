@@ -1,0 +1,42 @@
+# Reviews of changed checkers and tests
+
+Each checker or test that became different or weaker after `939eee5` was reviewed by someone who had not
+written the change. The question was always: is it as strict as the promise? Where that was unclear, the
+old version of the test was run on the new code.
+
+## Checkers
+
+| change | verdict |
+| --- | --- |
+| `ReplyChecker` (`d959b9e`): the epoch of a reply was current at some time after the request was sent | As strict. That is linearizability's condition, and a reply of an epoch that ended before the request still fails. The old rule also rejected a correct read whose reply crossed a commit. The data is checked by `VolumeHistory` in any case |
+| `ReplyChecker` (`eca631d`): snapshot reads are exempt | As strict. Any copy may serve a snapshot, and `LineageWorkload` compares each such read with its model |
+| Durability (`45d6ac5`): a damaged block needs one intact holder | **Was too weak.** A marker of any version, also an obsolete one on a retained copy, lowered the requirement from two holders to one. Since `ddc5a78` a marker counts as a holder only of the version that another copy has intact. 3,000 schedules gave no violation of the stricter rule |
+| Durability: a marker satisfies the sampled check of an acknowledgement | Slightly weak: the checker cannot tell the marker's write. It applies only after an injected error, and the redundancy check above covers the block afterwards. Left |
+| `StallChecker` (`45d6ac5`): exempt while a member has damage and a recorded copy is absent | Weaker than the promise, which lets only requests for that block wait. `DamageTest.ReadWaitsForAwaitedCopyWithoutDelayingWrites` covers the difference. On real processes, other reads and writes took under 10 ms beside a waiting read and a waiting partial write. Left |
+| `StallChecker` (`94ccd48`): complete non-members, the promise's limits, operations do not restart the clock, directives | Stricter than before, and equal to the documented conditions. Links with loss, a shared queue or a small MTU (`7ed5ca3`) have no bounded round trip, so they are rightly exempt |
+| `StallChecker` (`3ce26ea`, `eca631d`): guests and the lineage workload are not timed | A gap in the simulator. The independent check now times QEMU guests, clones and snapshot reads on real processes |
+| Displaced disks may be recorded as lost (`45d6ac5`) | As strict: convergence requires them back, and damage repaired |
+| Fault generator (`45d6ac5`, `3c878c7`): no second loss while a lost disk can return; no rollback while displaced; corruption ends with a restart | Acceptable. The promise covers the loss of one disk. A store that runs on after corruption is now tested only for the fault's duration |
+| A wiped disk whose registration is in flight (`ca54f79`, seed 103175160) | Correct, as [planned-stalls.md](planned-stalls.md) found. Only disks that the fault destroyed are added |
+| Drill (`94ccd48`): exempt periods instead of exempt volumes | As strict as the promise. After two overlapping faults it waits for the later heal, although one member suffices after a partition. It cannot tell which member is complete. Left |
+| `LineageWorkload`, `ContentModel` (`a64bac2`): a snapshot may hold any blocks of the write in flight | As strict: that write is unacknowledged, and a disk may tear it too. Two gaps: only one request is in flight, and the durability checker does not look at a snapshot's versions, so only a disk loss reveals a missing one. The independent check covers concurrent writers, and reads every snapshot with each zone down |
+| `VolumeHistory` (`3ce26ea`): a standby's read may return any write submitted during it | As strict per read. It does not order two standby reads; the independent check does |
+
+## Tests
+
+| change | verdict |
+| --- | --- |
+| `RegistrationTest`: a lost disk at its recorded position is accepted | The intended new behaviour. One position lower is still retired, twice |
+| Store tests for the new index (`9a693a9` to `46cc47d`) | As strict or stricter. Golden bytes changed with the version, the scan's read limit fell from 4 to 2, and the property test adds snapshots. `DamagedBatchHeaderIsRestored` now waits 2 s, because the last batch's header has one copy until the next batch. Its loss is that of a torn write, which the other member covers |
+| `DamagedTailFailsOpening` removed | Replaced by the intended behaviour, with more assertions |
+| `PrimaryWhoseStoreAdmitsNoWritesIsReplaced` | Replaced by the stronger claim that checkpoints do not block writes. `DiskMonitorTest` keeps the rule |
+| `WireCodecTest`: overlapping extents are accepted | Needed for snapshots. The decoder also accepts an overlap within one version, which no source sends. The test's name was outdated |
+| `LeaseEndsBeforeFailoverAtExtremeClockDrift` | Replaced by a frozen clock, which is harder |
+| Two `GatewayTest` cases removed | One required the defect. Both have stricter successors in `ExportOpenerTest` |
+| Client window, latency feedback and takeover tests | They tested removed mechanisms, and each has a successor for the new one |
+| `DiskSchedulerTest` (`950455a`): the small reader grew from 64 to 192 KiB | **Weaker**: it no longer compared small with large requests. Reported |
+| `FailedAttemptDoesNotRenewContestedHold` (`7ed5ca3`) lost its hung candidate | **Weaker without need**: the old version passes. Reported |
+| `SlowPrimaryReplacesSlowBuddyThatBlocksWrites` (`7ed5ca3`) | The old version fails only because the buddy is now replaced earlier. Acceptable |
+| `RoundTripWithinTheLimitCausesNoReconfiguration` (`7ed5ca3`) raises the delay in two steps | Weaker, and the old version fails: a sudden step to 350 ms reconfigures. That is the price of detecting a failure within 250 ms, and breaks no promise |
+| `HealSimulationTest` (`7ed5ca3`): the outage is 10 s instead of 5 s | Harder. The old version fails only its control, that an unpaced heal is three times worse |
+| `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |
