@@ -316,7 +316,7 @@ def partition_clients_of_one_volume(testbed):
 
 @register_fault
 def partition_primary_with_slow_clock(testbed):
-    """The primary's lease lasts longest, and the buddy's wait shortest."""
+    """The primary notices the partition last, and the buddy first."""
     with disable_rebalancing(testbed):
         name = testbed.add_volume()
         volume = testbed.cluster.get_volume(name)
