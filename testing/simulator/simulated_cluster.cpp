@@ -308,29 +308,33 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
 }
 
 void SimulatedCluster::handle_state_change() {
+  Observations& observations = get_observations();
   for (const auto& [id, disk] : get_state().disks) {
     for (const auto& [volume_id, limit] : disk.watermark_limits) {
       const Volume* volume = get_state().volumes.find(volume_id);
       if (volume != nullptr && !disk.is_lost && volume->find_copy(id) == nullptr &&
-          get_observations().damaged_disks.contains(volume->primary)) {
-        get_observations().diverged_volumes.insert(volume_id);
+          observations.damaged_disks.contains(volume->primary)) {
+        observations.diverged_volumes.insert(volume_id);
       }
     }
-    // A delayed removal also takes a disk that the server has formatted since the request.
-    if (disk.is_lost && disk.server->mode == proto::MODE_REMOVED)
-      get_observations().damaged_disks.insert(id);
-    if (!disk.is_lost || get_observations().damaged_disks.contains(id) ||
-        get_observations().displaced_disks.contains(id)) {
+    if (!disk.is_lost) {
+      if (observations.removed_disks.erase(id) > 0) observations.damaged_disks.erase(id);
       continue;
     }
-    get_observations().record_result(
+    if (disk.server->mode == proto::MODE_REMOVED && observations.damaged_disks.insert(id).second) {
+      observations.removed_disks.insert(id);
+    }
+    if (observations.damaged_disks.contains(id) || observations.displaced_disks.contains(id)) {
+      continue;
+    }
+    observations.record_result(
         make_violation("two copies: the intact disk at {} is recorded as lost", disk.address));
   }
   for (const auto& [id, volume] : get_state().volumes) {
     std::string description = describe_volume(get_state(), volume);
     if (volume_descriptions_[id] == description) continue;
     log_event(LogLevel::kInfo, "RECORD", "{}", description);
-    ++get_observations().counters["control.volume_change"];
+    ++observations.counters["control.volume_change"];
     volume_descriptions_[id] = std::move(description);
     if (get_world().get_random().generate_bool(record_sample_probability_)) check_volume(volume);
   }

@@ -182,7 +182,9 @@ SimulatedController* Deployment::find_leader() {
 
 void Deployment::mark_disks_damaged(const SimulatedServer& server) {
   for (const auto& [id, disk] : get_state().disks) {
-    if (disk.server->name == server.get_name()) observations_.damaged_disks.insert(id);
+    if (disk.server->name != server.get_name()) continue;
+    observations_.damaged_disks.insert(id);
+    observations_.removed_disks.erase(id);
   }
   // A registration may still be on its way to the log. A recorded one is another server's disk, of
   // which this server has opened a duplicate.

@@ -27,6 +27,8 @@ struct Observations {
   // Disks that a fault emptied, rolled back, corrupted or declared lost. The checkers expect
   // nothing of their content.
   std::set<DiskId> damaged_disks;
+  // Those of them that were only declared lost. They are checked again once they have returned.
+  std::set<DiskId> removed_disks;
   // Intact disks whose server once started without them. They may be recorded as lost meanwhile.
   std::set<DiskId> displaced_disks;
   bool is_disk_displaced = false;

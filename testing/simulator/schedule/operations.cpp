@@ -32,7 +32,6 @@ FaultRepair begin_maintenance(const FaultTarget& target) {
 // The server may be running, or cut off and return later.
 FaultRepair remove_server(const FaultTarget& target) {
   if (!target.cluster.has_full_redundancy()) return {};
-  target.cluster.mark_disks_damaged(target.server);
   return change_mode(target, proto::MODE_REMOVED);
 }
 
