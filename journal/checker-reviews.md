@@ -19,7 +19,8 @@ old version of the test was run on the new code.
 | Fault generator (`45d6ac5`, `3c878c7`): no second loss while a lost disk can return; no rollback while displaced; corruption ends with a restart | Acceptable. The promise covers the loss of one disk. A store that runs on after corruption is now tested only for the fault's duration |
 | A wiped disk whose registration is in flight (`ca54f79`, seed 103175160) | Correct, as [planned-stalls.md](planned-stalls.md) found. Only disks that the fault destroyed are added |
 | Drill (`94ccd48`): exempt periods instead of exempt volumes | As strict as the promise. After two overlapping faults it waits for the later heal, although one member suffices after a partition. It cannot tell which member is complete. Left |
-| `LineageWorkload`, `ContentModel` (`a64bac2`): a snapshot may hold any blocks of the write in flight | As strict: that write is unacknowledged, and a disk may tear it too. Two gaps: only one request is in flight, and the durability checker does not look at a snapshot's versions, so only a disk loss reveals a missing one. The independent check covers concurrent writers, and reads every snapshot with each zone down |
+| `LineageWorkload`, `ContentModel` (`a64bac2`): a snapshot may hold any blocks of the write in flight | As strict: that write is unacknowledged, and a disk may tear it too. Only one request is in flight, so the independent check covers concurrent writers. The review also found that only a disk loss revealed a snapshot that one member lacked; `23ead57` checks both members |
+| Removed disks (`45d6ac5`) | **Was too weak.** A removed disk stayed exempt from every check after it had returned with its data, and a volume that depended on it was reported on 0 servers. It is now exempt only while it is recorded as lost. 7,000 schedules gave no violation of that rule |
 | `VolumeHistory` (`3ce26ea`): a standby's read may return any write submitted during it | As strict per read. It does not order two standby reads; the independent check does |
 
 ## Tests
@@ -39,4 +40,6 @@ old version of the test was run on the new code.
 | `SlowPrimaryReplacesSlowBuddyThatBlocksWrites` (`7ed5ca3`) | The old version fails only because the buddy is now replaced earlier. Acceptable |
 | `RoundTripWithinTheLimitCausesNoReconfiguration` (`7ed5ca3`) raises the delay in two steps | Weaker, and the old version fails: a sudden step to 350 ms reconfigures. That is the price of detecting a failure within 250 ms, and breaks no promise |
 | `HealSimulationTest` (`7ed5ca3`): the outage is 10 s instead of 5 s | Harder. The old version fails only its control, that an unpaced heal is three times worse |
+| `MigrationTest` (`e43099a`): the old and the new guest no longer have equal owner numbers | Unavoidable, since owner numbers are now random. The outcome is still asserted |
+| `GatewayTest`, `AttachFenceTest` (`e43099a`): a shutdown keeps the volume attached | The intended new behaviour |
 | `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |
