@@ -54,7 +54,14 @@ void StallChecker::record_configurations() {
   for (const auto& [id, volume] : deployment_.get_state().volumes) {
     std::set<DiskId> disks{volume.primary, volume.buddy};
     std::erase_if(disks, [&record = volume](DiskId disk) { return !record.is_complete(disk); });
-    if (!disks.empty()) complete_disks_[id] = std::move(disks);
+    if (disks.empty()) {
+      volumes_without_complete_member_.insert(id);
+    } else {
+      complete_disks_[id] = std::move(disks);
+      if (volumes_without_complete_member_.erase(id) != 0 && epochs_[id] == volume.epoch) {
+        completion_times_[id] = deployment_.get_world().get_time();
+      }
+    }
     if (std::exchange(epochs_[id], volume.epoch) == volume.epoch) continue;
     ++deployment_.get_observations().counters["control.configuration"];
   }
@@ -85,6 +92,12 @@ void StallChecker::check_directives(const ObservedFrame& frame) {
         &deployment_.get_server(volume->primary).get_host() == &frame.stream.destination;
     const DiskId proposer = is_to_primary ? volume->primary : volume->buddy;
     if (volume->is_complete(proposer) || !volume->is_complete(volume->get_other_member(proposer))) {
+      continue;
+    }
+    // The leader applies a record after this checker does.
+    if (const auto time = completion_times_.find(volume->id);
+        time != completion_times_.end() &&
+        deployment_.get_world().get_time() < time->second + kMaxLogLatency) {
       continue;
     }
     deployment_.get_observations().record_result(make_violation(

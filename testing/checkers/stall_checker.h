@@ -48,6 +48,9 @@ class StallChecker {
   // When a server, by host index, last sent or accepted the prepare of an epoch.
   std::map<std::pair<size_t, Epoch>, Duration> promise_times_;
   std::set<std::pair<VolumeId, Epoch>> directed_epochs_;
+  std::set<VolumeId> volumes_without_complete_member_;
+  // When such a volume last regained a complete member without a reconfiguration.
+  std::map<VolumeId, Duration> completion_times_;
   std::map<Path, Duration> conditions_start_times_;
   Duration longest_stall_{};
 };
