@@ -138,7 +138,7 @@ def test_page_follows_a_controller_through_its_death_and_restart(cluster):
         cluster.start(*standbys)
         page.wait_for_text("verdict", "Healthy")
         assert page.get_chart_path().count("M") >= 2
-        assert page.evaluate("return samples.every(({ values }) => !values[0])")
+        assert page.evaluate("return samples.filter(({ values }) => values[0])") == []
         assert not any("Unavailable\n12" in figures for _, figures in page.evaluate("return shown"))
 
 

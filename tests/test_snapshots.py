@@ -165,7 +165,9 @@ def test_clone_reads_its_parent_until_it_has_copied_it(cluster):
 def test_rollback_needs_a_detached_volume_and_keeps_later_snapshots(cluster):
     expected = create_history(cluster)
     with cluster.connect("disk"):
-        assert "is attached" in cluster.run_failing("volume", "rollback", "disk@first")
+        for options in ((), ("--force",)):
+            assert "is attached" in cluster.run_failing("volume", "rollback", "disk@first",
+                                                        *options)
     assert_contents(cluster, expected)
     cluster.run("volume", "rollback", "disk@first")
     assert_contents(cluster, {**expected, "disk": expected["disk@first"]})

@@ -1,5 +1,6 @@
 #include "admin/admin_client.h"
 
+#include "admin/snapshot_requests.h"
 #include "common/quantities.h"
 #include "config/client_config.h"
 #include "rpc/admin_ticket.h"
@@ -92,13 +93,20 @@ Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name
 }
 
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
-  if (!is_forced) RETURN_IF_ERROR(check_detached(name));
+  if (!is_forced) RETURN_IF_ERROR(check_detached(name, "deletion"));
   proto::AdminRequest request;
   request.mutable_delete_volume()->set_name(name);
   return call(request).map([](const proto::AdminReply&) {});
 }
 
-Result<> AdminClient::check_detached(const std::string& name) {
+Result<proto::AdminReply> AdminClient::roll_back_volume(const std::string& path, bool is_forced) {
+  const auto request = make_rollback_request(path);
+  RETURN_IF_ERROR(request);
+  if (!is_forced) RETURN_IF_ERROR(check_detached(request->roll_back_volume().volume(), "rollback"));
+  return call(*request, kRollbackTimeout);
+}
+
+Result<> AdminClient::check_detached(const std::string& name, std::string_view operation) {
   proto::AdminRequest request;
   request.mutable_show_volume()->set_name(name);
   const auto reply = call(request);
@@ -110,17 +118,17 @@ Result<> AdminClient::check_detached(const std::string& name) {
     if (!status && is_retryable(status.error().code)) {
       return make_error(status.error().code,
                         "cannot tell whether a client has the volume attached, so only a forced "
-                        "deletion (--force) is possible: {}",
-                        status.error().message);
+                        "{} (--force) is possible: {}",
+                        operation, status.error().message);
     }
     RETURN_IF_ERROR(status);
     const std::string holder = describe_holder(*status);
     if (holder.empty()) return {};
     if (loop_->get_time() >= deadline) {
       return make_error(ErrorCode::kAttachedElsewhere,
-                        "volume '{}' is attached to {}; stop that client, or force the deletion "
+                        "volume '{}' is attached to {}; stop that client, or force the {} "
                         "(--force)",
-                        name, holder);
+                        name, holder, operation);
     }
     pause(kDetachPollInterval);
   }

@@ -41,8 +41,11 @@ class AdminClient {
   // Increases when the leader or the connection to it changes.
   uint64_t get_session_count() const { return session_count_; }
 
+  // `path` is VOLUME@NAME. The primary refuses a connected client's volume even if `is_forced`.
+  Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
+
  private:
-  Result<> check_detached(const std::string& name);
+  Result<> check_detached(const std::string& name, std::string_view operation);
   void send_request();
   void handle_frame(const Frame& frame);
 

@@ -46,16 +46,22 @@ class DeleteCommand : public SnapshotCommand {
 };
 
 class RollbackCommand : public SnapshotCommand {
+  void declare_options(OptionList& options) override {
+    SnapshotCommand::declare_options(options);
+    options.add_flag("--force", is_forced_,
+                     "Also if the volume's client is attached but disconnected");
+  }
+
   Result<> execute() override {
-    const auto request = make_rollback_request(path_);
-    RETURN_IF_ERROR(request);
-    const auto reply = get_client().call(*request, kRollbackTimeout);
+    const auto reply = get_client().roll_back_volume(path_, is_forced_);
     RETURN_IF_ERROR(reply);
     if (!print_if_json(reply->volume())) {
       fmt::print("Rolled {} back to {}.\n", reply->volume().name(), path_);
     }
     return {};
   }
+
+  bool is_forced_ = false;
 };
 
 class CloneCommand : public SnapshotCommand {

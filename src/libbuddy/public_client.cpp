@@ -249,8 +249,7 @@ void Client::clone_snapshot(const std::string& path, const std::string& new_name
 }
 
 void Client::roll_back_volume(const std::string& path) {
-  get_value_or_throw(thread_->connect_admin_client()->call(
-      get_value_or_throw(make_rollback_request(path)), kRollbackTimeout));
+  get_value_or_throw(thread_->connect_admin_client()->roll_back_volume(path, /*is_forced=*/false));
 }
 
 }  // namespace buddy::api

@@ -51,8 +51,9 @@ def roll_back_volumes_of_guests(testbed):
             testbed.snapshots.take_snapshot(snapshot.partition("@")[0])
         with pause_recorders(guests):
             gateway.restart(signal.SIGTERM)
+            assert "attached" in testbed.cluster.run_failing("volume", "rollback", snapshots[0])
             with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
                 for volume, snapshot in zip(volumes, snapshots):
                     with testbed.operations.record("rollback", volume, snapshot=snapshot):
-                        testbed.cluster.run("volume", "rollback", snapshot)
+                        testbed.cluster.run("volume", "rollback", snapshot, "--force")
     run_successors(testbed, testbed.guest_gateway, volumes)

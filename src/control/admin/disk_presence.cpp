@@ -36,12 +36,13 @@ Presence DiskPresence::get_presence(const Disk& disk) const {
   const DiskStatus& status = monitor_.get_status(disk);
   if (status.is_reachable) return Presence::kUp;
   if (disk.is_lost) return Presence::kDown;
+  const bool has_closed = close_times_[disk.index] == status.change_time;
+  // Its peers may connect to a starting controller before it does.
+  if (is_starting() && status.loss_times.empty() && !has_closed) return Presence::kUnknown;
   if (link_times_[disk.index] > status.change_time + kPeerDetectionMargin) {
     return Presence::kDisconnected;
   }
-  if (close_times_[disk.index] == status.change_time) return Presence::kDown;
-  const bool is_awaited = is_starting() && status.loss_times.empty();
-  return is_awaited || monitor_.get_reachable_count() == 0 ? Presence::kUnknown : Presence::kDown;
+  return !has_closed && monitor_.get_reachable_count() == 0 ? Presence::kUnknown : Presence::kDown;
 }
 
 bool DiskPresence::is_running(const Disk& disk) const {
