@@ -10,6 +10,9 @@ from harness import BUDDY, KIB, REPOSITORY, run_buddy, wait_until
 SHORT_SCENARIO = REPOSITORY / "scenarios/short.toml"
 QUICK_HEAL_SCENARIO = REPOSITORY / "scenarios/heal/quick.toml"
 
+# ChannelMonitor::kLimits.min_timeout.
+MIN_LINK_TIMEOUT_SECONDS = 0.15
+
 
 def test_bench_uses_temporary_volumes_by_default(cluster):
     result = cluster.run_json("bench", "--duration", "1s", "--rate", 200)
@@ -44,7 +47,7 @@ def test_short_drill_keeps_every_promise(scratch_directory, scenario):
     report = json.loads((output_directory / "report.json").read_text())
     values = {verdict["key"]: verdict["value"] for verdict in report["verdicts"]}
     # The partition must have had an effect, and the counters must have seen the replay.
-    assert values["stall_p99_seconds"] > 0.5
+    assert values["stall_p99_seconds"] > MIN_LINK_TIMEOUT_SECONDS
     assert values["replay_ratio"] > 0.5
     assert values["budget_percent"] > 0
     assert list(scratch_directory.iterdir()) == [output_directory]

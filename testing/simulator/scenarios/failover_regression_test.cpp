@@ -1,5 +1,6 @@
 // Regressions that delayed or prevented a failover.
 
+#include "health/channel_monitor.h"
 #include "rpc/timing.h"
 #include "simulator/scenarios/regression_fixture.h"
 
@@ -95,7 +96,7 @@ TEST_F(RegressionTest, HungLoopIsNotReplacedByOtherLoopOfItsServer) {
   ASSERT_TRUE(is_member(hung));
   cluster->run_for(3s);  // The other loop becomes idle, so only its probe notices the fault.
   set_disk_conditions(hung, {.is_hung = true});
-  EXPECT_LT(measure_write(3), 2700ms);
+  EXPECT_LT(measure_write(3), 1300ms);
   EXPECT_FALSE(is_member(hung));
 }
 
@@ -109,7 +110,7 @@ TEST_F(RegressionTest, HungCandidateIsAbandonedTogetherWithItsOtherLoop) {
       set_disk_conditions(*cluster->find_server(candidate), {.is_hung = true});
     });
     cluster->crash_server(*old_buddy);
-    EXPECT_LT(measure_write(3), 2700ms);
+    EXPECT_LT(measure_write(3), 1500ms);
   }
 }
 
@@ -126,7 +127,8 @@ TEST_F(RegressionTest, OtherLoopsOfUnreachableServerAreNotTried) {
     cluster->run_for(1s);
     partition_processes(*old_primary, *spares[unreachable_index]);
     cluster->crash_server(*old_buddy);
-    EXPECT_LT(measure_write(3), 2s);
+    // The buddy and one candidate may time out.
+    EXPECT_LT(measure_write(3), 3 * ChannelMonitor::kLimits.min_timeout);
   }
 }
 
