@@ -79,6 +79,14 @@ def roll_back_process(testbed, name):
         snapshot.rename(directory)
 
 
+def choose_pair(testbed):
+    """Returns the members of a loaded volume in random order, and all volumes of that pair."""
+    pairs = {name: {volume["primary"], volume["buddy"]}
+             for name, volume in testbed.get_volumes().items()}
+    pair = pairs[testbed.random.choice(testbed.native_volumes[1:] + testbed.guest_volumes[1:])]
+    return testbed.random.sample(sorted(pair), 2), {name for name in pairs if pairs[name] == pair}
+
+
 def partition_zone(testbed, is_one_way):
     inside = testbed.get_hosts(testbed.select_processes(zone=testbed.get_leader_zone()))
     outside = testbed.get_hosts(testbed.processes) - inside | {ROUTER_ADDRESS}
@@ -205,6 +213,43 @@ def wipe_primary_and_control_member(testbed):
 @register_fault
 def roll_back_primary(testbed):
     roll_back_process(testbed, testbed.choose_volume()["primary"])
+
+
+@register_fault
+def restart_member_without_partner(testbed):
+    """The attached clients prove its logs current, except those of volumes with snapshots."""
+    with disable_rebalancing(testbed):
+        (member, partner), volumes = choose_pair(testbed)
+        unproven = {name.partition("@")[0] for name in testbed.snapshots.names}
+        with testbed.log_fault("a restarted member cannot prove its log",
+                               volumes & unproven.union(testbed.snapshot_volumes)):
+            with testbed.log_fault("both members are down", volumes):
+                testbed.cluster.kill(member, partner)
+                testbed.cluster.start(member)
+            time.sleep(LONG_OUTAGE_SECONDS)
+            testbed.cluster.start(partner)
+
+
+@register_fault
+def roll_back_member_without_partner(testbed):
+    """No controller runs between the image and the crash, so only the clients know of the loss."""
+    controllers = testbed.select_processes(role="controller")
+    with disable_rebalancing(testbed):
+        (member, partner), _ = choose_pair(testbed)
+        directory = testbed.get_data_directory(member)
+        image = testbed.work_directory / "image"
+        with testbed.log_fault("the control plane and both members fail", testbed.volumes):
+            testbed.cluster.kill(*controllers)
+            with pause_processes(testbed, member):
+                run_tool("cp", "-a", "--sparse=always", directory, image)
+            time.sleep(OUTAGE_SECONDS)
+            testbed.cluster.kill(member, partner)
+            shutil.rmtree(directory)
+            image.rename(directory)
+            testbed.cluster.start(*controllers, member)
+            time.sleep(LONG_OUTAGE_SECONDS)
+            testbed.cluster.start(partner)
+        wait_for_resumption(testbed)
 
 
 @register_fault

@@ -56,10 +56,9 @@ def inject_fault(testbed, name):
     """Returns the violations of the fault's own expectations, and of the recovery from it."""
     violations = []
     start = time.monotonic()
-    snapshot_volumes = [testbed.nbd_volumes[0], testbed.native_volumes[0], testbed.guest_volumes[0]]
     with testbed.log_fault(name):
         try:
-            with testbed.snapshots.take_in_background(snapshot_volumes):
+            with testbed.snapshots.take_in_background(testbed.snapshot_volumes):
                 FAULTS[name](testbed)
                 time.sleep(1)  # Longer than the failure detection, so that the status is current.
                 testbed.wait_until_healthy()

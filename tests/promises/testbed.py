@@ -36,6 +36,7 @@ class Testbed:
         self.native_volumes = [f"native{index}" for index in range(VOLUME_COUNT_PER_PROTOCOL)]
         self.guest_volumes = [f"guest{index}" for index in range(len(TRANSPORTS))]
         self.volumes = self.nbd_volumes + self.native_volumes + self.guest_volumes
+        self.snapshot_volumes = [self.nbd_volumes[0], self.native_volumes[0], self.guest_volumes[0]]
         self.snapshots = SnapshotSet(self)
         self.guests = []  # The recorders of guest_volumes.
         self.added_volumes = []  # Those that faults create and load themselves.
