@@ -158,10 +158,16 @@ def describe_stall(history, faults, seconds, start, volume):
 
 def check_stalls(history, faults):
     """The bound applies to each part of a wait outside the exempt intervals."""
-    stalls = [(end - start, start, volume) for volume in history.requests
-              for wait_start, entry in list_waits(history, volume)
-              for start, end in subtract_intervals(wait_start, entry["end"],
-                                                   get_exempt_faults(faults, entry))]
+    stalls = []
+    longest_seconds = 0
+    for volume in history.requests:
+        for wait_start, entry in list_waits(history, volume):
+            if entry["end"] - wait_start <= min(longest_seconds, STALL_BOUND_SECONDS):
+                continue
+            for start, end in subtract_intervals(wait_start, entry["end"],
+                                                 get_exempt_faults(faults, entry)):
+                stalls.append((end - start, start, volume))
+                longest_seconds = max(longest_seconds, end - start)
     stalls.sort(reverse=True)
     summary = "longest " + describe_stall(history, faults, *stalls[0]) if stalls else "no load"
     return Verdict(summary, [describe_stall(history, faults, *stall) for stall in stalls

@@ -190,7 +190,14 @@ Result<> SimulatedClient::check_error(VolumeId volume, const Error& error) const
   const bool is_contention =
       error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
   // A remote guest counts as the broken client of its address, whose volume may have had this name.
-  if (is_guest() && error.message.find("its name used again") != std::string::npos) return {};
+  const auto is_refused_name = [&](const auto& deleted) {
+    return error.message.find(fmt::format("export '{}' cannot resume", deleted.second)) !=
+           std::string::npos;
+  };
+  if (is_guest() && error.code == ErrorCode::kAttachedElsewhere &&
+      std::ranges::any_of(observations_.deleted_volumes, is_refused_name)) {
+    return {};
+  }
   if (is_retryable(error.code) || observations_.expected_errors.contains(error.code) ||
       observations_.deleted_volumes.contains(volume) ||
       (is_contention && observations_.histories[volume].has_competing_attaches())) {
