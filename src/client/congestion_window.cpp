@@ -20,6 +20,9 @@ constexpr Duration kMaxJitterTolerance = 30ms;
 constexpr Duration kServerTolerance = 30ms;
 constexpr uint64_t kMinServerLimitedBytes = 128 * kKiB;
 
+// The mean latency is high above twice the base delays plus this.
+constexpr Duration kMeanLatencyTolerance = 800us;
+
 // Late replies show a standing queue if they last this long, and are that many or that late.
 constexpr Duration kMinLateDuration = 50ms;
 constexpr uint32_t kMinLateCount = 4;
@@ -104,11 +107,15 @@ void CongestionWindow::handle_sample(const Sample& sample) {
                                                     : Bottleneck::kNone;
   update_bases(sample, get_min_bytes(bottleneck));
 
+  const bool is_queueing =
+      is_contended_ && size_bytes_ >= kMaxQueueingBytes && is_mean_latency_high();
+  if (is_queueing) size_bytes_ = std::max(size_bytes_ - sample.size_bytes / 4, kMaxQueueingBytes);
+
   // An earlier attempt does not show the effect of the last decrease.
   if (sample.send_time < decrease_time_) return;
   if (bottleneck == Bottleneck::kNone) {
     late_count_ = 0;
-    if (limit_time_ >= sample.send_time) increase_size(sample);
+    if (limit_time_ >= sample.send_time && !is_queueing) increase_size(sample);
     return;
   }
   if (late_count_++ == 0) {
@@ -145,6 +152,12 @@ Duration CongestionWindow::get_network_tolerance() const {
   const double block_count = static_cast<double>(size_bytes_) / kBlockBytes;
   return kMinNetworkTolerance + mean_disk_time_ +
          from_seconds(to_seconds(kSmallWindowTolerance) / std::sqrt(block_count));
+}
+
+bool CongestionWindow::is_mean_latency_high() const {
+  Duration limit = kMeanLatencyTolerance;
+  for (const PathDelay& stage : stages_) limit += 2 * stage.get_base();
+  return mean_latency_ > limit;
 }
 
 Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration delay) {

@@ -25,6 +25,10 @@ class CongestionWindow {
   // The least for a volume that shares neither its client nor a disk.
   static constexpr uint64_t kMinUncontendedBytes = 512 * kKiB;
 
+  // Beside other volumes, a window is larger than this only while the mean latency stays low. That
+  // bounds the queues in busy processors, which empty too often to count as standing.
+  static constexpr uint64_t kMaxQueueingBytes = 768 * kKiB;
+
   // Of one successful attempt.
   struct Sample {
     uint64_t size_bytes = 0;
@@ -68,6 +72,7 @@ class CongestionWindow {
   bool is_busy_since(MonotonicTime time) const;
   uint64_t get_min_bytes(Bottleneck bottleneck) const;
   Duration get_network_tolerance() const;
+  bool is_mean_latency_high() const;
   // Returns by how much `delay` is late.
   Duration add_delay(Stage stage, const Sample& sample, Duration delay);
   void update_bases(const Sample& sample, uint64_t min_bytes);

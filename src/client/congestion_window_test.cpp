@@ -53,7 +53,16 @@ TEST_F(CongestionWindowTest, IgnoresJitterAndPauses) {
   for (int count = 0; count < 100; ++count) {
     for (const Duration round_trip : {1ms, 8ms, 5ms, 9ms, 7ms, 1ms, 300ms}) run_round(round_trip);
   }
-  EXPECT_EQ(get_size_bytes(), kMaxBytesInFlight);
+  EXPECT_GE(get_size_bytes(), CongestionWindow::kMaxQueueingBytes);
+}
+
+TEST_F(CongestionWindowTest, QueueThatOftenEmptiesBoundsLargeWindow) {
+  for (int count = 0; count < 20; ++count) run_round(1ms);
+  ASSERT_EQ(get_size_bytes(), kMaxBytesInFlight);
+  for (int count = 0; count < 100; ++count) {
+    for (const Duration round_trip : {1ms, 8ms, 8ms}) run_round(round_trip);
+  }
+  EXPECT_EQ(get_size_bytes(), CongestionWindow::kMaxQueueingBytes);
 }
 
 TEST_F(CongestionWindowTest, GrowsAlthoughJitterDelaysAlmostEveryReply) {

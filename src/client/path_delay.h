@@ -47,6 +47,7 @@ class PathDelay {
   // Another path probably has a similar jitter.
   void reset_base() { base_ = period_minimum_ = minimum_ = next_minimum_ = Duration::max(); }
 
+  Duration get_base() const { return base_ == Duration::max() ? 0s : base_; }
   void start_period() { period_minimum_ = Duration::max(); }
   // The volume has had too little in flight since start_period() to cause a delay.
   void raise_base() {
