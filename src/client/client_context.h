@@ -43,6 +43,7 @@ struct ClientContext {
   std::map<DiskId, ServerLink> links;
   ClientCounters counters;
   ContentionDetector contention;
+  ContentionDetector backlogs;  // Of the volumes that wait for their windows.
   // The sum of what the volumes have charged to their windows.
   uint64_t charged_bytes = 0;
   uint64_t last_number = 0;

@@ -23,6 +23,10 @@ constexpr uint64_t kMinServerLimitedBytes = 128 * kKiB;
 // The mean latency is high above twice the base delays plus this.
 constexpr Duration kMeanLatencyTolerance = 800us;
 
+// A client's only busy volume keeps this rate, within a window of that size, whatever its delays.
+constexpr double kMinSoleBytesPerSecond = 2 * kMiB;
+constexpr uint64_t kMaxSoleBytes = 64 * kKiB;
+
 // Late replies show a standing queue if they last this long, and are that many or that late.
 constexpr Duration kMinLateDuration = 50ms;
 constexpr uint32_t kMinLateCount = 4;
@@ -83,14 +87,18 @@ void CongestionWindow::record_attempt(MonotonicTime now, uint64_t size_bytes,
   if (!is_paced()) return;
   const auto share = static_cast<int64_t>(std::min(size_bytes, size_bytes_));
   next_send_time_ = std::max(next_send_time_, now - kPacingBurst) +
-                    mean_latency_ * share / static_cast<int64_t>(size_bytes_);
+                    pacing_latency_ * share / static_cast<int64_t>(size_bytes_);
 }
 
 void CongestionWindow::handle_sample(const Sample& sample) {
   is_contended_ = sample.advice.is_contended != 0;
   max_part_bytes_ = std::min<uint64_t>(sample.advice.max_part_bytes, kMaxRequestBytes);
   const Duration latency = sample.get_latency();
-  mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
+  mean_latency_ += (latency - mean_latency_) / 8;
+  pacing_latency_ = std::min(pacing_latency_ + (latency - pacing_latency_) / 8, 2 * latency);
+  const auto sole_bytes = static_cast<uint64_t>(to_seconds(mean_latency_) * kMinSoleBytesPerSecond);
+  min_bytes_ = sample.is_sole ? std::clamp(sole_bytes, kBlockBytes, kMaxSoleBytes) : kBlockBytes;
+  if (limit_time_ >= sample.send_time) size_bytes_ = std::max(size_bytes_, min_bytes_);
   const Duration disk_time = sample.server_time - sample.buddy_round_trip.value_or(0s);
   mean_disk_time_ +=
       (std::clamp<Duration>(disk_time, 0s, kMaxDiskTimeTolerance) - mean_disk_time_) / 16;
@@ -142,7 +150,7 @@ bool CongestionWindow::is_busy_since(MonotonicTime time) const {
 
 uint64_t CongestionWindow::get_min_bytes(Bottleneck bottleneck) const {
   if (!is_contended_) return kMinUncontendedBytes;
-  return bottleneck == Bottleneck::kServer ? kMinServerLimitedBytes : kBlockBytes;
+  return bottleneck == Bottleneck::kServer ? kMinServerLimitedBytes : min_bytes_;
 }
 
 // A queue matters in proportion to the rest of a request's latency. The disk's time also rises when
@@ -164,7 +172,7 @@ Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration
   PathDelay& path = stages_[stage];
   // Otherwise the changes of a queue that busy volumes cause would raise their own tolerance.
   const bool is_path_unloaded =
-      size_bytes_ <= kBlockBytes || !is_busy_since(sample.send_time) ||
+      size_bytes_ <= min_bytes_ || !is_busy_since(sample.send_time) ||
       (bytes_in_flight_ <= kInitialBytes / 2 && sample.other_bytes <= 2 * kInitialBytes);
   if (is_path_unloaded) path.update_jitter(sample.send_time, sample.reply_time, delay);
   const Duration queue_delay = path.add_sample(sample.reply_time, delay);

@@ -39,6 +39,8 @@ class CongestionWindow {
     // With is_contended also if another volume is active in this client.
     DiskAdvice advice;
     uint64_t other_bytes = 0;
+    // No other volume of this client has recently waited for its window.
+    bool is_sole = false;
 
     Duration get_latency() const { return reply_time - send_time; }
   };
@@ -91,6 +93,8 @@ class CongestionWindow {
   std::array<PathDelay, kStageCount> stages_;
   MonotonicTime period_start_{};
   Duration mean_latency_{};
+  Duration pacing_latency_{};  // Forgets a pause at once.
+  uint64_t min_bytes_ = kBlockBytes;
   Duration mean_disk_time_{};
 
   // The consecutive late replies: their count, when the first arrived, and their lowest excess.

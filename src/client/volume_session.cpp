@@ -233,6 +233,7 @@ bool VolumeSession::check_window() {
     throttle_timer_->start(window_.get_next_send_time() - now);
   }
   window_.record_limit(now);
+  context_.backlogs.record_activity(volume_, now);
   return false;
 }
 
@@ -375,7 +376,8 @@ void VolumeSession::record_delays(const RequestPart& part, const ClientReply& re
                                                  ? std::optional(reply.buddy_round_trip)
                                                  : std::nullopt,
                          .advice = advice,
-                         .other_bytes = context_.charged_bytes - charged_bytes_});
+                         .other_bytes = context_.charged_bytes - charged_bytes_,
+                         .is_sole = !context_.backlogs.is_contended(volume_, now)});
 }
 
 void VolumeSession::release_charge(RequestPart& part) {
