@@ -26,3 +26,5 @@ Only the last was built.
 - The limits on connections and memory are two shared atomic counters. Dividing them by eight would
   have refused large requests at the documented minimum.
 - Two busy volumes share a loop with a probability of 1/8.
+
+In three alternating runs with 24 volumes in tmpfs, 113,000 to 135,000 writes/s became 353,000 to 414,000.

@@ -17,3 +17,5 @@ A write merges only into the last request that conflicts with it, and only if th
 exactly the same range. No read can then observe the replaced data. All merged writes finish together,
 after the last one's data is durable, and each counts toward the volume's rate limits. A hot block costs
 at most two round trips. Writes that overlap only partly still take one round trip each.
+
+In three alternating runs, zipf writes went from 0.27 to 0.95 of the uniform rate, and their p99 from 97 to 4.9 ms.

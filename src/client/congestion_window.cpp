@@ -173,7 +173,7 @@ Duration CongestionWindow::add_delay(Stage stage, const Sample& sample, Duration
   // Otherwise the changes of a queue that busy volumes cause would raise their own tolerance.
   const bool is_path_unloaded =
       size_bytes_ <= min_bytes_ || !is_busy_since(sample.send_time) ||
-      (bytes_in_flight_ <= kInitialBytes / 2 && sample.other_bytes <= 2 * kInitialBytes);
+      (bytes_in_flight_ <= kInitialBytes && sample.other_bytes <= 4 * kInitialBytes);
   if (is_path_unloaded) path.update_jitter(sample.send_time, sample.reply_time, delay);
   const Duration queue_delay = path.add_sample(sample.reply_time, delay);
   const Duration tolerance = stage == kServer ? kServerTolerance : get_network_tolerance();

@@ -18,7 +18,7 @@ namespace buddy {
 class CongestionWindow {
  public:
   // What a volume may always have in flight after a second in which it was not limited.
-  static constexpr uint64_t kInitialBytes = 32 * kKiB;
+  static constexpr uint64_t kInitialBytes = 16 * kKiB;
   // Shared by a client's starting volumes, so that an occasional large request takes one round
   // trip, while many volumes that start together add only their initial windows.
   static constexpr uint64_t kClientBurstBytes = 256 * kKiB;
