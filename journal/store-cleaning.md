@@ -62,3 +62,17 @@ Rewriting whatever is scattered would multiply the writes of a database that nob
 rewritten when a quarter of its blocks start a fragment, and either long reads have spent as many extra
 operations on it as a quarter of its blocks, or the store is idle. The first version of the benchmark reported an
 amplification of 3.9 at 70% instead of 2.0: its final verification had started this.
+
+Measure `fragments`, 1 GiB, quiet: 1 MiB reads over NBD run at 1,497-1,838 MiB/s on a new volume, at 480-523 after
+random writes, which is the disk's limit for 4 KiB reads, and at 1,436-1,809 after 15 s of idleness.
+
+## The suspected tail regression
+
+On a shared disk, measure `tail` had given a write p99 of 30, 35 and 721 ms at `939eee5`, against 5.9, 7.4 and 37 ms
+at `2842e38`. On a quiet machine `939eee5` gives 4.1, 7.4 and 6.4 ms, and `ccab09f` 4.9, 4.9 and 4.4 ms, alternating.
+So the high values do not reproduce. `2842e38` was not run in this series.
+
+## A regression
+
+With the burst allowance, deleting a volume that had just been written returned no space: the allowance fell to 0
+with the live data, but the limit of the file's size was not computed again.
