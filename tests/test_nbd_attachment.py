@@ -56,6 +56,7 @@ def test_client_of_deleted_volume_never_reaches_its_successor(cluster, gateway):
 def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway):
     with start_qemu(gateway) as qemu:
         gateway.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, gateway.process.pid, os.WSTOPPED)
         qemu.send("write -P 0x11 0 4k")
         wait_until(lambda: try_write(cluster, 0x22), "the volume is taken from the paused gateway")
         gateway.process.send_signal(signal.SIGCONT)

@@ -406,14 +406,17 @@ def saturate_slow_link(testbed):
     with disable_rebalancing(testbed):
         testbed.cluster.create_volume("bulk", "64M")
         volumes = testbed.get_volumes()
+        commit_count = testbed.cluster.get_status()["control"]["commit_count"]
         (host,) = testbed.get_hosts([volumes["bulk"]["primary"]])
         with testbed.network.limit_rate(host, "50mbit"):
             run_tool("qemu-img", "bench", "-f", "raw", "-w", "--pattern=85", "-s", "1M", "-d", "32",
                      "-c", "48", testbed.cluster.get_uri("bulk"))
         changed = [name for name, volume in testbed.get_volumes().items()
                    if volume["epoch"] != volumes[name]["epoch"]]
+        commit_count = testbed.cluster.get_status()["control"]["commit_count"] - commit_count
         testbed.cluster.run("volume", "delete", "bulk")
-    assert not changed, f"a saturated link reconfigured {changed}"
+    # The attach of "bulk" is one commit.
+    assert commit_count == 1, f"a saturated link reconfigured {changed} in {commit_count} commits"
 
 
 @register_fault
