@@ -1,8 +1,6 @@
 """Times handovers between two gateways, and the volume commands; see docs/nbd.md."""
 
-import argparse
 import statistics
-import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -11,8 +9,8 @@ from pathlib import Path
 
 import nbd  # type: ignore[import]
 
-from harness import (BenchmarkError, Cluster, print_figures, run_in_background, start_cluster,
-                     wait_until)
+from harness import (BenchmarkError, Cluster, create_parser, print_figures, run_in_background,
+                     run_main, start_cluster, wait_until)
 
 BLOCK_BYTES = 4096
 # The writes that the source has in flight when the destination first writes.
@@ -74,32 +72,23 @@ def measure_volume(cluster: Cluster, sockets: list[Path], size: int, count: int)
     return durations
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
-                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
-    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="a directory on the disk to measure (default: /var/tmp)")
+def main() -> None:
+    parser = create_parser(__doc__)
     parser.add_argument("--count", type=int, default=200, help="handovers per size (default: 200)")
     options = parser.parse_args()
-    try:
-        with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
-            sockets = [cluster.directory / name for name in ("nbd.sock", "second.sock")]
-            config = cluster.directory / "second-gateway.toml"
-            config.write_text(f"{(cluster.directory / 'cluster.toml').read_text()}\n[gateway]\n"
-                              "listen = ['unix:second.sock']\nlog_level = 'error'\n")
-            with run_in_background(options.buddy, "gateway", "--config", config):
-                wait_until(sockets[1].exists, "second gateway")
-                for label, size in (("64m", 64 << 20), ("500g", 500 * 10**9)):
-                    durations = measure_volume(cluster, sockets, size, options.count)
-                    for name, times in durations.items():
-                        print_figures(f"{name}_{label}",
-                                      {"p50_ms": statistics.median(times), "max_ms": max(times)})
-    except BenchmarkError as error:
-        print(f"error: {error}", file=sys.stderr)
-        return 1
-    return 0
+    with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
+        sockets = [cluster.directory / name for name in ("nbd.sock", "second.sock")]
+        config = cluster.directory / "second-gateway.toml"
+        config.write_text(f"{(cluster.directory / 'cluster.toml').read_text()}\n[gateway]\n"
+                          "listen = ['unix:second.sock']\nlog_level = 'error'\n")
+        with run_in_background(options.buddy, "gateway", "--config", config):
+            wait_until(sockets[1].exists, "second gateway")
+            for label, size in (("64m", 64 << 20), ("500g", 500 * 10**9)):
+                durations = measure_volume(cluster, sockets, size, options.count)
+                for name, times in durations.items():
+                    print_figures(f"{name}_{label}",
+                                  {"p50_ms": statistics.median(times), "max_ms": max(times)})
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    run_main(main)

@@ -1,10 +1,12 @@
 """Runs a local cluster, fio and `buddy bench` for the measures of measures.py."""
 
+import argparse
 import http.client
 import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -22,6 +24,22 @@ Figures = dict[str, float]
 
 class BenchmarkError(Exception):
     """A command failed, which includes a failed data verification."""
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
+                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
+                        help="a directory on the disk to measure (default: /var/tmp)")
+    return parser
+
+
+def run_main(main: Callable[[], None]) -> None:
+    try:
+        main()
+    except BenchmarkError as error:
+        sys.exit(f"error: {error}")
 
 
 def print_figures(name: str, figures: Figures, *keys: str) -> None:

@@ -5,7 +5,6 @@ import mmap
 import os
 import shutil
 import struct
-import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +12,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import NamedTuple
 
-from harness import MIB, BenchmarkError, Cluster, start_cluster
+from harness import (MIB, BenchmarkError, Cluster, create_parser, run_main, start_cluster)
 
 SERVER_COUNT = 9
 TOTAL_VOLUME_MIB = 1440
@@ -181,12 +180,8 @@ def start_maintained_cluster(options: argparse.Namespace,
                          "--set", "settings.hold_down_seconds=1")
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
-                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
-    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="a directory on the disk to measure (default: /var/tmp)")
+def main() -> None:
+    parser = create_parser(__doc__)
     parser.add_argument("--seconds", type=float, default=150,
                         help="length of the load, which must cover all operations (default: 150)")
     parser.add_argument("--volume-count", type=int, default=675,
@@ -196,20 +191,15 @@ def main() -> int:
                         help="of each server (default: 11MiB/s, a ninth of the product's default, "
                              "because nine servers share the disk)")
     options = parser.parse_args()
-    try:
-        # The capacity is small enough for the added server to receive copies.
-        with start_maintained_cluster(options, capacity="1536M") as cluster:
-            cluster.run("budget", "set", "--server", options.budget)
-            measure_operations(cluster, OPERATIONS, options.volume_count, options.seconds)
-        with start_maintained_cluster(options, capacity="8G") as cluster:
-            cluster.create_volume("large", "3G")
-            cluster.run_bench(0, "--volume", "large", "--prefill", "--verify", "none")
-            measure_operations(cluster, {"delete": delete_volume}, options.volume_count, 7)
-    except BenchmarkError as error:
-        print(f"error: {error}", file=sys.stderr)
-        return 1
-    return 0
+    # The capacity is small enough for the added server to receive copies.
+    with start_maintained_cluster(options, capacity="1536M") as cluster:
+        cluster.run("budget", "set", "--server", options.budget)
+        measure_operations(cluster, OPERATIONS, options.volume_count, options.seconds)
+    with start_maintained_cluster(options, capacity="8G") as cluster:
+        cluster.create_volume("large", "3G")
+        cluster.run_bench(0, "--volume", "large", "--prefill", "--verify", "none")
+        measure_operations(cluster, {"delete": delete_volume}, options.volume_count, 7)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    run_main(main)

@@ -1,15 +1,12 @@
 """Times snapshots, clones, rollback and backup, with verified reads; see docs/performance.md."""
 
-import argparse
 import json
 import statistics
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from harness import (BenchmarkError, Cluster, build_fio_command, print_figures, run_command,
-                     run_fio, start_cluster, wait_until)
+from harness import (Cluster, build_fio_command, create_parser, print_figures, run_command, run_fio,
+                     run_main, start_cluster, wait_until)
 
 SNAPSHOT_COUNT = 32
 CLONE_COUNT = 100
@@ -131,26 +128,17 @@ def measure_boot_storm(cluster: Cluster) -> None:
     print_figures("boot_storm", figures)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
-                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
-    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="a directory on the disk to measure (default: /var/tmp)")
+def main() -> None:
+    parser = create_parser(__doc__)
     options = parser.parse_args()
-    try:
-        with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
-            for size in ("1G", "500G"):
-                measure_operations(cluster, size)
-        with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
-            measure_speed(cluster)
-        with start_cluster(options.buddy, options.directory, "--servers", 9) as cluster:
-            measure_boot_storm(cluster)
-    except BenchmarkError as error:
-        print(f"error: {error}", file=sys.stderr)
-        return 1
-    return 0
+    with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
+        for size in ("1G", "500G"):
+            measure_operations(cluster, size)
+    with start_cluster(options.buddy, options.directory, "--servers", 3) as cluster:
+        measure_speed(cluster)
+    with start_cluster(options.buddy, options.directory, "--servers", 9) as cluster:
+        measure_boot_storm(cluster)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    run_main(main)
