@@ -22,6 +22,10 @@ old version of the test was run on the new code.
 | `LineageWorkload`, `ContentModel` (`a64bac2`): a snapshot may hold any blocks of the write in flight | As strict: that write is unacknowledged, and a disk may tear it too. Only one request is in flight, so the independent check covers concurrent writers. The review also found that only a disk loss revealed a snapshot that one member lacked; `23ead57` checks both members |
 | Removed disks (`45d6ac5`) | **Was too weak.** A removed disk stayed exempt from every check after it had returned with its data, and a volume that depended on it was reported on 0 servers. It is now exempt only while it is recorded as lost. 7,000 schedules gave no violation of that rule |
 | `VolumeHistory` (`3ce26ea`): a standby's read may return any write submitted during it | As strict per read. It does not order two standby reads; the independent check does |
+| Durability (`203464d`): no redundancy check for a volume that discarded a diverged copy while a damaged disk was its primary | Weaker, but narrow, and the history checker still sees a lost write. The rule itself was then tried on real processes: `roll_back_member_without_partner` lost nothing in three runs, and `restart_member_without_partner` stalled for at most 1.2 s |
+| `StallChecker` (`203464d`): a restarted member whose client can prove its log must serve | Stricter |
+| `StallChecker` (`9eb774e`): a directive is excused for 300 ms after a member has become complete within its epoch | As strict. The leader cannot know sooner, and a resulting stall still counts against the bound |
+| `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewer's own change, for seed 2757, so not independently reviewed. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
 
 ## Tests
 
@@ -31,15 +35,19 @@ old version of the test was run on the new code.
 | Store tests for the new index (`9a693a9` to `46cc47d`) | As strict or stricter. Golden bytes changed with the version, the scan's read limit fell from 4 to 2, and the property test adds snapshots. `DamagedBatchHeaderIsRestored` now waits 2 s, because the last batch's header has one copy until the next batch. Its loss is that of a torn write, which the other member covers |
 | `DamagedTailFailsOpening` removed | Replaced by the intended behaviour, with more assertions |
 | `PrimaryWhoseStoreAdmitsNoWritesIsReplaced` | Replaced by the stronger claim that checkpoints do not block writes. `DiskMonitorTest` keeps the rule |
-| `WireCodecTest`: overlapping extents are accepted | Needed for snapshots. The decoder also accepts an overlap within one version, which no source sends. The test's name was outdated |
+| `WireCodecTest`: overlapping extents are accepted | Needed for snapshots. The decoder also accepts an overlap within one version, which no source sends. The test has been renamed |
 | `LeaseEndsBeforeFailoverAtExtremeClockDrift` | Replaced by a frozen clock, which is harder |
 | Two `GatewayTest` cases removed | One required the defect. Both have stricter successors in `ExportOpenerTest` |
 | Client window, latency feedback and takeover tests | They tested removed mechanisms, and each has a successor for the new one |
-| `DiskSchedulerTest` (`950455a`): the small reader grew from 64 to 192 KiB | **Weaker**: it no longer compared small with large requests. Reported |
-| `FailedAttemptDoesNotRenewContestedHold` (`7ed5ca3`) lost its hung candidate | **Weaker without need**: the old version passes. Reported |
+| `DiskSchedulerTest` (`950455a`): the small reader grew from 64 to 192 KiB | **Weaker**: it no longer compared small with large requests. Restored after the review |
+| `FailedAttemptDoesNotRenewContestedHold` (`7ed5ca3`) lost its hung candidate | **Weaker without need**: the old version passes. Restored after the review |
 | `SlowPrimaryReplacesSlowBuddyThatBlocksWrites` (`7ed5ca3`) | The old version fails only because the buddy is now replaced earlier. Acceptable |
 | `RoundTripWithinTheLimitCausesNoReconfiguration` (`7ed5ca3`) raises the delay in two steps | Weaker, and the old version fails: a sudden step to 350 ms reconfigures. That is the price of detecting a failure within 250 ms, and breaks no promise |
 | `HealSimulationTest` (`7ed5ca3`): the outage is 10 s instead of 5 s | Harder. The old version fails only its control, that an unpaced heal is three times worse |
 | `MigrationTest` (`e43099a`): the old and the new guest no longer have equal owner numbers | Unavoidable, since owner numbers are now random. The outcome is still asserted |
 | `GatewayTest`, `AttachFenceTest` (`e43099a`): a shutdown keeps the volume attached | The intended new behaviour |
+| Failover tests (`203464d`) kill the client | Needed: a live client now proves the log, and `RestartProofTest` covers that case |
+| `saturate_slow_link` (`492962e`) expects exactly one commit | As strict: an attach now ends its epoch, and any further reconfiguration fails |
+| `FairnessTest` (`eab8e62`) changed its seed to pass | **Not acceptable.** `9ea2758` then fixed two defects, and runs seeds 1 to 3. It is **still weaker** in one limit: the p99 beside 40 readers may be 8 times the idle one instead of 3, for an unknown cause. Seed 5 still fails the jitter test |
+| `test_drill.py`: the partition must stall volumes for 0.15 s instead of 0.5 s | As strict. It only proves that the fault had an effect, and failovers became faster |
 | `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |

@@ -43,9 +43,9 @@ The check at `de6110f`, before it took snapshots, with `BUDDY_EXECUTABLE` set to
 | --- | --- |
 | A gateway that was moved to another cluster let a guest resume on that cluster's volume of the same name: identifiers and owner numbers both began at 1 | Owner numbers start at a random value |
 | After SIGTERM of a gateway, an idle guest's volume counted as detached, and was deleted without `--force` | The gateway leaves it attached |
-| Seed 926: under jitter, the client's window stayed at one block per round trip, and a long read timed out | The window tolerates jitter |
-| Without any foreground request, fills stayed at about 25 KiB/s for 20 s on a disk that other work used | Reported |
-| A clone's copy waits at a damaged parent block whose intact copy is absent | Reported; no data is wrong |
+| Seed 926: under jitter, the client's window stayed at one block per round trip, and a long read timed out | The window has a floor, see [overload.md](overload.md) |
+| Without any foreground request, fills stayed at about 25 KiB/s for 20 s on a disk that other work used | Idle servers copy at full speed |
+| A clone's copy waits at a damaged parent block whose intact copy is absent | Documented; no data is wrong |
 
 These held: an upgrade from `939eee5` after a stop and after a crash, with a degraded volume and a connected QEMU,
 read from both copies; five ways of removing or replacing an open store; both members and all servers starting
