@@ -18,6 +18,14 @@ GIB = 1024 * MIB
 SECTOR = b"data" * 128
 
 
+def is_stopped(process_id):
+    states = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            states.append(path.read_text().rpartition(") ")[2][0])
+    return set(states) <= {"T", "Z"}
+
+
 def wait_until(condition, description, timeout_seconds=60):
     """Polls `condition` and returns its first truthy result."""
     deadline = time.monotonic() + timeout_seconds
@@ -105,6 +113,10 @@ class Cluster:
 
     def pause(self, *names):
         self.send_signal(signal.SIGSTOP, *names)
+        # One thread takes the signal, and the others run until it has been scheduled.
+        processes = self.get_processes()
+        for name in names:
+            wait_until(lambda: is_stopped(processes[name]["pid"]), f"{name} has stopped")
 
     def resume(self, *names):
         self.send_signal(signal.SIGCONT, *names)
