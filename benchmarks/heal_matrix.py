@@ -31,8 +31,8 @@ COLUMNS = [
     "heal s",
     "best fixed budget s",
 ]
-# By use in percent. Less is spare at 70%, and the heal should still end within the timeout.
-OUTAGE_SECONDS = {30: 15, 70: 3}
+# By use in percent. After a 3 s outage, most volumes would heal before the measurement.
+OUTAGE_SECONDS = {30: 15, 70: 8}
 P99_TARGET_MS = 5
 MAX_P99_RATIO = 1.2
 # Bisecting this range of budgets 6 times finds the best one to within 11%.

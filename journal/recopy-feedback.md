@@ -142,6 +142,30 @@ re-copy: it shows the cost of having every primary in two zones. The last column
 The runs had 0 false suspicions. Of 25 cases, 5 keep the p99 under 5 ms or within 1.2 times the fault-free run, and 10 within 1.2 times
 the higher of that and the paused run. 21 heal within 1.5 times the best fixed budget, hold-down included. Misses of the last two goals are bold.
 These runs had an allowance a quarter higher than today's.
+### With today's allowance, failure detection and client
+
+The search for fixed budgets was not repeated. The rows for 70% were discarded: after a 3 s outage, two thirds of the volumes now heal before the
+bottleneck returns. The script now uses 8 s, and has not been run with that. Why the fault-free p99 of `processor-30-mixed` rose fivefold was not traced.
+The disk cases may miss because re-copy brings the store's background work forward, whose bursts a median does not see.
+
+| case | p99 ms: fault-free | paused | default | heal s |
+| --- | --- | --- | --- | --- |
+| zone-30-small | 1.5 | 1.7 | 4.0 | 8.8 |
+| zone-30-mixed | 12.8 | 14.8 | 17.4 | 11.7 |
+| zone-30-boot | 1.9 | 2.2 | 4.6 | 11.7 |
+| rack-30-small | 2.0 | 2.2 | 4.4 | 8.9 |
+| rack-30-mixed | 21.5 | 24.6 | 26.6 | 10.7 |
+| rack-30-boot | 2.3 | 2.7 | 4.9 | 11.1 |
+| server-30-small | 2.6 | 2.7 | 4.6 | 7.2 |
+| server-30-mixed | 38.9 | 43.0 | 49.2 | 8.0 |
+| server-30-boot | 2.9 | 3.5 | 5.4 | 8.9 |
+| disk-30-small | 4.9 | 4.9 | 7.9 | 5.7 |
+| disk-30-mixed | 27.6 | 34.8 | 47.1 | 9.6 |
+| disk-30-boot | 5.4 | 5.4 | 6.9 | 6.6 |
+| processor-30-small | 1.4 | 1.5 | 2.7 | 1.9 |
+| processor-30-mixed | 77.8 | 65.5 | 188.4 | 20.3 |
+| processor-30-boot | 1.8 | 2.0 | 3.3 | 2.4 |
+
 ## Real drills
 
 No quiet machine was available, so these confirm the counts and the order of magnitude, one run each.
