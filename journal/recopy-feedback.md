@@ -45,7 +45,7 @@ queue that thousands of flows share. A server has something better: minutes of i
 - Frames of half a window capped a flow on a 10 ms path at a fifth of the link, since a frame's own transmission counts as
   delay. Above 32 KiB they now follow the allowance.
 - Idle servers have no write latency to learn from. On a noisy real disk their fills sat at the floor for 20 s with nobody to protect.
-  Two servers that have both been idle for 5 s now allow 20 ms.
+  Two servers that have both been idle for 1 s now allow 20 ms, with a floor of 256 KiB/s. With 5 s and the usual floor, a fill still crawled for 10 s.
 
 ## Feeding the allocator instead
 

@@ -14,6 +14,8 @@ constexpr uint32_t kUnavailableVolumePriority = 0;
 constexpr Duration kUrgentAllowedDelay = 40ms;
 // Between idle servers, which have no write latency to learn a slow or noisy disk from.
 constexpr Duration kIdleAllowedDelay = 20ms;
+// The window grows with each reply, so it would take seconds to leave the usual floor.
+constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
 constexpr size_t kMaxOpenFills = 4;
 // Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
 // own burst.
@@ -65,7 +67,10 @@ void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
   context_.statistics.record_fill_reply(sent.window_bytes, delay);
   BackgroundLimits limits = context_.baseline.get_limits();
   const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
-  if (is_idle) limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
+  if (is_idle) {
+    limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
+    limits.min_bytes_per_second = std::max(limits.min_bytes_per_second, kIdleMinBytesPerSecond);
+  }
   if (is_urgent_) limits.allowed_delay = std::max(limits.allowed_delay, kUrgentAllowedDelay);
   window_.record_reply(sent.window_bytes, delay, limits);
 }

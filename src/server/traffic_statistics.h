@@ -26,7 +26,7 @@ class TrafficStatistics {
   void collect_metrics(MetricList& metrics) const;
 
  private:
-  static constexpr Duration kIdleTimeout = 5s;
+  static constexpr Duration kIdleTimeout = 1s;
 
   struct Counters {
     uint64_t read_count = 0;
