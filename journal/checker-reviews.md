@@ -22,10 +22,10 @@ old version of the test was run on the new code.
 | `LineageWorkload`, `ContentModel` (`a64bac2`): a snapshot may hold any blocks of the write in flight | As strict: that write is unacknowledged, and a disk may tear it too. Only one request is in flight, so the independent check covers concurrent writers. The review also found that only a disk loss revealed a snapshot that one member lacked; `23ead57` checks both members |
 | Removed disks (`45d6ac5`) | **Was too weak.** A removed disk stayed exempt from every check after it had returned with its data, and a volume that depended on it was reported on 0 servers. It is now exempt only while it is recorded as lost. 7,000 schedules gave no violation of that rule |
 | `VolumeHistory` (`3ce26ea`): a standby's read may return any write submitted during it | As strict per read. It does not order two standby reads; the independent check does |
-| Durability (`203464d`): no redundancy check for a volume that discarded a diverged copy while a damaged disk was its primary | Weaker, but narrow, and the history checker still sees a lost write. The rule itself was then tried on real processes: `roll_back_member_without_partner` lost nothing in three runs, and `restart_member_without_partner` stalled for at most 1.2 s |
+| Durability (`203464d`): no redundancy check for a volume that discarded a diverged copy while a damaged disk was its primary | Weaker: it applies exactly when an intact copy has been discarded in favour of a suspect disk, so only a later read can show a loss. It is needed, because the checker cannot read that disk. The rule itself was therefore tried on real processes. Clients' writes survived (`roll_back_member_without_partner`), but [a rollback did not](independent-guest-check.md#what-trying-variations-found) |
 | `StallChecker` (`203464d`): a restarted member whose client can prove its log must serve | Stricter |
 | `StallChecker` (`9eb774e`): a directive is excused for 300 ms after a member has become complete within its epoch | As strict. The leader cannot know sooner, and a resulting stall still counts against the bound |
-| `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewer's own change, for seed 2757, so not independently reviewed. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
+| `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewer's own change, for seed 2757, which a second reviewer accepted. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
 
 ## Tests
 
@@ -50,4 +50,7 @@ old version of the test was run on the new code.
 | `saturate_slow_link` (`492962e`) expects exactly one commit | As strict: an attach now ends its epoch, and any further reconfiguration fails |
 | `FairnessTest` (`eab8e62`) changed its seed to pass | **Not acceptable.** `9ea2758` then fixed two defects, and runs seeds 1 to 3. It is **still weaker** in one limit: the p99 beside 40 readers may be 8 times the idle one instead of 3, for an unknown cause. Seed 5 still fails the jitter test |
 | `test_drill.py`: the partition must stall volumes for 0.15 s instead of 0.5 s | As strict. It only proves that the fault had an effect, and failovers became faster |
+| `FairnessTest`'s other limits | Set from measurements, so they guard against regressions and do not show that a goal is met |
+| `IgnoresJitterAndPauses` expects 768 KiB instead of 8 MiB | Acceptable. A queue that often empties now bounds the window on purpose, a new test asserts that, and jitter still may not shrink it below that bound |
+| `Cluster.pause` waits until the process has stopped | Stricter: the fault is certain to be in effect |
 | `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |
