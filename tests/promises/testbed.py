@@ -166,19 +166,29 @@ class Testbed:
         self.cluster.run("settings", "set", "is_rebalance_enabled=false", "hold_down_seconds=1",
                          "max_hold_down_seconds=1")
         self.wait_until_healthy()
-        unread = {(name, volume[role]) for name, volume in self.get_volumes().items()
+        volumes = self.get_volumes()
+        unread = {(name, volume[role]) for name, volume in volumes.items()
                   for role in ("primary", "buddy")}
-        for zone in [None, *ZONES]:
-            servers = self.select_processes(role="server", zone=zone)
+        for servers in [[], *self.list_server_groups(volumes)]:
             if servers:
                 self.cluster.kill(*servers)
-            wait_until(lambda: not self.get_primaries_on(servers), f"{zone} has no primary")
+            wait_until(lambda: not self.get_primaries_on(servers), f"{servers} have no primary")
             primaries = self.get_primaries_on(self.servers)
             self.scan_volumes("read-all")
             unread -= primaries & self.get_primaries_on(self.servers)
             self.cluster.up()
             self.wait_until_healthy()
         assert not unread, f"these copies never served a complete read: {sorted(unread)}"
+
+    def list_server_groups(self, volumes):
+        """Yields each zone's servers, one by one if the zone has both members of a volume."""
+        for zone in ZONES:
+            servers = self.select_processes(role="server", zone=zone)
+            if any({volume["primary"], volume["buddy"]} <= set(servers)
+                   for volume in volumes.values()):
+                yield from ([server] for server in servers)
+            else:
+                yield servers
 
     def get_primaries_on(self, servers):
         return {(name, volume["primary"]) for name, volume in self.get_volumes().items()
