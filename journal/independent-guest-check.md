@@ -43,10 +43,13 @@ The check at `de6110f`, before it took snapshots, with `BUDDY_EXECUTABLE` set to
 | --- | --- |
 | A gateway that was moved to another cluster let a guest resume on that cluster's volume of the same name: identifiers and owner numbers both began at 1 | Owner numbers start at a random value |
 | After SIGTERM of a gateway, an idle guest's volume counted as detached, and was deleted without `--force` | The gateway leaves it attached |
-| The restart proof accepted an old image of a detached volume's buddy after a rollback whose snapshot had since been deleted. Neither ends the epoch, and no client witnesses them. The rollback was reverted, and the intact partner discarded | PENDING |
+| The restart proof accepted an old image of a detached volume's buddy after a rollback whose snapshot had since been deleted. Neither ends the epoch, and no client witnesses them. The rollback was reverted, and the intact partner discarded | The proof must also fail if the lineage has changed within the epoch. With that condition the reproduction waits for the partner, and reads the right data |
 | Seed 926: under jitter, the client's window stayed at one block per round trip, and a long read timed out | The window has a floor, see [overload.md](overload.md) |
 | Without any foreground request, fills stayed at about 25 KiB/s for 20 s on a disk that other work used | Idle servers copy at full speed |
 | A clone's copy waits at a damaged parent block whose intact copy is absent | Documented; no data is wrong |
+
+The last full run failed once in the check itself. An interrupted drain of both members had left a volume in one zone,
+which placement permits, and the final reads killed that zone. They now kill such a zone's servers one by one.
 
 These held: an upgrade from `939eee5` after a stop and after a crash, with a degraded volume and a connected QEMU,
 read from both copies; five ways of removing or replacing an open store; both members and all servers starting
