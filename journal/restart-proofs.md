@@ -41,6 +41,10 @@ watermark, which only the partner's log justifies. Such a log is never proven.
 A volume with a snapshot is never proven: taking one, or rolling back to it, appends entries that no client
 sees. Ending the epoch there too would lift that limit.
 
+That was not enough. The independent check rolled a volume back, deleted the snapshot, and restarted the buddy alone from
+an older copy of its store. No snapshot remained, so the log counted as proven, and the acknowledged rollback was reverted.
+Any change of the lineage within the epoch now prevents the proof.
+
 Not built: recording a clean stop. It would add only volumes whose client has ended without a detach.
 
 `two_zone_reboots` is not a matter of proof. Its volumes lose their primary while the buddy has a gap, and wait

@@ -43,7 +43,9 @@ primary knows in constant time. A full volume with snapshots thus reserves about
 | Lasting shared parent | One creation | Every cold read, for ever | For ever: a clone needs one of two *more* servers, and the parent's space is never freed |
 | **Read through, then copy in the background** | One creation | Cold reads until copied, plus the budget | Ends |
 
-A budget of 0 turns the third into the second, so both were measured with one implementation (see below).
+A budget of 0 turns the third into the second, so both were measured with one implementation. A dependent clone's
+cold read takes 0.20 to 0.24 ms on one machine against 0.15 to 0.18 ms once it is independent, and across zones it would add a round trip.
+The copy of 1 GiB to both members took 23 s at 100 MiB/s. So the dependency costs little speed, and ending it is about availability and space.
 
 - **Who reads through.** In the client, a partial write to an uncopied block needs a read-modify-write that is atomic
   against the client's other writes to that block. The primary already has that (`MergeCache`). So the primary reads

@@ -305,9 +305,11 @@ void Replica::record_role_epoch(Epoch epoch) {
 bool Replica::is_unproven() const {
   if (!is_restarted_ || !is_member() || view_.epoch == Epoch{}) return false;
   const CopyState* copy = host_.get_store().find_copy(volume_);
-  // Snapshots and rollbacks are entries that no client witnesses.
-  return copy == nullptr || !view_.get_lineage().snapshots().empty() ||
-         !is_log_proven(*copy, witness_);
+  // Snapshots and rollbacks are entries that no client witnesses. A snapshot that was deleted in
+  // this epoch may have been rolled back to.
+  const proto::Lineage& lineage = view_.get_lineage();
+  return copy == nullptr || !lineage.snapshots().empty() ||
+         Epoch{lineage.revision()} > view_.epoch || !is_log_proven(*copy, witness_);
 }
 
 PairReport Replica::make_report() const {

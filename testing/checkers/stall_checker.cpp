@@ -205,7 +205,8 @@ bool StallChecker::is_restarted(const SimulatedServer& server, const Volume& vol
 bool StallChecker::can_client_prove_log(const SimulatedServer& server, const Volume& volume,
                                         DiskId disk) {
   if (deployment_.get_observations().histories[volume.id].has_competing_attaches() ||
-      !volume.get_lineage().snapshots().empty())
+      !volume.get_lineage().snapshots().empty() ||
+      Epoch{volume.get_lineage().revision()} > volume.epoch)
     return false;
   return std::ranges::any_of(server.list_stores(), [&](const Store* store) {
     const CopyState* copy = store->get_disk_id() == disk ? store->find_copy(volume.id) : nullptr;
