@@ -71,3 +71,11 @@ Dropping the versions above the snapshot takes constant time, but sequences woul
 copies, later snapshots and incremental backups. Writing the old content forward needs nothing new. A half-finished rollback must
 never be visible, so it holds the attachment, which prepares already carry. A flag at the controller alone was not
 enough: a restored backup could repeat a finished rollback over newer writes.
+
+## A clone's copy and a damaged member
+
+The parent was first copied only while the two members were the clone's only copies. Two of 90,000 schedules then
+never made a clone independent. A lost copy stays recorded while a member is damaged, and the damaged block was one
+of the parent's, which only the partner could supply, and only after the copy. The first guess, a damaged block on
+the parent, was wrong. Both members now receive the parent's blocks regardless of other copies; only the end of the
+dependency waits for their release.

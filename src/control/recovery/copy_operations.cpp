@@ -57,7 +57,7 @@ void CopyOperations::handle_session_change(const Disk& disk) {
 void CopyOperations::handle_deleted_volume(VolumeId volume, std::span<const DiskId> former_disks) {
   for (const FillKey& key : find_fills(volume, {})) end_fill(key, FillOutcome::kVoided);
   context_.erase_activity(volume);
-  parent_copy_epochs_.erase(volume);
+  parent_copies_.erase(volume);
   for (const DiskId disk : former_disks) {
     send_release(volume, context_.get_disk(disk), context_.allocate_epoch());
   }
@@ -165,10 +165,11 @@ std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volu
   // With a lower start_sequence, a buddy that joins empty would be recorded as having the blocks.
   if (parent == nullptr || !clone.is_complete(plan.target) || clone.start_sequence < kParentVersion)
     return {};
-  const bool is_valid = parent->is_complete(plan.source) && !parent->is_unconfirmed &&
-                        !parent->get_lineage().has_parent() &&
-                        !releasing_copies_.contains({parent->id, plan.source}) &&
-                        plan.target == (has_parent_blocks(clone) ? clone.buddy : clone.primary);
+  const bool is_valid =
+      parent->is_complete(plan.source) && !parent->is_unconfirmed &&
+      !parent->get_lineage().has_parent() &&
+      !releasing_copies_.contains({parent->id, plan.source}) &&
+      plan.target == (count_parent_copies(clone) > 0 ? clone.buddy : clone.primary);
   if (!is_valid) return {};
   return Fill{&context_.get_disk(plan.source),
               &context_.get_disk(plan.target),
@@ -176,9 +177,10 @@ std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volu
               clone.epoch};
 }
 
-bool CopyOperations::has_parent_blocks(const Volume& clone) const {
-  const auto entry = parent_copy_epochs_.find(clone.id);
-  return entry != parent_copy_epochs_.end() && entry->second == clone.epoch;
+size_t CopyOperations::count_parent_copies(const Volume& clone) const {
+  const auto entry = parent_copies_.find(clone.id);
+  const bool is_current = entry != parent_copies_.end() && entry->second.epoch == clone.epoch;
+  return is_current ? entry->second.member_count : 0;
 }
 
 // The clone becomes independent only while it has no other copy, whose coverage would then include
@@ -190,10 +192,12 @@ void CopyOperations::finish_parent_copy(const FillKey& key) {
     return end_fill(key, FillOutcome::kVoided);
   }
   if (fill.target->id == clone.primary && !is_bug_seeded("clone_is_independent_with_one_copy")) {
-    parent_copy_epochs_[clone.id] = clone.epoch;
-  } else if (clone.has_only_complete_members()) {
+    parent_copies_[clone.id] = {clone.epoch, 1};
+  } else if (!clone.has_only_complete_members()) {
+    parent_copies_[clone.id] = {clone.epoch, 2};
+  } else {
     log_event(LogLevel::kInfo, "clone_independent", "volume={}", clone.name);
-    parent_copy_epochs_.erase(clone.id);
+    parent_copies_.erase(clone.id);
     proto::Lineage lineage = clone.get_lineage();
     lineage.clear_parent();
     queue_lineage(context_, clone, std::move(lineage));

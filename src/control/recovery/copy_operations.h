@@ -41,7 +41,7 @@ class CopyOperations final : public RecoveryContext {
   bool reserve_copy(VolumeId volume, DiskId disk) override;
   bool release_copy(VolumeId volume, DiskId disk) override;
   Epoch start_fill(const FillPlan& plan) override;
-  bool has_parent_blocks(const Volume& clone) const override;
+  size_t count_parent_copies(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;
   bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
@@ -90,7 +90,11 @@ class CopyOperations final : public RecoveryContext {
   std::map<FillKey, Fill> fills_;
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;
   std::set<CopyKey> releasing_copies_;
-  std::map<VolumeId, Epoch> parent_copy_epochs_;  // See has_parent_blocks.
+  struct ParentCopies {
+    Epoch epoch{};
+    size_t member_count = 0;
+  };
+  std::map<VolumeId, ParentCopies> parent_copies_;  // See count_parent_copies.
   std::vector<EndedFill> ended_fills_;
   // Reported copies without a record that a grant or a queued change may still record.
   std::set<CopyKey> unrecorded_copies_;

@@ -83,9 +83,9 @@ class RecoveryContext {
   // is invalid, the source has no session, or either copy is being released. The core records the
   // result. A fill survives reconfigurations.
   virtual Epoch start_fill(const FillPlan& plan) = 0;
-  // The primary of this clone has received its parent's blocks in the current epoch. When the buddy
-  // has too, the core ends the dependency.
-  virtual bool has_parent_blocks(const Volume& /*clone*/) const { return false; }
+  // The members of this clone, primary first, that have received its parent's blocks in the current
+  // epoch. The core ends the dependency when the buddy's fill finishes and no other copy exists.
+  virtual size_t count_parent_copies(const Volume& /*clone*/) const { return 0; }
   // No event follows, except on_volume_changed if the result was already in flight.
   virtual void cancel_fill(VolumeId volume, Epoch number) = 0;
 

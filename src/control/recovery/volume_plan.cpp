@@ -35,10 +35,7 @@ class VolumePlanner {
                                   get_disk(other).is_readable &&
                                   get_disk(other).availability != Availability::kExpired;
     VolumePlan plan = is_pair_complete ? plan_move(survivor) : plan_repair(survivor);
-    if (plan.step == PlanStep::kNone && volume_.has_only_complete_members() &&
-        volume_.get_lineage().has_parent()) {
-      return plan_parent_copy();
-    }
+    if (plan.step == PlanStep::kNone && can_copy_parent()) plan = plan_parent_copy();
     plan.released_disk = choose_release(plan, is_pair_complete);
     return plan;
   }
@@ -320,6 +317,14 @@ class VolumePlanner {
     return plan;
   }
 
+  // The members receive the parent's blocks even while other copies exist, because those stay until
+  // a damaged member is repaired, possibly from its partner. The buddy's fill is then repeated.
+  bool can_copy_parent() const {
+    if (!volume_.get_lineage().has_parent()) return false;
+    return volume_.has_only_complete_members() ||
+           (context_.count_parent_copies(volume_) < 2 && !is_bug_seeded("clone_waits_for_release"));
+  }
+
   // A healthy clone copies its parent's blocks: to the primary, and then to the buddy. It
   // first renews its pair once, so that its history includes kParentVersion.
   VolumePlan plan_parent_copy() const {
@@ -334,8 +339,9 @@ class VolumePlanner {
         context_.get_state().volumes.find(VolumeId{volume_.get_lineage().parent().volume()});
     if (parent == nullptr || parent->get_lineage().has_parent())
       return make_wait(WaitReason::kParent);
+    const bool is_primary_filled = context_.count_parent_copies(volume_) > 0;
     VolumePlan plan{.step = PlanStep::kFill,
-                    .target = context_.has_parent_blocks(volume_) ? volume_.buddy : volume_.primary,
+                    .target = is_primary_filled ? volume_.buddy : volume_.primary,
                     .range = {0, kParentVersion},
                     .priority = FillPriority::kClone,
                     .is_full_copy = true,

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/snapshot_requests.h"
 #include "checkers/sector_content.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -103,6 +104,29 @@ TEST_F(DamageTest, MarkerIsRepairedAfterItsSourceIsRemoved) {
   old_primary->destroy_host();
   cluster->run_for(30s);
   expect_convergence();
+}
+
+// Only the new buddy can repair the primary, and the removed copy stays recorded until it has.
+TEST_F(DamageTest, CloneWithDamagedParentBlockBecomesIndependent) {
+  ClusterOptions options = make_options(kShortWaitSeconds, /*server_count=*/6);
+  options.settings.set_server_bytes_per_second(kSlowBudget / 16);
+  start_cluster(options);
+  cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  const std::string path = cluster->get_volume(volume).name + "@first";
+  ASSERT_TRUE(cluster->execute_request(make_create_snapshot_request(path, {}).value()));
+  ASSERT_TRUE(cluster->execute_request(make_clone_request(path, "clone").value()));
+  const VolumeId clone = cluster->get_state().volume_ids.at("clone");
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+  SimulatedServer& primary = cluster->get_pair(clone).primary;
+  SimulatedServer& buddy = cluster->get_pair(clone).buddy;
+  ASSERT_FALSE(is_member(primary));
+  damage_block(primary, kBlock);
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return cluster->get_state().has_damaged_member(cluster->get_volume(clone)); }, 10min));
+  cluster->crash_server(buddy);
+  ASSERT_TRUE(set_mode(buddy, proto::MODE_REMOVED));
+  buddy.destroy_host();
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 10min));
 }
 
 TEST_F(DamageTest, TailOfRetainedCopyIsRepairSource) {
