@@ -4,8 +4,7 @@
 #include <map>
 #include <set>
 
-#include <fmt/ranges.h>
-
+#include "common/name_list.h"
 #include "common/quantities.h"
 #include "control/admin/volume_health.h"
 
@@ -18,16 +17,11 @@ constexpr size_t kMaxListedNames = 5;
 // Space is low once a new volume cannot have this share of a disk.
 constexpr uint64_t kLowSpacePercent = 5;
 
-std::string format_names(const std::vector<std::string>& names) {
-  const size_t count = std::min(names.size(), kMaxListedNames);
-  return fmt::format("{}{}", fmt::join(std::span(names).first(count), ", "),
-                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
-}
-
 void add_named_finding(proto::ClusterStatus& status, proto::Verdict severity, const char* code,
                        std::string_view cause, const std::vector<std::string>& names) {
   if (names.empty()) return;
-  add_finding(status, severity, code, fmt::format("{}: {}", cause, format_names(names)));
+  add_finding(status, severity, code,
+              fmt::format("{}: {}", cause, format_names(names, kMaxListedNames)));
 }
 
 std::vector<std::string> list_processes(const proto::ClusterStatus& status, std::string_view role,

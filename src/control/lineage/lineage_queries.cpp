@@ -8,10 +8,6 @@ namespace {
 // A read of a clone passes through one server for each ancestor whose blocks it has not copied.
 constexpr int kMaxAncestorCount = 8;
 
-const Volume* find_parent(const ClusterState& state, const Volume& volume) {
-  return state.volumes.find(VolumeId{volume.get_lineage().parent().volume()});
-}
-
 std::string get_snapshot_name(const Volume& volume, Sequence sequence) {
   const auto* snapshot =
       find_snapshot(volume.get_lineage(), sequence, &proto::VolumeSnapshot::sequence);
@@ -19,6 +15,10 @@ std::string get_snapshot_name(const Volume& volume, Sequence sequence) {
 }
 
 }  // namespace
+
+const Volume* find_parent(const ClusterState& state, const Volume& volume) {
+  return state.volumes.find(VolumeId{volume.get_lineage().parent().volume()});
+}
 
 Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
                                                   std::string_view path) {

@@ -1,9 +1,8 @@
 #include "control/lineage/lineage_service.h"
 
-#include <fmt/ranges.h>
-
 #include "common/check.h"
 #include "common/log.h"
+#include "common/name_list.h"
 #include "control/lineage/lineage_queries.h"
 #include "rpc/validation.h"
 
@@ -15,12 +14,6 @@ using Snapshot = proto::VolumeSnapshot;
 constexpr Duration kSnapshotTimeout = 20s;
 constexpr Duration kWaiterCheckInterval = 1s;
 constexpr size_t kMaxListedNames = 5;
-
-std::string format_names(const std::vector<std::string>& names) {
-  const size_t count = std::min(names.size(), kMaxListedNames);
-  return fmt::format("{}{}", fmt::join(std::span(names).first(count), ", "),
-                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
-}
 
 Result<> check_changeable(const Volume& volume) {
   if (volume.is_unconfirmed) {
@@ -136,7 +129,7 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
     return make_error(ErrorCode::kFailedPrecondition,
                       "snapshot '{}@{}' has clones that still read from it: {}; wait until they "
                       "have copied it, or delete them",
-                      volume.name, name, format_names(clones));
+                      volume.name, name, format_names(clones, kMaxListedNames));
   }
   if (is_pending(*snapshot)) {
     context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
@@ -175,7 +168,7 @@ Result<> LineageService::check_no_snapshots(const Volume& volume) {
   if (names.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume '{}' has snapshots: {}; delete them first", volume.name,
-                    format_names(names));
+                    format_names(names, kMaxListedNames));
 }
 
 void LineageService::call_when_finished(const std::string& volume_name, uint64_t request_id,

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
 #include "control/lineage/lineage_service.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
@@ -160,8 +161,7 @@ std::optional<CopyOperations::Fill> CopyOperations::check_history_fill(const Vol
 
 std::optional<CopyOperations::Fill> CopyOperations::check_parent_copy(const Volume& clone,
                                                                       const FillPlan& plan) const {
-  const Volume* parent =
-      context_.state.volumes.find(VolumeId{clone.get_lineage().parent().volume()});
+  const Volume* parent = find_parent(context_.state, clone);
   // With a lower start_sequence, a buddy that joins empty would be recorded as having the blocks.
   if (parent == nullptr || !clone.is_complete(plan.target) || clone.start_sequence < kParentVersion)
     return {};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -335,8 +336,7 @@ class VolumePlanner {
               .candidate = volume_.buddy,
               .priority = FillPriority::kClone};
     }
-    const Volume* parent =
-        context_.get_state().volumes.find(VolumeId{volume_.get_lineage().parent().volume()});
+    const Volume* parent = find_parent(context_.get_state(), volume_);
     if (parent == nullptr || parent->get_lineage().has_parent())
       return make_wait(WaitReason::kParent);
     const bool is_primary_filled = context_.count_parent_copies(volume_) > 0;
