@@ -104,6 +104,12 @@ class BenchRecords:
             "examples": [text for result in self.results for text in result[key]["examples"]],
         }
 
+    def compute_quantile_ms(self, quantile: float, start: float, end: float) -> float:
+        """Returns the quantile of both groups' writes in [start, end)."""
+        is_inside = (self.times >= start) & (self.times + self.sample_seconds <= end)
+        ranks = self._histograms[:, is_inside].sum(axis=(0, 1)).cumsum()
+        return float(self._bounds_ms[np.searchsorted(ranks, quantile * ranks[-1])])
+
     def compute_p99_ms(self, group: int, start: float, end: float, window_seconds: float) -> Array:
         """Returns the write p99 of each sliding window in [start, end), or NaN without writes."""
         is_inside = (self.times >= start) & (self.times + self.sample_seconds <= end)

@@ -1,0 +1,1 @@
+"""The zone outage on separate machines, with one comparable report."""
