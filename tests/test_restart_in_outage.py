@@ -85,16 +85,3 @@ def test_old_etcd_disk_does_not_vote(cluster):
     cluster.start("etcd-1")
     wait_until(lambda: cluster.run("volume", "show", "second", check=False).returncode == 0,
                "the control plane returns with every record")
-
-
-def test_restarted_member_serves_without_its_partner(cluster):
-    volume = cluster.get_volume("disk")
-    with cluster.connect("disk") as handle:
-        handle.pwrite(DATA[::-1], 0)
-        cluster.kill(*cluster.get_processes("server"))
-        cluster.start(*(set(cluster.get_processes("server")) - {volume["primary"]}))
-        assert handle.pread(len(DATA), 0) == DATA[::-1]
-        handle.pwrite(DATA, 4096)
-    cluster.start(volume["primary"])
-    cluster.wait_until_healthy()
-    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0

@@ -31,7 +31,6 @@ class AttachState {
 
   // As the holder or as a standby.
   bool is_attached() const { return role_ != Role::kDetached; }
-  bool is_holder() const { return role_ == Role::kHolder; }
   bool is_standby() const { return role_ == Role::kStandby; }
   bool needs_detach() const { return is_attached() || is_possibly_holder_; }
   uint64_t get_generation() const { return generation_; }

@@ -15,7 +15,6 @@ struct StatusMeaning {
 constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kWrongEpoch, ErrorCode::kUnavailable, "in another epoch"},
     {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
-    {ReplyStatus::kNeedsProof, ErrorCode::kUnavailable, "restarted and without its partner"},
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},

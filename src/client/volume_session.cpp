@@ -131,14 +131,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     resend_in_new_epoch();
     return start_ready_parts();
   }
-  if (reply.status == ReplyStatus::kNeedsProof && reply.epoch == route_->get_epoch()) {
-    send_proof(link);
-  }
   if (is_handover_reply) return;
 
   if (reply.status == ReplyStatus::kOk) {
     record_delays(*part, reply);
-    seen_sequence_ = std::max(seen_sequence_, reply.sequence);
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
@@ -153,7 +149,6 @@ void VolumeSession::handle_health_change() {
   // A primary that is cut off from the controllers may not know that it is deposed, that its
   // configuration is committed, or that the volume has grown. The buddy can then take over.
   const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
-                          last_refusal_ == ReplyStatus::kNeedsProof ||
                           (last_refusal_ == ReplyStatus::kUnavailable && attach_.is_attached());
   const bool is_refusing = is_refused && retry_delay_ == kMaxRetryDelay &&
                            !is_bug_seeded("refused_client_asks_for_no_handover");
@@ -339,23 +334,6 @@ void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus stat
     return close(std::move(error));
   }
   fail_request(part.request, std::move(error));
-}
-
-// The primary may still have replies on their way, for writes that the proof would not cover.
-void VolumeSession::send_proof(ServerLink& link) {
-  if (!attach_.is_holder()) return;
-  if (&link != route_->get_primary()) {
-    for (RequestPart& part : parts_) abandon_attempt(part);
-    schedule_retry();
-  }
-  ClientRequest header{.request_id = context_.allocate_number(),
-                       .volume = volume_,
-                       .epoch = route_->get_epoch(),
-                       .attach_generation = attach_.get_generation(),
-                       .offset_bytes = seen_sequence_,
-                       .operation = Operation::kProveLog};
-  link.send_request(header, {}, *this);
-  link.cancel_request(header.request_id);
 }
 
 void VolumeSession::schedule_retry() {

@@ -74,7 +74,6 @@ class VolumeSession final : public ServerLink::User,
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);
   void handle_final_error(const RequestPart& part, ReplyStatus status);
-  void send_proof(ServerLink& link);
   void schedule_retry();
 
   void record_delays(const RequestPart& part, const ClientReply& reply);
@@ -101,8 +100,6 @@ class VolumeSession final : public ServerLink::User,
 
   AttachState attach_;
   uint64_t connection_number_;
-  // The highest of any successful reply.
-  Sequence seen_sequence_ = 0;
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;
   bool is_detaching_ = false;

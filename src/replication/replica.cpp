@@ -56,23 +56,13 @@ bool Replica::is_disposable() const {
 
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
-  const bool is_proof = request.header.operation == Operation::kProveLog;
-  if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover && !is_proof) {
+  if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
     const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();
     primary->handle_request(std::move(request));
-    const bool ends_epoch =
-        primary->has_admitted_client() && !is_bug_seeded("attach_continues_its_epoch");
-    if (ends_epoch) end_role();
-    if (starts_stall || ends_epoch) poll();
+    if (starts_stall) poll();
     return;
   }
-  if (is_proof && request.header.epoch == view_.epoch && is_unproven()) {
-    witness_ = {request.client, request.header.attach_generation, request.header.offset_bytes};
-    poll();
-  }
-  const ReplyStatus refusal =
-      !is_proof && is_unproven() ? ReplyStatus::kNeedsProof : ReplyStatus::kNotPrimary;
-  const ReplyStatus status = is_primary() ? ReplyStatus::kOk : refusal;
+  const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
   if (is_handover && view_.buddy == disk_) {
     handover_ = {decode_health(request.header.flags),
@@ -303,13 +293,7 @@ void Replica::record_role_epoch(Epoch epoch) {
 
 // A new volume has no data that a rollback could have lost.
 bool Replica::is_unproven() const {
-  if (!is_restarted_ || !is_member() || view_.epoch == Epoch{}) return false;
-  const CopyState* copy = host_.get_store().find_copy(volume_);
-  // Snapshots and rollbacks are entries that no client witnesses. A snapshot that was deleted in
-  // this epoch may have been rolled back to.
-  const proto::Lineage& lineage = view_.get_lineage();
-  return copy == nullptr || !lineage.snapshots().empty() ||
-         Epoch{lineage.revision()} > view_.epoch || !is_log_proven(*copy, witness_);
+  return is_restarted_ && view_.epoch != Epoch{};
 }
 
 PairReport Replica::make_report() const {

@@ -7,7 +7,6 @@
 
 #include "replication/lineage/snapshot_list.h"
 #include "replication/reconfiguration/grant_requester.h"
-#include "replication/reconfiguration/log_proof.h"
 #include "replication/reconfiguration/proposal.h"
 #include "replication/role/buddy_log.h"
 #include "replication/role/primary.h"
@@ -127,7 +126,6 @@ class Replica {
   // While is_restarted_: the latest epochs that this process has promised. It may learn of a commit
   // only after further promises.
   std::vector<Epoch> unconfirmed_epochs_;
-  std::optional<ClientWitness> witness_;
   Epoch last_role_epoch_{};
   // The other member has refused this one's log, and has not been refused since.
   bool is_log_refused_ = false;

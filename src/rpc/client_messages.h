@@ -67,10 +67,6 @@ enum class Operation : uint32_t {
   // An attached client uses the permit of kAllowHandover for another user of its own attachment.
   // Fails with kAttachedElsewhere if there is none.
   kClaimHandover,
-
-  // The answer to kNeedsProof, from the attached client: offset_bytes is the highest `sequence` of
-  // its successful replies. It accepts no reply to an earlier attempt afterwards.
-  kProveLog,
 };
 
 // kAttach: take the volume from a live client.
@@ -123,8 +119,6 @@ enum class ReplyStatus : uint64_t {
   kGenerationMismatch = 5,
   // kAttach: retry with kStandbyFlag and the reply's owner.
   kHandoverOffered = 6,
-  // Like kNotPrimary, from a restarted member of the reply's epoch.
-  kNeedsProof = 7,
 
   // Final.
 
@@ -146,8 +140,6 @@ struct ClientReply {
   uint64_t attach_generation = 0;
   // The holder's number. For kHandoverOffered and its acceptance, the highest issued number.
   uint64_t owner = 0;
-  // The log is committed through this entry.
-  Sequence sequence = 0;
   // The rest affects only the client's CongestionWindow.
   Duration server_time{};  // From the request's arrival until its result.
   // The part of a recent write's server_time that the network to the buddy took.

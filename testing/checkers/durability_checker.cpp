@@ -174,14 +174,12 @@ Result<> check_copies(Deployment& deployment, const Volume& volume) {
                       std::move(*recovered)});
   }
   const bool is_degraded = !observations.damaged_disks.empty() && !deployment.has_full_redundancy();
-  // The discarded copy may have been the only one that is not exempt. Reads check the other.
-  const bool has_discarded_copy = is_degraded && observations.diverged_volumes.contains(volume.id);
   const SectorMap sectors = observations.histories[volume.id].get_sectors();
   for (const auto& [block, is_acknowledged] : list_written_blocks(sectors)) {
     RETURN_IF_ERROR(check_versions_agree(copies, block));
     RETURN_IF_ERROR(check_coverage(copies, block));
     RETURN_IF_ERROR(check_members_equal(copies, block));
-    if (is_acknowledged && !has_discarded_copy) {
+    if (is_acknowledged) {
       RETURN_IF_ERROR(check_redundancy(copies, sectors, block, is_degraded ? 1 : 2,
                                        observations.is_block_damaged_everywhere));
     }

@@ -5,8 +5,6 @@
 #include <optional>
 
 #include "checkers/violation.h"
-#include "replication/reconfiguration/damaged_tail.h"
-#include "replication/role/attach_fence.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
@@ -190,29 +188,15 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
     });
   }
   if (is_candidate(volume.get_other_member(disk))) return true;
-  return (can_client_prove_log(server, volume, disk) || may_replace_partner(disk)) &&
-         std::ranges::any_of(state.disks,
-                             [&](const auto& entry) { return is_candidate(entry.first); });
+  return may_replace_partner(disk) && std::ranges::any_of(state.disks, [&](const auto& entry) {
+           return is_candidate(entry.first);
+         });
 }
 
 // The commit can follow a restart by any time, so only the promise tells which process made it.
 bool StallChecker::is_restarted(const SimulatedServer& server, const Volume& volume) const {
   const auto promise = promise_times_.find({server.get_host().get_index(), volume.epoch});
   return promise == promise_times_.end() || promise->second <= server.get_start_time();
-}
-
-// The only client that ever attached is the holder, unless a handover is under way.
-bool StallChecker::can_client_prove_log(const SimulatedServer& server, const Volume& volume,
-                                        DiskId disk) {
-  if (deployment_.get_observations().histories[volume.id].has_competing_attaches() ||
-      !volume.get_lineage().snapshots().empty() ||
-      Epoch{volume.get_lineage().revision()} > volume.epoch)
-    return false;
-  return std::ranges::any_of(server.list_stores(), [&](const Store* store) {
-    const CopyState* copy = store->get_disk_id() == disk ? store->find_copy(volume.id) : nullptr;
-    return copy != nullptr && is_exclusive(find_newest_attachment(*copy)) &&
-           find_last_damaged_sequence(*copy) == 0;
-  });
 }
 
 bool StallChecker::is_usable(DiskId disk) {

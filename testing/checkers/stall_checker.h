@@ -35,7 +35,6 @@ class StallChecker {
   bool reaches_control_plane(const SimulatedProcess& process);
   bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
   bool is_restarted(const SimulatedServer& server, const Volume& volume) const;
-  bool can_client_prove_log(const SimulatedServer& server, const Volume& volume, DiskId disk);
   bool is_usable(DiskId disk);
   bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second);
 

@@ -310,13 +310,6 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
 void SimulatedCluster::handle_state_change() {
   Observations& observations = get_observations();
   for (const auto& [id, disk] : get_state().disks) {
-    for (const auto& [volume_id, limit] : disk.watermark_limits) {
-      const Volume* volume = get_state().volumes.find(volume_id);
-      if (volume != nullptr && !disk.is_lost && volume->find_copy(id) == nullptr &&
-          observations.damaged_disks.contains(volume->primary)) {
-        observations.diverged_volumes.insert(volume_id);
-      }
-    }
     if (!disk.is_lost) {
       if (observations.removed_disks.erase(id) > 0) observations.damaged_disks.erase(id);
       continue;

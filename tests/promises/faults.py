@@ -217,15 +217,11 @@ def roll_back_primary(testbed):
 
 @register_fault
 def restart_member_without_partner(testbed):
-    """The attached clients prove its logs current, except those of volumes with snapshots."""
     with disable_rebalancing(testbed):
         (member, partner), volumes = choose_pair(testbed)
-        unproven = {name.partition("@")[0] for name in testbed.snapshots.names}
-        with testbed.log_fault("a restarted member cannot prove its log",
-                               volumes & unproven.union(testbed.snapshot_volumes)):
-            with testbed.log_fault("both members are down", volumes):
-                testbed.cluster.kill(member, partner)
-                testbed.cluster.start(member)
+        with testbed.log_fault("a member restarts while its partner is down", volumes):
+            testbed.cluster.kill(member, partner)
+            testbed.cluster.start(member)
             time.sleep(LONG_OUTAGE_SECONDS)
             testbed.cluster.start(partner)
 
@@ -406,17 +402,14 @@ def saturate_slow_link(testbed):
     with disable_rebalancing(testbed):
         testbed.cluster.create_volume("bulk", "64M")
         volumes = testbed.get_volumes()
-        commit_count = testbed.cluster.get_status()["control"]["commit_count"]
         (host,) = testbed.get_hosts([volumes["bulk"]["primary"]])
         with testbed.network.limit_rate(host, "50mbit"):
             run_tool("qemu-img", "bench", "-f", "raw", "-w", "--pattern=85", "-s", "1M", "-d", "32",
                      "-c", "48", testbed.cluster.get_uri("bulk"))
         changed = [name for name, volume in testbed.get_volumes().items()
                    if volume["epoch"] != volumes[name]["epoch"]]
-        commit_count = testbed.cluster.get_status()["control"]["commit_count"] - commit_count
         testbed.cluster.run("volume", "delete", "bulk")
-    # The attach of "bulk" is one commit.
-    assert commit_count == 1, f"a saturated link reconfigured {changed} in {commit_count} commits"
+    assert not changed, f"a saturated link reconfigured {changed}"
 
 
 @register_fault

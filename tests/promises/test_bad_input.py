@@ -10,10 +10,10 @@ import struct
 
 import pytest
 
-from harness import MIB, wait_until
+from harness import MIB
 from transports import NBD_REQUEST_MAGIC, NbdSession, connect_socket
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 CLIENT_LEVEL, CLUSTER_LEVEL = 1, 2
 HELLO_TYPE, RESPONSE_TYPE = 1, 3
 CLIENT_HELLO_TYPE, CLIENT_PING_TYPE, CLIENT_REQUEST_TYPE = 16, 17, 18
@@ -134,13 +134,7 @@ def test_requests_with_extreme_fields_leave_the_primary_serving(serving_cluster)
 
     key = read_key(serving_cluster, "client.key")
     hello = encode_client_hello(serving_cluster, volume["primary"])
-
-    def try_attach():
-        """An attach ends its epoch, and is acknowledged when repeated in the next one."""
-        volume.update(serving_cluster.get_volume("second"))
-        return exchange(encode_request(5, 0, 0, 0)) == 0
-
-    wait_until(try_attach, "the attach to succeed")
+    assert exchange(encode_request(5, 0, 0, 0)) == 0
     assert exchange(encode_request(1, 1, 0, 512)) == 0
     for operation in [0, 1, 2, 3, 4, 2**32 - 1]:
         for offset_bytes in BOUNDARY_VALUES:

@@ -40,10 +40,8 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   const Disk& survivor = disks.is_running(primary) ? primary : buddy;
   const Disk& other = disks.is_running(primary) ? buddy : primary;
   if (volume.epoch < survivor.start_epoch && !disks.is_running(other) && !other.is_lost) {
-    return make_unavailable(
-        "a member restarted while its partner is absent, "
-        "and no attached client has proved its disk current",
-        "the return or the removal of the absent member");
+    return make_unavailable("a member restarted while its partner is absent",
+                            "the return or the removal of the absent member");
   }
   if (!volume.is_complete(survivor.id) &&
       !(volume.is_complete(other.id) && disks.is_running(other))) {

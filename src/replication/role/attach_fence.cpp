@@ -20,13 +20,6 @@ bool is_modification(Operation operation) {
          !AttachFence::is_control_operation(operation);
 }
 
-Attachment remove_permit(Attachment attachment) {
-  attachment.handover_seconds = 0;
-  return attachment;
-}
-
-}  // namespace
-
 Attachment find_newest_attachment(const CopyState& copy) {
   Attachment newest = copy.attachment;
   for (const LogEntry& entry : copy.tail) {
@@ -34,6 +27,13 @@ Attachment find_newest_attachment(const CopyState& copy) {
   }
   return newest;
 }
+
+Attachment remove_permit(Attachment attachment) {
+  attachment.handover_seconds = 0;
+  return attachment;
+}
+
+}  // namespace
 
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
@@ -123,8 +123,7 @@ ClientReply AttachFence::make_reply(const ClientRequest& request, ReplyStatus st
   return {.status = status,
           .epoch = epoch,
           .attach_generation = attachment.generation,
-          .owner = is_admission ? attachment.last_owner : attachment.owner,
-          .sequence = copy_.watermark};
+          .owner = is_admission ? attachment.last_owner : attachment.owner};
 }
 
 Buffer AttachFence::make_report(const ClientRequest& request) const {

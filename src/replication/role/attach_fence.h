@@ -18,14 +18,6 @@
 
 namespace buddy {
 
-// Neither a permit nor a standby lets a client other than the holder be served.
-inline bool is_exclusive(const Attachment& attachment) {
-  return attachment.handover_seconds == 0 && attachment.last_owner == attachment.owner;
-}
-
-// Includes the uncommitted entries.
-Attachment find_newest_attachment(const CopyState& copy);
-
 class AttachFence {
  public:
   // Either the reply, or the attachment that the caller must append and commit before it replies.

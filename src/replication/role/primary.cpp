@@ -159,10 +159,6 @@ void Primary::change_attachment(PendingRequest request) {
   }
   const auto decision = fence_.decide_change(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
-    const Attachment& previous = log_.get_copy().attachment;
-    const bool has_new_holder =
-        attachment->generation != previous.generation && attachment->client != ClientId{};
-    has_admitted_client_ = is_exclusive(previous) && (has_new_holder || !is_exclusive(*attachment));
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
     return wait_for_commit({{std::move(request)}, sequence});
   }

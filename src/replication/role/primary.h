@@ -27,8 +27,6 @@ class Primary {
   bool has_requests() const { return count_requests() > 0; }
 
   void handle_request(PendingRequest request);
-  // The owner must then end the epoch, before that entry can commit. See log_proof.h.
-  bool has_admitted_client() const { return has_admitted_client_; }
   void handle_join_reply(const JoinReply& reply);
   void handle_append_reply(const AppendReply& reply);
   void handle_store_progress();
@@ -74,7 +72,6 @@ class Primary {
   const VolumeView& view_;
   PrimaryLog log_;
   AttachFence fence_;
-  bool has_admitted_client_ = false;
   VolumeReader reader_;
   MergeCache merge_cache_;
   LineageExecutor lineage_;

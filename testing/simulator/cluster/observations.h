@@ -39,8 +39,6 @@ struct Observations {
   bool has_read_errors = false;
   // Only then may a damaged block have no intact copy.
   bool is_block_damaged_everywhere = false;
-  // Those that lost a copy with a watermark limit while a damaged disk was their primary.
-  std::set<VolumeId> diverged_volumes;
   // Errors that an injected fault justifies, besides the retryable ones.
   std::set<ErrorCode> expected_errors;
   // The volumes whose deletion has been requested, with their names.

@@ -357,7 +357,6 @@ TEST_F(RegressionTest, FailedCandidateIsRetriedBeforeMemberThatRefusedLater) {
     cluster->run_for(50ms);
   }
   ASSERT_TRUE(has_prepared);
-  get_client().kill();  // It could prove the shorter log.
   old_buddy->kill();
   old_buddy->start();
   cluster->run_for(2s);
@@ -417,7 +416,6 @@ TEST_F(RegressionTest, RestartedMemberWhosePromiseDidNotCommitKeepsItsPartner) {
   isolate_from_controllers(*old_primary);
   restart_buddy_with_slow_disk(1ms);
   cluster->crash_server(*old_primary);
-  get_client().kill();  // It could prove the log.
   // The next leader repeats the view of the epoch that the previous process had promised.
   cluster->find_leader()->kill();
   EXPECT_FALSE(cluster->run_until([&] { return !is_member(*old_primary); }, 10s));

@@ -79,8 +79,8 @@ TEST_F(GrayFailureTest, CompetingProposersCommitDespiteSlowPrepares) {
   request.mutable_get_status();
   const auto reply = cluster->execute_request(request);
   ASSERT_TRUE(reply);
-  // One started the volume, and one recorded the attach.
-  EXPECT_EQ(reply->status().control().grant_count(), 3U);
+  // One started the volume.
+  EXPECT_EQ(reply->status().control().grant_count(), 2U);
 }
 
 TEST_F(GrayFailureTest, RestartedMemberWithShorterLogWaitsUntilPartnerReachesController) {
@@ -89,11 +89,10 @@ TEST_F(GrayFailureTest, RestartedMemberWithShorterLogWaitsUntilPartnerReachesCon
   submit_write(3);
   ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kAppend));
   cluster->crash_server(*old_buddy);
-  get_client().kill();
   old_buddy->start();
-  EXPECT_FALSE(cluster->attach_volume(volume, /*client_index=*/1));
+  EXPECT_FALSE(cluster->write_blocks(volume, 4));
   get_network().heal_partitions();
-  EXPECT_TRUE(cluster->read_written_blocks(volume, /*client_index=*/1));
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
   expect_convergence();
 }
 
@@ -101,7 +100,6 @@ TEST_F(GrayFailureTest, GracefulStopHandsOverWithoutTimeout) {
   for (const bool is_primary : {true, false}) {
     start_cluster();
     cluster->run_for(1s);
-    const uint64_t configuration_count = get_counter("control.configuration");
     (is_primary ? old_primary : old_buddy)->shut_down();
     while (old_primary->is_running() && old_buddy->is_running()) {
       const Duration start_time = cluster->get_world().get_time();
@@ -109,7 +107,7 @@ TEST_F(GrayFailureTest, GracefulStopHandsOverWithoutTimeout) {
       EXPECT_LT(cluster->get_world().get_time() - start_time, 50ms);
       cluster->run_for(2ms);
     }
-    EXPECT_EQ(get_counter("control.configuration"), configuration_count + 1);
+    EXPECT_EQ(get_counter("control.configuration"), 2U);
   }
 }
 

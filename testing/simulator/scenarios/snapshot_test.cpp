@@ -36,8 +36,8 @@ TEST_F(SnapshotScenarioTest, PreCopyForADrainKeepsOldVersions) {
   EXPECT_TRUE(std::ranges::equal(read_snapshot(get_buddy()).span(), expected.span()));
 }
 
-// No client has witnessed the rollback's entries, and the deletion has removed its trace.
-TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackIsNotProven) {
+// The deletion removes every trace of the rollback from the control log.
+TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   start_cluster();
   ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
   get_client().detach_volume(volume);
