@@ -22,6 +22,31 @@ can check by reading it.
 A member with a proven disk must advertise itself as running while it is still in the launcher.
 Otherwise an old disk could rank above it, start, and be joined by it.
 
+## Starting without an unreachable member
+
+Version 0.2.0 also started an unproven member beside one running member, if the servers' heartbeats
+showed that no later record had taken effect (`restart-proofs.md` has the argument). The argument
+considered only the reconfigurations of volumes that the controller already knew. With one old disk,
+three cases on real processes broke it:
+
+| record that the old disk lacked | result |
+| --- | --- |
+| A volume's creation, with both members absent | The written volume did not exist. When its members returned, no controller could lead. |
+| The registration of servers that returned for a second | Their intact stores counted as forked and were quarantined: 81 of 120 volumes had one copy. |
+| Only idle records | The controllers that had seen them could never lead, while the verdict was healthy. |
+
+The third case shows that no evidence from the reachable servers can suffice: every lost record
+matters to whoever has seen it, and that may be anyone in the absent zone. So the proof was removed
+instead of being modelled. The cost is that the reboot of a control host during a zone outage stops
+failovers until an operator acts.
+
+| option for the operator | outcome |
+| --- | --- |
+| `buddy etcd --trust-disk` on each host | Removed. It needed a start outside the unit on up to two hosts, and a flag left in a unit would cover every later start. It also skipped the comparison of the logs when every member answered. |
+| `buddy vouch` connects to the launchers | The administrator's file has neither etcd's addresses nor its TLS key. |
+| The launchers connect to the controllers | An etcd member's file need not have the cluster key. |
+| The controllers, which already poll each member's client port, find the launcher there | Chosen. It needs no new key or address, and the same poll carries the reason for waiting. |
+
 ## What failed
 
 - **`--force-new-cluster` lost an acknowledged record.** After a sole survivor rebuilt the cluster,

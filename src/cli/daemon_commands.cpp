@@ -1,6 +1,5 @@
 // buddy server, controller, gateway and etcd.
 
-#include "admin/log_proof_client.h"
 #include "command_line/command.h"
 #include "daemon/daemons.h"
 #include "runtime/daemon_log.h"
@@ -56,13 +55,6 @@ class EtcdCommand : public Command {
     if (is_authorizing_) return authorize_etcd_bootstrap(options.data_directory);
     options.is_disk_trusted = is_disk_trusted_;
     options.is_sole_survivor = is_sole_survivor_;
-    if (config->cluster) {
-      options.fetch_proven_head = [cluster = *config->cluster] {
-        return fetch_log_proof(cluster).map([](const proto::LogProof& proof) {
-          return LogHead{proof.term(), proof.index()};
-        });
-      };
-    }
     install_daemon_log(config->log_level);
     return tl::unexpected(execute_etcd_member(options));
   }

@@ -3,7 +3,6 @@
 #include "control/admin/backup_receiver.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
-#include "control/membership/log_witness.h"
 #include "control/state/settings.h"
 
 namespace buddy {
@@ -28,7 +27,6 @@ class ControllerProcess final : public Controller {
                    if (is_handling_close_) presence_.handle_closed_connection(disk);
                    if (leader_) leader_->handle_disk_change(disk);
                  }),
-        witness_(log_.get_state(), monitor_),
         processes_(runtime, options_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},
@@ -99,7 +97,6 @@ class ControllerProcess final : public Controller {
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
-        witness_.handle_heartbeat(server_message_.heartbeat());
       }
       if (leader_) leader_->handle_server_message(connection, server_message_);
       if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
@@ -114,7 +111,6 @@ class ControllerProcess final : public Controller {
                                  make_error(ErrorCode::kUnauthenticated,
                                             "administrative commands need the cluster key"));
       }
-      if (admin_request.has_get_log_proof()) return send_log_proof(connection, admin_request);
       if (backup_receiver_)
         return backup_receiver_->handle_admin_request(connection, admin_request);
       if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
@@ -124,24 +120,11 @@ class ControllerProcess final : public Controller {
     }
   }
 
-  void send_log_proof(ConnectionId connection, const proto::AdminRequest& request) {
-    const Result<proto::LogProof> proof = witness_.prove_state();
-    if (!proof) {
-      return send_admin_result(connections_, connection, request.request_id(),
-                               tl::unexpected(proof.error()));
-    }
-    proto::AdminReply reply;
-    reply.set_request_id(request.request_id());
-    *reply.mutable_log_proof() = *proof;
-    connections_.send_message(connection, FrameType::kAdminReply, reply);
-  }
-
   Runtime& runtime_;
   const ControllerOptions options_;
   ConnectionTable connections_;
   ReplicatedLog log_;
   HeartbeatMonitor monitor_;
-  LogWitness witness_;
   ProcessRegistry processes_;
   DiskPresence presence_;
   const QueryService::Sources query_sources_;

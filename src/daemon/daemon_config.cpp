@@ -286,7 +286,8 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
 
 Result<EtcdConfig> load_etcd_config(const std::filesystem::path& path) {
   const auto read_keys = [](ConfigTable& root, ConfigTable& table, EtcdConfig& config) {
-    if (root.contains("cluster")) config.cluster = read_client_config(root, AccessLevel::kCluster);
+    // The launcher does not use this table, which lets other commands take the file as --config.
+    if (root.contains("cluster")) read_client_config(root, AccessLevel::kCluster);
     EtcdMemberOptions& options = config.options;
     table.require({"name", "data_directory", "member"});
     table.read_name("name", options.name);

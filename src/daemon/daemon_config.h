@@ -3,7 +3,6 @@
 // The daemons' configuration files. docs/configuration.md describes every key.
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,7 +56,6 @@ struct GatewayConfig : DaemonConfig {
 
 struct EtcdConfig : DaemonConfig {
   EtcdMemberOptions options;
-  std::optional<ClientConfig> cluster;
 };
 
 // These read the keys that a topology file passes through to the daemon unchanged.

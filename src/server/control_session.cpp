@@ -29,7 +29,6 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
                                .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
   const std::string& bytes = store.get_owner_record();
   std::memcpy(static_cast<void*>(&record_), bytes.data(), std::min(bytes.size(), sizeof(record_)));
-  decisive_position_ = get_seen_position();
 }
 
 uint64_t ControlSession::get_session() const {
@@ -56,7 +55,6 @@ void ControlSession::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_disk(to_integer(store_.get_disk_id()));
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_lacks_leader(!connection_->has_session() || batch_timer_.is_awaiting_reply());
-  if (!connection_->has_session()) *heartbeat.mutable_decisive_position() = decisive_position_;
   heartbeat.set_sent_time(runtime_.get_time().time_since_epoch().count());
   heartbeat.set_durable_position(store_.get_durable_position());
   heartbeat.set_used_bytes(store_.get_space_usage().used_bytes);
@@ -154,7 +152,6 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
   // A log from before a view or a release would misjudge the copies. Those write to the store
   // anyway.
   const bool is_decisive = is_new_term || !message.views().empty() || !message.releases().empty();
-  if (is_decisive) decisive_position_ = get_seen_position();
   if (is_position_saved_) return;
   if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   if (is_decisive || runtime_.get_time() >= next_save_time_) save_record();

@@ -78,7 +78,6 @@ class ControlSession {
   bool is_refused_ = false;
   uint64_t session_count_ = 0;
   DurableRecord record_;
-  proto::LogPosition decisive_position_;
   bool is_position_saved_ = true;
   MonotonicTime next_save_time_ = MonotonicTime::min();
   proto::ServerMessage batch_;

@@ -119,8 +119,7 @@ Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing)
   return parse_response(call_etcd(client, "maintenance/status", Json::object(), timing),
                         [](const Json& response) {
                           return MemberStatus{response.at("version"),
-                                              response.value("errors", std::vector<std::string>()),
-                                              std::stoull(response.value("raftIndex", "0"))};
+                                              response.value("errors", std::vector<std::string>())};
                         });
 }
 

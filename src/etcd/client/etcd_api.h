@@ -53,7 +53,6 @@ Result<TransactionResult> run_transaction(HttpsClient& client, const Json& trans
 struct MemberStatus {
   std::string version;
   std::vector<std::string> errors;  // Alarms, and the lack of a leader.
-  uint64_t committed_index = 0;     // In Raft's log.
 };
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing);

@@ -137,15 +137,6 @@ Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t 
   return page;
 }
 
-Result<LogHead> read_local_head(HttpsClient& client, Duration timeout) {
-  Json operation = make_range_operation(kHeadKey);
-  operation.front()["serializable"] = true;
-  return run_operations(client, {operation}, {timeout, timeout})
-      .map([](const TransactionResult& result) {
-        return decode_last_value<LogHead>(result.ranges[0]);
-      });
-}
-
 Result<bool> append_log_record(HttpsClient& client, const AppendRequest& request,
                                Duration timeout) {
   const LogHead head{request.term, request.expected.last_index + 1};

@@ -17,8 +17,6 @@ struct AppendRequest {
 
 Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t max_record_count,
                               Duration timeout);
-// The head as the answering member has applied it. It needs no majority.
-Result<LogHead> read_local_head(HttpsClient& client, Duration timeout);
 Result<bool> append_log_record(HttpsClient& client, const AppendRequest& request, Duration timeout);
 
 // `nonce` is random, and separates concurrent uploads for one index.

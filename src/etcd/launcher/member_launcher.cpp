@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "common/log.h"
-#include "etcd/launcher/disk_proof.h"
 #include "etcd/launcher/etcd_program.h"
 #include "etcd/launcher/member_directory.h"
 #include "etcd/launcher/member_peers.h"
@@ -113,21 +112,12 @@ class MemberLauncher {
         log_progress("etcd_member_waiting", plan.error().message);
         continue;
       }
-      const StartDecision decision = decide_with_proof(peers->fetch_reports());
+      const StartDecision decision = decide_start(report_, peers->fetch_reports());
       const bool is_waiting = decision.action == StartAction::kWait;
       log_progress(is_waiting ? "etcd_member_waiting" : "etcd_member_starting", decision.reason);
       if (!is_waiting)
         return StartPlan{decision.action == StartAction::kBootstrap, options_.members};
     }
-  }
-
-  StartDecision decide_with_proof(const std::vector<MemberReport>& peers) const {
-    StartDecision decision = decide_start(report_, peers);
-    if (!is_proof_useful(report_, peers)) return decision;
-    const Result<> proof = prove_disk(options_, report_, peers);
-    if (proof)
-      return {StartAction::kRestart, "the running member and the servers prove the disk current"};
-    return {StartAction::kWait, decision.reason + "; " + proof.error().message};
   }
 
   // A healthy majority has every committed entry, so whatever this disk holds is dispensable.

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "common/result.h"
-#include "control/log/durable_log.h"
 #include "etcd/launcher/tls_files.h"
 
 namespace buddy {
@@ -27,8 +25,6 @@ struct EtcdMemberOptions {
   std::string data_directory;
   TlsFiles tls;
   std::string etcd_program = "etcd";  // A path, or a name to look up in PATH.
-  // Optional. Blocks for a position after which no control record has taken effect.
-  std::function<Result<LogHead>()> fetch_proven_head;
 
   // Operator overrides for one start, after members are permanently lost; see docs/etcd.md.
   // Asserts that data_directory was not rolled back.
