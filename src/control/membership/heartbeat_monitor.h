@@ -22,7 +22,7 @@ class HeartbeatMonitor {
     DiskStatus status;
     DiskId id{};
     uint64_t incarnation = 0;
-    // Connections through this one may belong to a process older than `incarnation`.
+    // The last connection before the disk was last admitted or retired.
     ConnectionId last_earlier_connection{};
     ConnectionId connection{};
     MonotonicTime receive_time{};

@@ -126,11 +126,7 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
   if (!message.registration().is_first() && disk.incarnation != 0) {
     return make_error(ErrorCode::kFenced, "a later process has registered disk {:016x}", disk.id);
   }
-  if (connection <= entry.last_earlier_connection && disk.incarnation != 0) {
-    // This may be a delayed message of a dead process, whose low position would retire a good disk.
-    context_.connections.close(connection, "it predates the disk's recorded process");
-    return {};
-  }
+  if (disk.incarnation != 0) RETURN_IF_ERROR(close_if_outdated(connection, disk));
   const bool is_at_other_address =
       description.address() != disk.address && !is_bug_seeded("duplicate_store_retires_original");
   if (entry.status.is_reachable) {
@@ -159,6 +155,7 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
   if (!message.registration().is_first()) {
     return make_error(ErrorCode::kFenced, "disk {:016x} is recorded as lost", disk.id);
   }
+  RETURN_IF_ERROR(close_if_outdated(connection, disk));
   const bool is_foreign = message.registration().description().name() != disk.server->name;
   const bool is_needed = !disk.lost_volumes.empty();
   if (is_foreign && is_needed) return make_foreign_disk_error(disk);
@@ -187,10 +184,7 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
         return make_error(ErrorCode::kAlreadyExists, "server name {} is in use by the server at {}",
                           description.name(), old_disk.address);
       }
-      if (connection <= context_.monitor.get_entry(old_disk).last_earlier_connection) {
-        context_.connections.close(connection, "it predates the server's recorded process");
-        return {};
-      }
+      RETURN_IF_ERROR(close_if_outdated(connection, old_disk));
       if (is_unmounted(old_disk, description.mount_point())) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the data directory is on the file system at {}, but was on {}: mount "
@@ -208,6 +202,12 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   }
   record_process(connection, message);
   return {};
+}
+
+Result<> Registrar::close_if_outdated(ConnectionId connection, const Disk& disk) {
+  if (connection > context_.monitor.get_entry(disk).last_earlier_connection) return {};
+  context_.connections.close(connection, "it predates the disk's last admission or retirement");
+  return make_deferral();
 }
 
 Result<> Registrar::check_store_is_current(const proto::ServerMessage& message,

@@ -41,6 +41,9 @@ class Registrar {
                               const Disk& disk);
   // Admits a new or lost disk in place of the one that is recorded for its event loop.
   Result<> replace_disk(ConnectionId connection, const proto::ServerMessage& message);
+  // Closes `connection` and fails if it was opened before `disk` was last admitted or retired. Its
+  // registration may be a delayed one, whose store has since been changed or quarantined.
+  Result<> close_if_outdated(ConnectionId connection, const Disk& disk);
   // Fails if the store is not the latest state of `disk`.
   Result<> check_store_is_current(const proto::ServerMessage& message, const Disk& disk) const;
   Result<> check_server(const proto::ServerDescription& description, bool is_replacement);

@@ -156,6 +156,23 @@ TEST_F(RegistrationTest, DelayedRegistrationOfEarlierProcessDoesNotRetireDisk) {
   EXPECT_FALSE(is_lost(buddy.get_disk()));
 }
 
+TEST_F(RegistrationTest, DelayedRegistrationDoesNotReadmitQuarantinedDisk) {
+  FakeServer& server = add_server("zone-0");
+  world.run_for(100ms);
+  call("set_server_mode <name: '{}' mode: MODE_REMOVED>", server.host.get_name());
+  // This connection follows the disk's loss and precedes its quarantine.
+  FakeServer& earlier = add_server("zone-0");
+  world.run_for(100ms);
+  ASSERT_EQ(restart(server, 0), proto::REGISTRATION_DISK_RETIRED);
+  server.stop();
+  call("set_server_mode <name: '{}' mode: MODE_ACTIVE>", server.host.get_name());
+  send(earlier,
+       "registration <is_first: true description {{ {} }}> heartbeat <disk: {} incarnation: 7>",
+       server.description.ShortDebugString(), server.get_disk());
+  world.run_for(100ms);
+  EXPECT_TRUE(is_lost(server.get_disk()));
+}
+
 TEST_F(RegistrationTest, RemovedServerIsReplaceableOnlyIfItWasAbsent) {
   FakeServer& live = add_server("zone-0");
   FakeServer& destroyed = add_server("zone-1");

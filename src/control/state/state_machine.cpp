@@ -361,7 +361,8 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
 
 void StateMachine::lose_disk(DiskId id) {
   Disk* disk = state_.disks.find(id);
-  if (disk == nullptr || disk->is_lost) return;
+  // Retiring a lost disk is a change too, because it voids the registrations in flight.
+  if (disk == nullptr) return;
   disk->is_lost = true;
   while (!disk->volumes.empty()) {
     Volume& volume = *begin_change(*disk->volumes.begin(), false);
