@@ -1,6 +1,9 @@
 #include "replication/wire_codec.h"
 
 #include <algorithm>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
 
 namespace buddy {
 namespace {
@@ -139,6 +142,7 @@ std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t r
     decoded.ranges.add(range);
   }
   uint64_t minimum_block = 0;
+  absl::flat_hash_map<Sequence, uint64_t> end_blocks;
   while (!remainder.empty()) {
     ExtentHeader header;
     if (!consume_struct(remainder, header)) return std::nullopt;
@@ -164,7 +168,11 @@ std::optional<FillPayload> decode_fill_payload(const Buffer& payload, uint64_t r
                               kind == ExtentKind::kZero ? kMaxVolumeBlocks : kMaxEntryBlocks)) {
       return std::nullopt;
     }
-    // Extents of different versions may overlap.
+    // Snapshots keep several versions of a block, so only extents of one version are disjoint.
+    const uint64_t end_block = header.first_block + header.block_count;
+    if (header.first_block < std::exchange(end_blocks[header.version], end_block)) {
+      return std::nullopt;
+    }
     minimum_block = header.first_block;
     decoded.extents.push_back(
         {kind, header.first_block, header.block_count, header.version, std::move(*data)});

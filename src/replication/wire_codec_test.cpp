@@ -69,5 +69,17 @@ TEST(WireCodecTest, RejectsExtentsThatDescendOrLieOutsideTheRanges) {
       1));
 }
 
+TEST(WireCodecTest, AcceptsOverlapsOnlyBetweenVersions) {
+  const auto decode_with_last_extent = [](uint64_t first_block, Sequence version) {
+    const std::vector<Extent> extents{{ExtentKind::kZero, 0, 3, 1},
+                                      {ExtentKind::kZero, 1, 1, 2},
+                                      {ExtentKind::kZero, first_block, 1, version}};
+    return decode_fill_payload(encode_fill_payload({{0, 5}}, extents), 1);
+  };
+  EXPECT_TRUE(decode_with_last_extent(2, 3));
+  EXPECT_TRUE(decode_with_last_extent(3, 1));
+  EXPECT_FALSE(decode_with_last_extent(2, 1));
+}
+
 }  // namespace
 }  // namespace buddy

@@ -202,7 +202,6 @@ TEST_F(StoreDamageTest, ProbeFindsFileOverwrittenWithOldContent) {
 }
 
 TEST_F(StoreDamageTest, DamagedBatchHeaderIsRestored) {
-  world.run_for(2s);
   expect_recovery_from_either_copy(find_batch(1), find_batch(2));
 }
 
