@@ -42,6 +42,14 @@ Deployment::Deployment(ClusterOptions options)
                    print_log_record(event, fields);
                  });
   }
+  frame_monitor_.add_observer([this](const ObservedFrame& frame) {
+    if (frame.type != FrameType::kServerMessage) return;
+    const auto message = frame.decode_message<proto::ServerMessage>();
+    if (!message.has_registration()) return;
+    if (SimulatedServer* server = find_server(frame.stream.source)) {
+      server->record_registration(message);
+    }
+  });
   log_.set_append_observer([this](const std::string& record) { apply_record(record); });
   std::vector<const SimulatedHost*> member_hosts;
   for (uint32_t index = 0; index < kControllerCount; ++index) {

@@ -78,11 +78,16 @@ std::vector<Store*> SimulatedServer::list_stores() const {
 }
 
 std::map<size_t, DiskId> SimulatedServer::get_latest_disks() const {
-  std::map<size_t, DiskId> disks = ended_process_disks_;
+  std::map<size_t, DiskId> disks = latest_disks_;
   for (size_t index = 0; index < loops_.size(); ++index) {
     if (const Store* store = loops_[index]->get_store()) disks[index] = store->get_disk_id();
   }
   return disks;
+}
+
+void SimulatedServer::record_registration(const proto::ServerMessage& message) {
+  latest_disks_ = get_latest_disks();
+  incarnations_.insert(message.heartbeat().incarnation());
 }
 
 void SimulatedServer::create_program() {
@@ -93,7 +98,8 @@ void SimulatedServer::create_program() {
 }
 
 void SimulatedServer::destroy_program() {
-  ended_process_disks_ = get_latest_disks();
+  latest_disks_ = get_latest_disks();
+  incarnations_.clear();
   loops_.clear();
   stopped_loop_count_ = 0;
   is_shutting_down_ = false;

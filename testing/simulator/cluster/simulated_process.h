@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -63,8 +64,12 @@ class SimulatedServer final : public SimulatedProcess {
 
   // The open stores.
   std::vector<Store*> list_stores() const;
-  // Of each event loop, the disk that it has open, or else had open when a process last ended.
+  // Of each event loop, the disk that it has open, or else had open last.
   std::map<size_t, DiskId> get_latest_disks() const;
+  // `message` is a registration that this server is sending.
+  void record_registration(const proto::ServerMessage& message);
+  // Whether the running process has sent a registration with `incarnation`.
+  bool has_incarnation(uint64_t incarnation) const { return incarnations_.contains(incarnation); }
 
  private:
   void create_program() override;
@@ -73,7 +78,8 @@ class SimulatedServer final : public SimulatedProcess {
 
   std::vector<ServerOptions> loop_options_;
   std::vector<std::unique_ptr<Server>> loops_;
-  std::map<size_t, DiskId> ended_process_disks_;
+  std::map<size_t, DiskId> latest_disks_;
+  std::set<uint64_t> incarnations_;
   size_t stopped_loop_count_ = 0;
   bool is_shutting_down_ = false;
   EventQueue::Event exit_event_;

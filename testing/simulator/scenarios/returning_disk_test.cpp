@@ -82,6 +82,24 @@ TEST_F(ReturningDiskTest, RemovedServerThatReturnsDuringTheRebuildKeepsItsCopy) 
   EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 2);
 }
 
+TEST_F(ReturningDiskTest, SubstituteThatStopsBeforeItsRecordCommitsCountsAsDestroyed) {
+  start_cluster();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  const auto return_disk = cluster->displace_disk(*old_buddy, {});
+  cluster->run_for(2s);
+  cluster->get_log().start_election(1s);
+  old_buddy->start();
+  cluster->run_for(100ms);
+  const DiskId substitute = old_buddy->get_latest_disks().at(0);
+  old_buddy->shut_down();
+  ASSERT_TRUE(cluster->run_until([&] { return !old_buddy->is_running(); }));
+  ASSERT_FALSE(is_lost(disk));
+  return_disk();
+  ASSERT_TRUE(cluster->run_until([&] { return is_lost(disk); }));
+  EXPECT_TRUE(cluster->get_observations().damaged_disks.contains(substitute));
+  expect_convergence();
+}
+
 TEST_F(ReturningDiskTest, OldImageOfLostDiskDoesNotReturn) {
   start_cluster();
   const DiskId disk = cluster->get_volume(volume).buddy;
