@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import threading
 
@@ -87,6 +88,35 @@ def test_snapshots_and_clones_survive_a_restore_from_an_earlier_backup(cluster, 
     assert_contents(cluster, {**expected, "disk@third": expected["disk"]})
 
 
+def test_restore_refills_a_clone_whose_disk_precedes_the_copy_of_its_parent(cluster,
+                                                                            scratch_directory):
+    backup, old_disk = scratch_directory / "control.backup", scratch_directory / "old-disk"
+    cluster.run("control", "backup", backup)
+    expected = {"clone": create_history(cluster)["disk@first"]}
+    cluster.run("budget", "set", "--server", "0")
+    first_epoch = cluster.run_json("volume", "clone", "disk@first", "clone")["epoch"]
+    cluster.write_volume("clone", expected["clone"][:4 * KIB])
+    wait_until(lambda: cluster.get_volume("clone")["epoch"] > first_epoch, "the pair is renewed")
+    primary = cluster.get_volume("clone")["primary"]
+    data_directory = cluster.get_processes()[primary]["data_directory"]
+    run_tool("cp", "--archive", data_directory, old_disk)
+    cluster.run("budget", "set", "--server", "100MiB/s")
+    wait_until_independent(cluster, "clone")
+    cluster.run("snapshot", "delete", "disk@first")
+
+    servers = list(cluster.get_processes("server"))
+    destroy_control_plane(cluster)
+    cluster.kill(*servers)
+    shutil.rmtree(data_directory)
+    run_tool("mv", old_disk, data_directory)
+    restore_control_plane(cluster, backup)
+    cluster.start(*servers)
+    wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "both are confirmed")
+    assert_contents(cluster, expected)
+    cluster.kill(cluster.get_volume("clone")["primary"])
+    assert_contents(cluster, expected)
+
+
 def test_snapshot_under_load_holds_a_prefix_of_the_writes(cluster):
     cluster.create_volume("disk")
     block_count = 64
@@ -160,6 +190,28 @@ def test_clone_reads_its_parent_until_it_has_copied_it(cluster):
         cluster.run(*arguments)
     cluster.kill(cluster.get_volume("clone")["primary"])
     assert_contents(cluster, clones)
+
+
+@pytest.mark.parametrize("parent_size", [MIB, MIB + 1536])
+def test_requests_across_the_end_of_a_smaller_parent(cluster, parent_size):
+    cluster.run("budget", "set", "--server", "0")
+    cluster.create_volume("disk", str(parent_size))
+    cluster.write_volume("disk", b"\1" * parent_size)
+    cluster.run("snapshot", "create", "disk@first")
+    cluster.run("volume", "clone", "disk@first", "larger", "--size", "2M")
+    cluster.run("volume", "clone", "disk@first", "resized")
+    cluster.run("volume", "resize", "resized", "--size", "2M")
+    offset = MIB + 4 * KIB
+    for name in ("larger", "resized"):
+        run_tool("qemu-io", "-f", "raw", "-c", f"write -P 7 {offset} 4k", "-c",
+                 f"read -P 7 -s 8k -l 4k {offset - 8 * KIB} 12k", cluster.get_uri(name))
+    cluster.run("snapshot", "create", "larger@own")
+    cluster.run("volume", "clone", "larger@own", "grandchild", "--size", "3M")
+    expected = (b"\1" * parent_size).ljust(offset, b"\0") + b"\7" * 4 * KIB
+    for name in ("larger", "resized", "larger@own", "grandchild"):
+        with cluster.connect(name) as handle:
+            assert handle.pread(12 * KIB, offset - 8 * KIB) == expected[-12 * KIB:], name
+    assert cluster.get_volume("larger")["parent"] == "disk@first"
 
 
 def test_rollback_needs_a_detached_volume_and_keeps_later_snapshots(cluster):

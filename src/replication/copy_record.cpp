@@ -1,5 +1,6 @@
 #include "replication/copy_record.h"
 
+#include "rpc/lineage.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -17,6 +18,10 @@ void store_record(Store& store, const proto::VolumeView& record) {
   if (bytes != store.find_copy(volume)->record) store.set_copy_record(volume, bytes);
 }
 
+bool includes_parent_blocks(const FillProgress& progress) {
+  return progress.next_block == kMaxVolumeBlocks && progress.ranges.contains(kParentVersion);
+}
+
 }  // namespace
 
 void store_view(Store& store, const proto::VolumeView& view) {
@@ -24,9 +29,12 @@ void store_view(Store& store, const proto::VolumeView& view) {
   if (copy == nullptr || !copy->exists) return;
   const proto::VolumeView stored = decode_record(*copy);
   if (view.epoch() < stored.epoch()) return;
-  if (stored.damaged_blocks().empty()) return store_record(store, view);
+  if (stored.damaged_blocks().empty() && !stored.has_parent_blocks()) {
+    return store_record(store, view);
+  }
   proto::VolumeView record = view;
   *record.mutable_damaged_blocks() = stored.damaged_blocks();
+  record.set_has_parent_blocks(stored.has_parent_blocks());
   store_record(store, record);
 }
 
@@ -46,6 +54,23 @@ void store_damaged_blocks(Store& store, VolumeId volume, const SequenceRanges& b
 
 SequenceRanges load_damaged_blocks(const CopyState& copy) {
   return decode_ranges(decode_record(copy).damaged_blocks());
+}
+
+bool has_parent_blocks(const CopyState& copy) {
+  return includes_parent_blocks(copy.fill_progress) || decode_record(copy).has_parent_blocks();
+}
+
+void preserve_parent_blocks_flag(Store& store, VolumeId volume) {
+  const CopyState* copy = store.find_copy(volume);
+  if (copy == nullptr || !includes_parent_blocks(copy->fill_progress)) return;
+  proto::VolumeView record = decode_record(*copy);
+  record.set_volume(to_integer(volume));
+  record.set_has_parent_blocks(true);
+  store_record(store, record);
+}
+
+bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage) {
+  return needs_parent_blocks(lineage, decode_record(copy).lineage()) && !has_parent_blocks(copy);
 }
 
 }  // namespace buddy

@@ -127,7 +127,13 @@ void Replica::handle_view(const proto::VolumeView& message) {
                                            view.epoch, get_promise()));
     }
     // The copy has been released since, so the view is from a deposed leader.
-    if (!host_.get_store().find_copy(volume_)->exists) return;
+    const CopyState& copy = *host_.get_store().find_copy(volume_);
+    if (!copy.exists) return;
+    if (view.lineage && view.is_complete(disk_) && lacks_parent_blocks(copy, *view.lineage) &&
+        !is_bug_seeded("member_without_parent_blocks_serves")) {
+      return host_.retire_disk(
+          fmt::format("volume {}: the complete member lacks its parent's blocks", volume_));
+    }
   }
 
   store_view(host_.get_store(), message);

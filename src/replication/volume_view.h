@@ -24,6 +24,9 @@ struct VolumeView {
     return lineage ? *lineage : proto::Lineage::default_instance();
   }
   bool has_member(DiskId disk) const { return disk == primary || disk == buddy; }
+  bool is_complete(DiskId member) const {
+    return member == primary ? is_primary_complete : is_buddy_complete;
+  }
   DiskId get_partner(DiskId member) const { return member == primary ? buddy : primary; }
 
   std::vector<DiskId> list_other_copies(DiskId disk) const {

@@ -16,6 +16,13 @@ inline constexpr int kMaxSnapshotsPerVolume = 64;
 // entry of a log is an attach or a snapshot.
 inline constexpr Sequence kParentVersion = 1;
 
+// Whether a copy covers kParentVersion of a volume with `lineage` only if it has received the
+// parent's blocks. `stored` is the copy's own lineage, which identifies the former clones of
+// release 0.2.0.
+inline bool needs_parent_blocks(const proto::Lineage& lineage, const proto::Lineage& stored) {
+  return !lineage.has_parent() && (lineage.has_copied_parent() || stored.has_parent());
+}
+
 struct SnapshotPath {
   std::string volume;
   std::string snapshot;

@@ -200,6 +200,7 @@ void CopyOperations::finish_parent_copy(const FillKey& key) {
     parent_copies_.erase(clone.id);
     proto::Lineage lineage = clone.get_lineage();
     lineage.clear_parent();
+    lineage.set_has_copied_parent(true);
     queue_lineage(context_, clone, std::move(lineage));
   }
   erase_fill(key);
@@ -246,6 +247,9 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
                     ? fill.ranges.subtract({{0, kParentVersion}})
                     : fill.ranges,
                 *order.mutable_ranges());
+  const Volume& source = plan.is_parent_copy ? *find_parent(context_.state, volume) : volume;
+  order.set_needs_parent_blocks(source.get_lineage().has_copied_parent() &&
+                                fill.ranges.contains(kParentVersion));
   if (plan.is_parent_copy) {
     *order.mutable_parent() = lineage.parent();
     return;

@@ -1,6 +1,8 @@
 #include "control/restore/reported_volume.h"
 
+#include "common/seeded_bug.h"
 #include "control/state/view_codec.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 
@@ -17,6 +19,7 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .promise = Epoch{report.promise()},
       .last_sequence = report.last_sequence(),
       .is_missing = report.is_missing(),
+      .has_parent_blocks = report.has_parent_blocks(),
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
@@ -51,7 +54,19 @@ Volume ReportedVolume::merge_views(Volume volume) const {
       merged->is_reserved |= merged->coverage.contains(Sequence{1});
     }
   }
+  if (!is_bug_seeded("restore_assumes_parent_blocks")) remove_missing_parent_blocks(volume);
   return volume;
+}
+
+// While a clone has a parent, its views count a copy as complete without the parent's blocks.
+void ReportedVolume::remove_missing_parent_blocks(Volume& volume) const {
+  for (Copy& copy : volume.copies) {
+    if (!has_report(copy.disk)) continue;
+    const Report& report = reports_.at(copy.disk);
+    const proto::Lineage& stored = (report.view ? *report.view : volume).get_lineage();
+    if (report.has_parent_blocks || !needs_parent_blocks(volume.get_lineage(), stored)) continue;
+    copy.coverage = copy.coverage.subtract({{0, kParentVersion}});
+  }
 }
 
 std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) const {

@@ -49,6 +49,7 @@ class ReportedVolume {
     Epoch promise{};
     Sequence last_sequence = 0;
     bool is_missing = false;
+    bool has_parent_blocks = false;
     Proposal proposal;
     // A release deletes it.
     std::optional<Volume> view;
@@ -59,6 +60,7 @@ class ReportedVolume {
     }
   };
 
+  void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
 
   std::map<DiskId, Report> reports_;

@@ -3,24 +3,33 @@
 #include <algorithm>
 
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
+namespace {
+
+VolumeId get_source_volume(const proto::FillOrder& order) {
+  return VolumeId{order.has_parent() ? order.parent().volume() : order.volume()};
+}
+
+}  // namespace
 
 bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) {
-  const VolumeId volume{order.volume()};
+  const VolumeId volume = get_source_volume(order);
   Store& store = host.get_store();
-  if (order.has_parent()) {
-    const CopyState* parent = store.find_copy(VolumeId{order.parent().volume()});
-    return parent != nullptr && Epoch{order.number()} >= parent->promise &&
-           has_snapshot(*parent, order.parent().sequence());
-  }
   const CopyState* copy = store.find_copy(volume);
   if (copy != nullptr && Epoch{order.number()} < copy->promise &&
       !is_bug_seeded("fill_source_is_not_fenced"))
     return false;
+  if (copy != nullptr && order.needs_parent_blocks() && !has_parent_blocks(*copy) &&
+      !is_bug_seeded("source_without_parent_blocks_fills")) {
+    host.retire_disk(fmt::format("volume {}: the fill source lacks its parent's blocks", volume));
+    return false;
+  }
+  if (order.has_parent()) return copy != nullptr && has_snapshot(*copy, order.parent().sequence());
   if (is_bug_seeded("log_end_is_not_checked") && copy != nullptr && copy->exists) {
     store.advance_watermark(volume, std::min(order.keep_through(), copy->get_last_sequence()));
     return true;
@@ -40,7 +49,7 @@ FillSource::FillSource(ReplicaHost& host, const proto::FillOrder& order, uint64_
                        std::function<void()> on_chunk_ready)
     : host_(host),
       volume_(VolumeId{order.volume()}),
-      source_volume_(order.has_parent() ? VolumeId{order.parent().volume()} : volume_),
+      source_volume_(get_source_volume(order)),
       parent_snapshot_(order.has_parent() ? std::optional(order.parent().sequence())
                                           : std::nullopt),
       number_(Epoch{order.number()}),

@@ -40,6 +40,22 @@ ReplyStatus get_status(const Error& parent_error) {
                                                   : ReplyStatus::kUnavailable;
 }
 
+// A read whose parts come from different volumes.
+struct SplitRead {
+  // The last part runs the callback, with the first failure if there was one.
+  void finish_part(uint64_t offset_bytes, ReplyStatus part_status, const Buffer& part) {
+    if (status == ReplyStatus::kOk) status = part_status;
+    if (status == ReplyStatus::kOk) copy_bytes(part.span(), data.data() + offset_bytes);
+    if (--unfinished_count > 0) return;
+    callback(status, status == ReplyStatus::kOk ? std::move(data) : Buffer());
+  }
+
+  Buffer data;
+  size_t unfinished_count = 0;
+  VolumeReader::DataCallback callback;
+  ReplyStatus status = ReplyStatus::kOk;
+};
+
 }  // namespace
 
 VolumeReader::VolumeReader(ReplicaHost& host, VolumeId volume, const VolumeView& view)
@@ -117,55 +133,52 @@ void VolumeReader::get_all_changes(BlockRange range, Sequence since, Sequence as
 
 // Until both members have copied a block, only the parent has a second copy of it.
 void VolumeReader::read_clone(BlockRange range, Sequence as_of, DataCallback callback) {
-  read_with_parent(
-      range, 0, as_of, [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
-        if (status != ReplyStatus::kDamaged) return callback(status, std::move(data));
-        if (!is_within_parent(range))
-          return local_.read_blocks(range.first_block, range.block_count, callback, as_of);
-        read_with_parent(range, kParentVersion, as_of, callback);
-      });
+  read_with_parent(range, 0, as_of,
+                   [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
+                     if (status != ReplyStatus::kDamaged) return callback(status, std::move(data));
+                     read_with_parent(range, kParentVersion, as_of, callback);
+                   });
 }
 
 // A block never loses its version. One that gets its first after the scan is written concurrently
 // with this read, or has the parent's content.
 void VolumeReader::read_with_parent(BlockRange range, Sequence since, Sequence as_of,
                                     DataCallback callback) {
-  const BlockRange inherited{range.first_block,
-                             std::min(range.block_count, parent_block_count_ - range.first_block)};
-  auto on_scan = [=, this, callback = std::move(callback)](
-                     ReplyStatus /*status*/, const std::vector<AllocationRun>& written) {
-    if (written.size() == 1 && written.front().is_zero) {
-      return add_parent_blocks(inherited, written,
-                               Buffer::allocate_zeroed(range.block_count * kBlockBytes), callback);
+  const uint64_t shared_count =
+      std::min(range.block_count, subtract_saturating(parent_block_count_, range.first_block));
+  auto on_scan = [=, this, callback = std::move(callback)](ReplyStatus /*status*/,
+                                                           std::vector<AllocationRun> runs) {
+    // The clone alone has the blocks past the end of its parent.
+    if (!is_bug_seeded("clone_ignores_blocks_past_parent") || runs.size() != 1 ||
+        !runs.front().is_zero) {
+      append_run(runs, range.block_count - shared_count, /*is_zero=*/false);
     }
-    if (written.size() == 1) {
-      return local_.read_blocks(range.first_block, range.block_count, callback, as_of);
-    }
-    auto on_read = [=, this](ReplyStatus status, const Buffer& data) {
-      if (status != ReplyStatus::kOk) return callback(status, {});
-      add_parent_blocks(inherited, written, Buffer::copy_from(data.span()), callback);
-    };
-    local_.read_blocks(range.first_block, range.block_count, std::move(on_read), as_of);
+    read_runs(range, runs, as_of, callback);
   };
-  get_all_changes(inherited, since, as_of, {}, std::move(on_scan));
+  get_all_changes({range.first_block, shared_count}, since, as_of, {}, std::move(on_scan));
 }
 
-void VolumeReader::add_parent_blocks(BlockRange range, const std::vector<AllocationRun>& written,
-                                     Buffer data, const DataCallback& callback) {
-  auto on_read = [written, data = std::move(data), callback](Result<Buffer> inherited) {
-    if (!inherited) return callback(get_status(inherited.error()), {});
-    size_t offset = 0;
-    for (const AllocationRun& run : written) {
-      const size_t length = run.block_count * kBlockBytes;
-      if (run.is_zero || is_bug_seeded("parent_overwrites_clone")) {
-        copy_bytes(inherited->span().subspan(offset, length), data.data() + offset);
-      }
-      offset += length;
+void VolumeReader::read_runs(BlockRange range, const std::vector<AllocationRun>& runs,
+                             Sequence as_of, DataCallback callback) {
+  const auto read = std::make_shared<SplitRead>(SplitRead{
+      Buffer::allocate_zeroed(range.block_count * kBlockBytes), runs.size(), std::move(callback)});
+  uint64_t block = range.first_block;
+  for (const AllocationRun& run : runs) {
+    const auto on_part = [read, offset = (block - range.first_block) * kBlockBytes](
+                             ReplyStatus status, const Buffer& part) {
+      read->finish_part(offset, status, part);
+    };
+    if (run.is_zero || (is_bug_seeded("parent_overwrites_clone") && runs.size() > 1)) {
+      parent_->read(block * kBlockBytes, run.block_count * kBlockBytes,
+                    [on_part](const Result<Buffer>& part) {
+                      part ? on_part(ReplyStatus::kOk, *part)
+                           : on_part(get_status(part.error()), {});
+                    });
+    } else {
+      local_.read_blocks(block, run.block_count, on_part, as_of);
     }
-    callback(ReplyStatus::kOk, data);
-  };
-  parent_->read(range.first_block * kBlockBytes, range.block_count * kBlockBytes,
-                std::move(on_read));
+    block += run.block_count;
+  }
 }
 
 }  // namespace buddy

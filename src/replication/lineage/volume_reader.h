@@ -41,9 +41,9 @@ class VolumeReader {
   void read_clone(BlockRange range, Sequence as_of, DataCallback callback);
   // Takes the blocks without a version above `since` from the parent.
   void read_with_parent(BlockRange range, Sequence since, Sequence as_of, DataCallback callback);
-  // Replaces the blocks of `data` for which `written` has a zero run.
-  void add_parent_blocks(BlockRange range, const std::vector<AllocationRun>& written, Buffer data,
-                         const DataCallback& callback);
+  // `runs` describe all of `range`. Reads the zero runs from the parent, and the others locally.
+  void read_runs(BlockRange range, const std::vector<AllocationRun>& runs, Sequence as_of,
+                 DataCallback callback);
   void add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> runs,
                              const RunCallback& callback);
 
