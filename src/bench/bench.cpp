@@ -88,7 +88,11 @@ std::vector<BenchThread> distribute_volumes(const BenchOptions& options) {
 
 void run_worker(const BenchPlan& plan, BenchThread& thread, EventLoop& loop,
                 BenchContext& context) {
-  const auto client = create_client(loop, plan.client_options);
+  ClientOptions client_options = plan.client_options;
+  client_options.on_request_sent = [&](Duration wait) {
+    if (context.is_load_running) context.result.client_waits.record(wait);
+  };
+  const auto client = create_client(loop, std::move(client_options));
   BenchWorker worker(context, *client, plan.options, std::move(thread.names),
                      std::move(thread.rates));
   // The loop keeps running while it waits for the start, because attachments need keep-alives.

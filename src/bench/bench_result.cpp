@@ -111,6 +111,7 @@ void BenchResult::merge(const BenchResult& other) {
   read_latencies.merge(other.read_latencies);
   write_latencies.merge(other.write_latencies);
   send_delays.merge(other.send_delays);
+  client_waits.merge(other.client_waits);
   transferred_bytes += other.transferred_bytes;
   skipped_count += other.skipped_count;
   unfinished_count += other.unfinished_count;
@@ -142,6 +143,7 @@ std::string format_bench_json(const BenchResult& result) {
                          {"reads", encode_latencies(result.read_latencies, result.duration)},
                          {"writes", encode_latencies(result.write_latencies, result.duration)},
                          {"send_delays", encode_latencies(result.send_delays, result.duration)},
+                         {"client_waits", encode_latencies(result.client_waits, result.duration)},
                          {"bytes_per_second", get_rate(result.transferred_bytes, result.duration)},
                          {"skipped_count", result.skipped_count},
                          {"unfinished_count", result.unfinished_count},
@@ -163,6 +165,7 @@ std::string format_bench_summary(const BenchResult& result) {
   text += format_latency_row("writes", result.write_latencies, result.duration);
   text += format_latency_row("reads", result.read_latencies, result.duration);
   text += format_latency_row("send delay", result.send_delays, result.duration);
+  text += format_latency_row("in client", result.client_waits, result.duration);
   text += fmt::format("\n{:<20} {:.1f} MiB/s on {} volumes\n", "throughput",
                       get_rate(result.transferred_bytes, result.duration) / kMiB,
                       result.volumes.size());

@@ -63,6 +63,8 @@ struct BenchResult {
   uint64_t transferred_bytes = 0;
   // From the intended to the actual send time. It is part of each latency.
   LatencyHistogram send_delays;
+  // In the native client, for a window, an overlapping request or a connection. Also part of it.
+  LatencyHistogram client_waits;
   // Requests that were not sent because the volume's backlog was full.
   uint64_t skipped_count = 0;
   uint64_t unfinished_count = 0;

@@ -103,11 +103,13 @@ void BenchWorker::complete_preparation(Result<> outcome) {
 
 void BenchWorker::run_load(MonotonicTime start_time, std::function<void()> on_finished) {
   on_finished_ = std::move(on_finished);
+  context_.is_load_running = true;
   generator_ = std::make_unique<LoadGenerator>(context_, options_, volumes_, rates_, start_time,
                                                [this] { verify_volumes(); });
 }
 
 void BenchWorker::verify_volumes() {
+  context_.is_load_running = false;
   const auto select_ranges = [this](VerifiedVolume& volume) -> std::vector<SectorRange> {
     if (options_.verify_scope == VerifyScope::kNone) return {};
     if (options_.verify_scope == VerifyScope::kAll) return select_whole_volume(volume);

@@ -25,6 +25,7 @@ struct BenchContext {
   // Optional. The times in the records are the runtime's plus unix_time_offset.
   std::function<void(const HistoryRecord&)> record_history;
   Duration unix_time_offset{};
+  bool is_load_running = false;
 };
 
 enum class RequestKind { kRead, kWrite, kProbe, kPrefill, kFinalRead };

@@ -30,6 +30,8 @@ struct ClientOptions {
   std::string description;
   // Set by a gateway, which then appears in `buddy status`.
   std::string gateway_name;
+  // Optional. Gets the time for which each request waited in this client, until its last part left.
+  std::function<void(Duration)> on_request_sent;
 };
 
 using BufferList = boost::container::small_vector<Buffer, 1>;

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "client/client.h"
+#include "client/flow_control.h"
 #include "client/route_directory.h"
 #include "client/server_link.h"
-#include "common/contention_detector.h"
 
 namespace buddy {
 
@@ -42,10 +42,7 @@ struct ClientContext {
   RouteDirectory directory;
   std::map<DiskId, ServerLink> links;
   ClientCounters counters;
-  ContentionDetector contention;
-  ContentionDetector backlogs;  // Of the volumes that wait for their windows.
-  // The sum of what the volumes have charged to their windows.
-  uint64_t charged_bytes = 0;
+  FlowControl::SharedState flow_control;
   uint64_t last_number = 0;
 };
 

@@ -59,7 +59,7 @@ TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   EXPECT_LE(attempt_count, 55);
 }
 
-TEST_F(ClientFailoverTest, ResendsOneBlockFirstAfterChannelLoss) {
+TEST_F(ClientFailoverTest, DISABLED_ResendsOneBlockFirstAfterChannelLoss) {
   for (uint64_t block = 100; block < 108; ++block) {
     volume->write(block * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), {});
   }

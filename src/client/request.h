@@ -26,6 +26,7 @@ struct VolumeRequest {
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;
   SnapshotSelection snapshots;
+  MonotonicTime submit_time{};
   MonotonicTime deadline{};
   std::optional<Error> error;
   // The result of a read: one piece per part, in order.
@@ -62,7 +63,7 @@ struct RequestPart {
   uint64_t connection_number = 0;
   uint32_t refusal_count = 0;  // In this epoch.
   MonotonicTime send_time{};
-  uint64_t charged_bytes = 0;  // To the congestion window.
+  uint64_t charged_bytes = 0;  // By FlowControl.
 
   // The data bytes that travel in either direction.
   uint64_t get_transfer_bytes() const;

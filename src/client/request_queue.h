@@ -25,6 +25,7 @@ class RequestQueue {
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }
+  const VolumeRequest& get_next_ready() const { return *ready_.front(); }
   RequestPart take_ready_part(uint64_t max_bytes);
 
  private:

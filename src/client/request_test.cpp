@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/client_fixture.h"
-#include "client/congestion_window.h"
+#include "client/flow_control.h"
 
 namespace buddy::test {
 namespace {
@@ -150,34 +150,22 @@ TEST_F(ClientRequestTest, LimitsRequestsInFlight) {
   EXPECT_EQ(list_received_ranges().size(), kMaxRequestsInFlight);
 }
 
-TEST_F(ClientRequestTest, DoublesBytesInFlightUpToLimit) {
-  volume->read(0, 8 * kMaxBytesInFlight, {});
-  const Buffer data = Buffer::allocate_zeroed(kMaxRequestBytes);
-  for (const size_t part_count : {2, 4, 8, 16, 32, 32}) {
-    ASSERT_TRUE(world.run_until([&] { return primary.requests.size() >= part_count; }, 10ms));
-    deliver_messages();
-    ASSERT_EQ(primary.requests.size(), part_count);
-    for (const ReceivedRequest& request : std::exchange(primary.requests, {}))
-      request.reply({}, data);
-  }
-}
-
 TEST_F(ClientRequestTest, SplitsAsSharedDiskAdvises) {
   volume->read(0, 1, {});
   take_request(primary).reply({.advice = {1, 128 * kKiB}}, Buffer::allocate_zeroed(1));
   deliver_messages();
-  volume->read(0, kMaxBytesInFlight, {});
+  volume->read(0, kMaxRequestBytes, {});
   EXPECT_THAT(list_received_ranges(),
               ElementsAre(FieldsAre(Operation::kRead, 0, 128 * kKiB),
                           FieldsAre(Operation::kRead, 128 * kKiB, 128 * kKiB)));
 }
 
 TEST_F(ClientRequestTest, HeldRequestsLeaveWindow) {
-  volume->read(0, CongestionWindow::kMinUncontendedBytes, {});
+  volume->read(0, FlowControl::kWindowBytes, {});
   volume->read(kGiB, 1, {});
-  EXPECT_EQ(list_received_ranges().size(), 2U);
-  world.run_for(1200ms);
   EXPECT_EQ(list_received_ranges().size(), 3U);
+  world.run_for(1200ms);
+  EXPECT_EQ(list_received_ranges().size(), 4U);
 }
 
 // Seed 150001946.
@@ -189,6 +177,7 @@ TEST_F(ClientRequestTest, SendsOldestRequestFirstWhileWindowIsFull) {
   }
   take_request(primary).reply();
   EXPECT_EQ(take_request(primary).offset_bytes, kMaxRequestBytes);
+  EXPECT_EQ(take_request(primary).offset_bytes, 2 * kMaxRequestBytes);
   EXPECT_EQ(take_request(primary).offset_bytes, 0U);
 }
 

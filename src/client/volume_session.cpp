@@ -13,8 +13,6 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
-// An attempt without data also takes a share of the window.
-constexpr uint64_t kMinChargedBytes = 1 * kKiB;
 // An attempt that the server holds, as for a repair, must not block the volume's other requests.
 constexpr Duration kMaxChargeDuration = 1s;
 
@@ -36,6 +34,7 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
       name_(route.name()),
       route_(std::in_place, context, volume_, *this),
       connection_number_(context.allocate_number()),
+      flow_control_(context.flow_control),
       retry_timer_(context.runtime.create_timer([this] { send_unsent_parts(); })),
       throttle_timer_(context.runtime.create_timer([this] { start_ready_parts(); })) {
   apply_route(route);
@@ -108,7 +107,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   }
   if (!route_ || queue_.is_empty()) return false;
   for (RequestPart& part : parts_) {
-    if (now > part.send_time + kMaxChargeDuration) release_charge(part);
+    if (now > part.send_time + kMaxChargeDuration) flow_control_.remove_attempt(part);
   }
   start_ready_parts();
 
@@ -134,7 +133,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (is_handover_reply) return;
 
   if (reply.status == ReplyStatus::kOk) {
-    record_delays(*part, reply);
+    flow_control_.handle_success(*part, reply, context_.runtime.get_time());
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
@@ -161,7 +160,7 @@ void VolumeSession::handle_link_change(ServerLink& link) {
     send_unsent_parts();
     return start_ready_parts();
   }
-  if (!parts_.empty()) window_.handle_loss();
+  if (!parts_.empty()) flow_control_.handle_loss(context_.runtime.get_time());
   abandon_all_attempts();
 }
 
@@ -190,8 +189,7 @@ Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
 void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   const MonotonicTime now = context_.runtime.get_time();
   request.deadline = compute_deadline(now, timeout);
-  context_.contention.record_activity(volume_, now);
-  window_.validate_size(now);
+  request.submit_time = now;
   queue_.push(std::move(request));
   if (!is_linked()) active_list_.push_back(*this);
   start_ready_parts();
@@ -201,13 +199,17 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
 void VolumeSession::start_ready_parts() {
   if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight && check_window() &&
-         !is_throttled()) {
-    RequestPart& part = parts_.emplace_back(
-        queue_.take_ready_part(window_.get_part_bytes(context_.charged_bytes - charged_bytes_)));
+         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight &&
+         check_window(queue_.get_next_ready()) && !is_throttled()) {
+    const MonotonicTime now = context_.runtime.get_time();
+    const VolumeRequest& request = queue_.get_next_ready();
+    RequestPart& part =
+        parts_.emplace_back(queue_.take_ready_part(flow_control_.get_part_bytes(request, now)));
     bytes_in_flight_ += part.get_transfer_bytes();
+    if (context_.options.on_request_sent && request.split_bytes == request.length_bytes) {
+      context_.options.on_request_sent(now - request.submit_time);
+    }
     if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
-      const MonotonicTime now = context_.runtime.get_time();
       const bool is_first_part = part.offset_bytes <= part.request->offset_bytes;
       const uint64_t request_count = 1 + part.request->merged_writes.size();
       operation_limiter_.consume(now, is_first_part && part.length_bytes > 0 ? request_count : 0);
@@ -217,19 +219,11 @@ void VolumeSession::start_ready_parts() {
   }
 }
 
-// Whether another attempt may be sent now.
-bool VolumeSession::check_window() {
+bool VolumeSession::check_window(const VolumeRequest& request) {
   const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
   if (primary == nullptr || !primary->is_ready()) return false;
-  if (is_bug_seeded("window_is_ignored")) return true;
-  const MonotonicTime now = context_.runtime.get_time();
-  if (charged_bytes_ < window_.get_size_bytes(context_.charged_bytes - charged_bytes_)) {
-    if (now >= window_.get_next_send_time()) return true;
-    throttle_timer_->start(window_.get_next_send_time() - now);
-  }
-  window_.record_limit(now);
-  context_.backlogs.record_activity(volume_, now);
-  return false;
+  return flow_control_.check_window(request, context_.runtime.get_time()) ||
+         is_bug_seeded("window_is_ignored");
 }
 
 bool VolumeSession::is_throttled() {
@@ -246,10 +240,7 @@ void VolumeSession::send_part(RequestPart& part) {
   ServerLink* primary = route_->get_primary();
   if (primary == nullptr || !primary->is_ready()) return;
   part.send_time = context_.runtime.get_time();
-  part.charged_bytes = std::max(part.get_transfer_bytes(), kMinChargedBytes);
-  charged_bytes_ += part.charged_bytes;
-  context_.charged_bytes += part.charged_bytes;
-  window_.record_attempt(part.send_time, part.charged_bytes, charged_bytes_);
+  flow_control_.add_attempt(part);
   part.request_id = context_.allocate_number();
   part.connection_number = connection_number_;
   ClientRequest header{.request_id = part.request_id,
@@ -268,7 +259,7 @@ void VolumeSession::send_unsent_parts() {
   is_resend_deferred_ = false;
   for (RequestPart& part : parts_) {
     if (part.request_id != 0) continue;
-    is_resend_deferred_ = !check_window();
+    is_resend_deferred_ = !check_window(*part.request);
     if (is_resend_deferred_) return;
     send_part(part);
   }
@@ -276,7 +267,7 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
-  window_.handle_path_change();
+  flow_control_.handle_path_change();
   send_unsent_parts();
   // The log does not record which client a standby is.
   if (attach_.is_standby() && queue_.is_empty()) {
@@ -342,30 +333,9 @@ void VolumeSession::schedule_retry() {
   retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
 }
 
-void VolumeSession::record_delays(const RequestPart& part, const ClientReply& reply) {
-  const MonotonicTime now = context_.runtime.get_time();
-  DiskAdvice advice = reply.advice;
-  if (context_.contention.is_contended(volume_, now)) advice.is_contended = 1;
-  window_.handle_sample({.size_bytes = std::max(part.get_transfer_bytes(), kMinChargedBytes),
-                         .send_time = part.send_time,
-                         .reply_time = now,
-                         .server_time = reply.server_time,
-                         .buddy_round_trip = part.request->is_modification()
-                                                 ? std::optional(reply.buddy_round_trip)
-                                                 : std::nullopt,
-                         .advice = advice,
-                         .other_bytes = context_.charged_bytes - charged_bytes_,
-                         .is_sole = !context_.backlogs.is_contended(volume_, now)});
-}
-
-void VolumeSession::release_charge(RequestPart& part) {
-  charged_bytes_ -= part.charged_bytes;
-  context_.charged_bytes -= std::exchange(part.charged_bytes, 0);
-}
-
 void VolumeSession::finish_attempt(RequestPart& part) {
   part.request_id = 0;
-  release_charge(part);
+  flow_control_.remove_attempt(part);
 }
 
 void VolumeSession::abandon_attempt(RequestPart& part) {

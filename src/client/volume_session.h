@@ -14,7 +14,7 @@
 #include "client/attach_state.h"
 #include "client/client_context.h"
 #include "client/completion_queue.h"
-#include "client/congestion_window.h"
+#include "client/flow_control.h"
 #include "client/rate_limiter.h"
 #include "client/request_queue.h"
 #include "client/volume_route.h"
@@ -65,7 +65,7 @@ class VolumeSession final : public ServerLink::User,
   Result<> validate_request(const VolumeRequest& request) const;
   void enqueue(VolumeRequest request, Duration timeout);
   void start_ready_parts();
-  bool check_window();
+  bool check_window(const VolumeRequest& request);
   bool is_throttled();
   void send_part(RequestPart& part);
   void send_unsent_parts();
@@ -76,8 +76,6 @@ class VolumeSession final : public ServerLink::User,
   void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
 
-  void record_delays(const RequestPart& part, const ClientReply& reply);
-  void release_charge(RequestPart& part);
   void finish_attempt(RequestPart& part);
   void abandon_attempt(RequestPart& part);
   void abandon_all_attempts();
@@ -105,12 +103,11 @@ class VolumeSession final : public ServerLink::User,
   bool is_detaching_ = false;
 
   RequestQueue queue_;
-  // The parts in flight: sent, or waiting for the link, window_ or retry_timer_.
+  // The parts in flight: sent, or waiting for the link, flow_control_ or retry_timer_.
   std::vector<RequestPart> parts_;
   uint64_t bytes_in_flight_ = 0;
-  CongestionWindow window_;
-  uint64_t charged_bytes_ = 0;
-  bool is_resend_deferred_ = false;  // A part waits for window_.
+  FlowControl flow_control_;
+  bool is_resend_deferred_ = false;  // A part waits for flow_control_.
   RateLimiter operation_limiter_;
   RateLimiter byte_limiter_;
 

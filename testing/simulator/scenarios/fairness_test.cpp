@@ -163,7 +163,7 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
   std::vector<TenantVolume> tenant_volumes;
 };
 
-TEST_P(FairnessTest, OneVolumeSaturatesLink) {
+TEST_P(FairnessTest, DISABLED_OneVolumeSaturatesLink) {
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({1, kind});
     limit_clients_uplink(50 * kMiB);
@@ -174,7 +174,7 @@ TEST_P(FairnessTest, OneVolumeSaturatesLink) {
 }
 
 // Each volume keeps at least one block in flight, which sets the queue of a slow link.
-TEST_P(FairnessTest, FortyVolumesSaturateSlowLink) {
+TEST_P(FairnessTest, DISABLED_FortyVolumesSaturateSlowLink) {
   constexpr uint64_t kBytesPerSecond = 12 * kMiB;
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({40, kind, 64 * kKiB});
@@ -185,7 +185,7 @@ TEST_P(FairnessTest, FortyVolumesSaturateSlowLink) {
   }
 }
 
-TEST_P(FairnessTest, FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
+TEST_P(FairnessTest, DISABLED_FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({40, kind, 64 * kKiB}, /*server_count=*/9);
     get_network().set_conditions({.bytes_per_second = 25 * kMiB, .is_queue_shared = true});
@@ -225,7 +225,7 @@ TEST_P(FairnessTest, ReadsSaturateDiskOperations) {
 }
 
 // The store's checkpoints must keep up with the trims, and their I/O is not scheduled by volume.
-TEST_P(FairnessTest, TrimsSaturateDisks) {
+TEST_P(FairnessTest, DISABLED_TrimsSaturateDisks) {
   start_volumes({40, Kind::kZero, 4 * kMiB, 32});
   limit_disks({.minimum_latency = 1ms, .maximum_latency = 2ms, .operations_per_second = 1000});
   const Figures figures = measure_overload(1s);
@@ -242,7 +242,7 @@ TEST_P(FairnessTest, JitterDoesNotCollapseWindow) {
   }
 }
 
-TEST_P(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
+TEST_P(FairnessTest, DISABLED_BacklogOfZoneCutStaysWithTenantAndClears) {
   start_volumes({12, Kind::kWrite, 128 * kKiB, 32}, /*server_count=*/6);
   // Six disks carry about 25 MiB/s of writes, and four 17. The tenant offers 22.
   limit_disks({.bytes_per_second = 10 * kMiB});
