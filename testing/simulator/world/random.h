@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <iterator>
 
@@ -29,9 +30,12 @@ class Random {
   Duration generate_between(Duration minimum, Duration maximum) {
     return minimum + Duration(generate_below((maximum - minimum).count() + 1));
   }
+  Duration generate_exponential(Duration mean) {
+    return from_seconds(-to_seconds(mean) * std::log1p(-generate_fraction()));
+  }
   // True with `probability`.
   bool generate_bool(double probability) {
-    return probability > 0 && static_cast<double>(generate() >> 11) * 0x1p-53 < probability;
+    return probability > 0 && generate_fraction() < probability;
   }
   // `elements` must not be empty.
   template <typename Container>
@@ -40,6 +44,9 @@ class Random {
   }
 
  private:
+  // Uniform in [0, 1).
+  double generate_fraction() { return static_cast<double>(generate() >> 11) * 0x1p-53; }
+
   uint64_t state_;
 };
 

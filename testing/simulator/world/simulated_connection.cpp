@@ -194,6 +194,14 @@ void SimulatedConnection::push_segment(End& end, size_t size_bytes) {
   for (NetworkQueue* queue : end.link.shared_queues) {
     arrival_time = std::max(arrival_time, queue->enqueue_bytes(queue_.get_time(), size_bytes));
   }
+  if (conditions.mean_batch_interval > 0s) {
+    Duration& batch_time = end.link.next_batch_time;
+    if (batch_time < arrival_time) {
+      batch_time =
+          arrival_time + queue_.get_random().generate_exponential(conditions.mean_batch_interval);
+    }
+    arrival_time = batch_time;
+  }
   arrival_time += generate_delay(end);
   end.segments.push_back({arrival_time, size_bytes});
   if (!end.arrival_event.is_started()) end.arrival_event.start(arrival_time - queue_.get_time());

@@ -19,6 +19,9 @@ class SimulatedConnection;
 struct LinkConditions {
   Duration minimum_delay = 50us;
   Duration maximum_delay = 200us;
+  // The link delivers in batches, at exponentially distributed intervals with this mean, like a
+  // virtual machine whose network shares its busy processors.
+  Duration mean_batch_interval{};
   uint64_t bytes_per_second = 0;  // 0 means unlimited.
   // All links with this flag pass through one queue, like hosts behind one uplink.
   bool is_queue_shared = false;
@@ -29,6 +32,10 @@ struct LinkConditions {
   // That a segment reaches the receiver in two calls, cut at a random byte.
   double split_probability = 0.1;
 };
+
+// Round trips have a p50 of 4.8 ms and a p99 of 17 ms, as on the machines of the reference run.
+inline constexpr LinkConditions kLoadedMachineConditions{
+    .minimum_delay = 300us, .maximum_delay = 500us, .mean_batch_interval = 2400us};
 
 // A rate limit with an unbounded FIFO queue, such as a host's interface or a zone's uplink.
 struct NetworkQueue {
@@ -64,6 +71,7 @@ class SimulatedNetwork {
     LinkConditions conditions;
     // Partitions may overlap, so they are counted.
     int block_count = 0;
+    Duration next_batch_time{};
     NetworkQueue own_queue;
     // A segment enters all of these at once, and arrives when it has passed the slowest.
     std::vector<NetworkQueue*> shared_queues;
