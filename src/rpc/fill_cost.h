@@ -46,6 +46,20 @@ inline constexpr FillCost kConnectionCost = {
 // bytes of a connection and its first frames.
 inline constexpr FillCost kMinFlowBurst = {5632, 1024};
 
+// A flow may send this much of its leased rate at once.
+inline constexpr Duration kFlowBurstDuration = 100ms;
+
+// A flow sends a frame only while fewer bytes than this are unanswered. Those may leave the socket
+// buffers together, and a source that was frozen sends that many before it learns of it.
+constexpr uint64_t compute_window_bytes(uint64_t leased_rate) {
+  return std::clamp<uint64_t>(leased_rate / (1s / kFlowBurstDuration), 1, 8 * kMiB);
+}
+
+// The window, and the frame that exceeds it.
+constexpr uint64_t compute_max_unanswered_bytes(uint64_t leased_rate) {
+  return compute_window_bytes(leased_rate) * 3 / 2 + kMinFlowBurst.forward_bytes;
+}
+
 // The reverse bytes per leased byte: that of large frames, and that of fills of a single block.
 inline constexpr double kMinReverseShare = 0.026;
 inline constexpr double kMaxReverseShare = 0.1;

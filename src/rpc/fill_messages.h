@@ -38,13 +38,14 @@ struct FillData {
 
 struct FillReply {
   static constexpr FrameType kType = FrameType::kFillReply;
-  VolumeId volume{};
   Epoch number{};
   // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
   uint64_t next_block = 0;
   uint32_t is_refused = 0;
   // The target has no foreground requests that the flow could delay.
   uint32_t is_idle = 0;
+  // The target's monotonic clock, in nanoseconds.
+  int64_t target_time = 0;
 };
 
 }  // namespace buddy

@@ -17,10 +17,6 @@ constexpr Duration kIdleAllowedDelay = 20ms;
 // The window grows with each reply, so it would take seconds to leave the usual floor.
 constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
 constexpr size_t kMaxOpenFills = 4;
-// Unanswered bytes may sit in socket buffers and leave in one burst, so they stay near the pacer's
-// own burst.
-constexpr uint64_t kMinWindowBytes = 32 * kKiB;
-constexpr uint64_t kMaxWindowBytes = 8 * kMiB;
 constexpr Duration kReconnectDelay = 500ms;
 constexpr Duration kReplyTimeout = 5s;
 
@@ -56,9 +52,18 @@ void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
   if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
 }
 
-void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry) {
+void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry,
+                         MonotonicTime target_expiry) {
   pacer_.set_lease(bytes_per_second, expiry, runtime_.get_time());
+  target_expiry_ = target_expiry;
+  check_target_expiry();
   schedule_advance();
+}
+
+void FillFlow::check_target_expiry() {
+  if (target_time_ >= target_expiry_ && !is_bug_seeded("lease_ignores_target_clock")) {
+    pacer_.set_lease(0, pacer_.get_expiry(), runtime_.get_time());
+  }
 }
 
 void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
@@ -104,6 +109,8 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
     log_event(LogLevel::kWarning, "fill_reply_invalid", "target={:016x}", target_);
     return close_connection();
   }
+  target_time_ = MonotonicTime(Duration(reply.target_time));
+  check_target_expiry();
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
@@ -131,6 +138,7 @@ void FillFlow::handle_close(Connection& /*connection*/, const Error& /*error*/) 
 
 void FillFlow::close_connection() {
   connection_.reset();
+  target_time_ = MonotonicTime::min();
   unanswered_frames_.clear();
   unanswered_bytes_ = 0;
   for (auto& [key, fill] : fills_) {
@@ -208,9 +216,7 @@ bool FillFlow::try_send(const FillKey& key, const Fill& fill, const Header& head
                         const Buffer& payload) {
   const MonotonicTime now = runtime_.get_time();
   const uint64_t rate = pacer_.get_rate(now);
-  const uint64_t window_bytes =
-      std::clamp(rate / (1s / FillPacer::kBurstDuration), kMinWindowBytes, kMaxWindowBytes);
-  if (rate == 0 || unanswered_bytes_ >= window_bytes) return false;
+  if (rate == 0 || unanswered_bytes_ >= compute_window_bytes(rate)) return false;
   constexpr bool kIsOpen = std::is_same_v<Header, FillOpen>;
   if (context_.is_feedback_enabled && !kIsOpen) {
     const Duration delay = window_.get_send_delay(unanswered_bytes_, now);

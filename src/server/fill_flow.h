@@ -40,7 +40,8 @@ class FillFlow : private Connection::Handler {
   void cancel_order(Epoch number);
   // Drops the volume's orders numbered up to `number`.
   void cancel_orders_through(VolumeId volume, Epoch number);
-  void set_lease(uint64_t bytes_per_second, MonotonicTime expiry);
+  // The lease ends at `expiry`, or when a reply shows `target_expiry` on the target's clock.
+  void set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime target_expiry);
 
   // Call about once a second. Reports progress, and closes a silent channel.
   void report_progress();
@@ -69,6 +70,7 @@ class FillFlow : private Connection::Handler {
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
+  void check_target_expiry();
   void schedule_advance(Duration delay = Duration::zero());
   void record_delay(const SentFrame& sent, bool is_target_idle);
   uint64_t get_chunk_bytes() const;
@@ -86,6 +88,9 @@ class FillFlow : private Connection::Handler {
   const DiskId target_;
   std::map<FillKey, Fill> fills_;
   FillPacer pacer_;
+  MonotonicTime target_expiry_{};
+  // From the connection's latest reply.
+  MonotonicTime target_time_ = MonotonicTime::min();
   std::unique_ptr<Timer> advance_timer_;
   std::unique_ptr<Connection> connection_;
   MonotonicTime next_connect_time_ = MonotonicTime::min();

@@ -32,7 +32,7 @@ uint64_t FillPacer::get_chunk_bytes(MonotonicTime now) const {
   const auto rate = static_cast<double>(get_rate(now));
   const auto preferred_bytes = std::clamp(static_cast<uint64_t>(rate * to_seconds(kChunkDuration)),
                                           kEfficientChunkBytes, kMaxChunkBytes);
-  const auto limit_bytes = static_cast<uint64_t>(rate * to_seconds(kBurstDuration) / 2);
+  const auto limit_bytes = static_cast<uint64_t>(rate * to_seconds(kFlowBurstDuration) / 2);
   return std::max<uint64_t>(std::min(preferred_bytes, limit_bytes) / kBlockBytes, 1) * kBlockBytes;
 }
 
@@ -62,7 +62,7 @@ void FillPacer::accrue_tokens(MonotonicTime now) {
 
 void FillPacer::TokenBucket::accrue_tokens(double rate, Duration elapsed) {
   const double limit_bytes =
-      std::max(rate * to_seconds(kBurstDuration),
+      std::max(rate * to_seconds(kFlowBurstDuration),
                static_cast<double>(std::max(min_burst_bytes, awaited_bytes)));
   token_bytes = std::min(token_bytes + rate * to_seconds(elapsed), limit_bytes);
 }

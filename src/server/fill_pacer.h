@@ -11,8 +11,6 @@ namespace buddy {
 // in each direction any interval carries at most what the rate allows, plus one burst.
 class FillPacer {
  public:
-  static constexpr Duration kBurstDuration = 100ms;
-
   // Replaces the lease. Nothing may be sent from `expiry` on.
   void set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime now);
 

@@ -70,6 +70,7 @@ class FillReceiver::Source final : private Connection::Handler {
   };
 
   struct Reply {
+    VolumeId volume{};
     FillReply header;
     StorePosition position = 0;
     bool finishes_fill = false;
@@ -104,13 +105,13 @@ class FillReceiver::Source final : private Connection::Handler {
     const FillData& header = request.header;
     const uint64_t data_bytes = count_data_bytes(request.payload.extents);
     const proto::ServerCondition condition = owner_.host_.get_condition();
-    Reply reply{{header.volume, header.number, header.next_block, /*is_refused=*/1}};
+    Reply reply{header.volume, {header.number, header.next_block, /*is_refused=*/1}};
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK) {
       // The controller plans the fill again.
     } else if (request.is_open) {
       const auto block =
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
-      reply.header = {header.volume, header.number, block.value_or(0), block ? 0U : 1U};
+      reply.header = {header.number, block.value_or(0), block ? 0U : 1U};
       received_bytes_.erase(header.volume);
     } else if (!store_.can_write(data_bytes)) {
       return false;
@@ -129,10 +130,11 @@ class FillReceiver::Source final : private Connection::Handler {
     if (!owner_.is_gate_open()) close_connection();
     reply.header.is_idle =
         owner_.statistics_.is_idle(owner_.host_.get_runtime().get_time()) ? 1 : 0;
+    reply.header.target_time = owner_.host_.get_runtime().get_time().time_since_epoch().count();
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
-    result.set_volume(to_integer(reply.header.volume));
+    result.set_volume(to_integer(reply.volume));
     result.set_number(to_integer(reply.header.number));
     result.set_durable_position(store_.get_durable_position());
     result.set_received_bytes(reply.received_bytes);

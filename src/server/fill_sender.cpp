@@ -36,17 +36,20 @@ void FillSender::cancel_all_orders() {
 bool FillSender::apply_lease(const proto::RateLease& lease) {
   if (lease.number() < lease_number_) return false;
   lease_number_ = lease.number();
-  const MonotonicTime expiry =
-      MonotonicTime(Duration(lease.heartbeat_time())) + 1ms * lease.duration_milliseconds();
+  const auto compute_expiry = [&lease](int64_t heartbeat_time) {
+    return MonotonicTime(Duration(heartbeat_time)) + 1ms * lease.duration_milliseconds();
+  };
+  const MonotonicTime expiry = compute_expiry(lease.heartbeat_time());
   std::map<DiskId, uint64_t> rates;
   for (const proto::FlowRate& flow : lease.flows()) {
     rates[DiskId{flow.target()}] = flow.bytes_per_second();
-    get_flow(DiskId{flow.target()}).set_lease(flow.bytes_per_second(), expiry);
+    get_flow(DiskId{flow.target()})
+        .set_lease(flow.bytes_per_second(), expiry, compute_expiry(flow.target_heartbeat_time()));
   }
   bool has_rate_fallen = false;
   for (const auto& [target, previous_rate] : leased_rates_) {
     const auto found = rates.find(target);
-    if (found == rates.end()) get_flow(target).set_lease(0, expiry);
+    if (found == rates.end()) get_flow(target).set_lease(0, expiry, {});
     has_rate_fallen |= found == rates.end() || found->second < previous_rate;
   }
   leased_rates_ = std::move(rates);

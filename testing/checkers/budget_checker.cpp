@@ -11,6 +11,11 @@ constexpr uint64_t kWindowSeconds = 10;
 constexpr Duration kWindow = std::chrono::seconds(kWindowSeconds);
 // A lowered budget applies once the rate leases that were granted under the old one have ended.
 constexpr Duration kBudgetChangeDelay = 3s;
+// What a clock that is 4% slow, but never stops, shows for that time.
+constexpr Duration kMinClockAdvance = kBudgetChangeDelay * 95 / 100;
+// A flow's unanswered bytes are at most this share of a second at its rate, and one more frame.
+constexpr uint64_t kFlowWindowPercent = 15;
+constexpr uint64_t kMaxOneBlockFrameBytes = 5632;
 constexpr uint64_t kUnlimited = kTiB * kMiB;
 // Independent of rpc/fill_cost.h, so that an error there is a violation here.
 constexpr uint64_t kPacketPayloadBytes = 1448;
@@ -51,7 +56,10 @@ void BudgetChecker::record_budgets() {
   }
   if (budget_history_.empty() ||
       budget_history_.back().bytes_per_second != budgets.bytes_per_second) {
-    budget_history_.push_back(budgets);
+    for (const SimulatedServer& server : deployment_.get_servers()) {
+      budgets.server_times[&server.get_host()] = server.get_host().get_time();
+    }
+    budget_history_.push_back(std::move(budgets));
   }
 }
 
@@ -79,6 +87,7 @@ Result<> BudgetChecker::count_transfer(const StreamIdentity& stream, uint64_t si
 
 Result<> BudgetChecker::count_link_bytes(const SimulatedHost& source,
                                          const SimulatedHost& destination, uint64_t size_bytes) {
+  if (try_charge_earlier_budget(source, destination, size_bytes)) return {};
   const auto sources = get_scope_names(*deployment_.find_server(source));
   const auto destinations = get_scope_names(*deployment_.find_server(destination));
   for (const Scope scope : {kServer, kRack, kZone}) {
@@ -87,6 +96,37 @@ Result<> BudgetChecker::count_link_bytes(const SimulatedHost& source,
     RETURN_IF_ERROR(add_to_window(scope, "into " + destinations[scope], size_bytes));
   }
   return {};
+}
+
+// A host can freeze between its last check and its send, so no protocol can withdraw the frames of
+// one window. They belong to the earlier budget if that was lowered while either end was frozen,
+// until kBudgetChangeDelay has passed on the clock of that end.
+bool BudgetChecker::try_charge_earlier_budget(const SimulatedHost& source,
+                                              const SimulatedHost& destination,
+                                              uint64_t size_bytes) {
+  const Duration now = deployment_.get_world().get_time();
+  for (size_t index = 1; index < budget_history_.size(); ++index) {
+    Budgets& budgets = budget_history_[index];
+    const uint64_t earlier_rate = std::ranges::min(budget_history_[index - 1].bytes_per_second);
+    const uint64_t window_bytes = earlier_rate / 100 * kFlowWindowPercent + kMaxOneBlockFrameBytes;
+    const uint64_t rate = std::ranges::min(budgets.bytes_per_second);
+    // The leader must leave room for a window of up to a tenth of the new budget's interval.
+    if (rate >= std::min(earlier_rate, window_bytes) ||
+        now < budgets.start_time + kBudgetChangeDelay)
+      continue;
+    const auto was_frozen = [&](const SimulatedHost& host) {
+      const auto time = budgets.server_times.find(&host);
+      return time != budgets.server_times.end() &&
+             deployment_.find_server(host)->get_host().get_time() < time->second + kMinClockAdvance;
+    };
+    if (!was_frozen(source) && !was_frozen(destination)) continue;
+    const uint64_t loop_count = deployment_.get_options().loop_count;
+    uint64_t& delayed_bytes = budgets.delayed_bytes[{&source, &destination}];
+    if (delayed_bytes + size_bytes > loop_count * loop_count * window_bytes) continue;
+    delayed_bytes += size_bytes;
+    return true;
+  }
+  return false;
 }
 
 Result<> BudgetChecker::add_to_window(Scope scope, const std::string& name, uint64_t size_bytes) {

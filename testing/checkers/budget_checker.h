@@ -28,6 +28,10 @@ class BudgetChecker {
   struct Budgets {
     Duration start_time;
     std::array<uint64_t, kScopeCount> bytes_per_second;
+    // Each server's own clock at start_time.
+    std::map<const SimulatedHost*, MonotonicTime> server_times;
+    // By source and destination, what try_charge_earlier_budget has accepted since start_time.
+    std::map<std::pair<const SimulatedHost*, const SimulatedHost*>, uint64_t> delayed_bytes;
   };
 
   // The bytes that one end of a connection has sent at one instant. They share packets.
@@ -41,6 +45,8 @@ class BudgetChecker {
   Result<> count_transfer(const StreamIdentity& stream, uint64_t size_bytes);
   Result<> count_link_bytes(const SimulatedHost& source, const SimulatedHost& destination,
                             uint64_t size_bytes);
+  bool try_charge_earlier_budget(const SimulatedHost& source, const SimulatedHost& destination,
+                                 uint64_t size_bytes);
   Result<> add_to_window(Scope scope, const std::string& name, uint64_t size_bytes);
   Result<> check_window(Scope scope, const std::string& name, const Window& window) const;
 

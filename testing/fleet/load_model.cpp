@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/fill_pacer.h"
+#include "rpc/fill_cost.h"
 
 namespace buddy::fleet {
 namespace {
@@ -17,8 +17,6 @@ constexpr double kFillFrameBytes = 256 * kKiB;
 // use.
 constexpr double kFeedbackFrameBytes = 64 * kKiB;
 constexpr double kFeedbackSpareShare = 0.7;
-// As in server/fill_flow.cpp.
-constexpr double kMaxFillWindowBytes = 8 * kMiB;
 constexpr double kMaxUtilization = 0.98;
 
 }  // namespace
@@ -111,7 +109,7 @@ void LoadModel::compute_throughput() {
     }
     if (bottleneck.fill_share < 1 && !is_feedback_enabled_) {
       bottleneck.queued_bytes +=
-          std::min(rate * to_seconds(FillPacer::kBurstDuration), kMaxFillWindowBytes);
+          static_cast<double>(compute_window_bytes(static_cast<uint64_t>(rate)));
     }
   }
 }

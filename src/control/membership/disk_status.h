@@ -22,6 +22,8 @@ struct DiskStatus {
   MonotonicTime placement_exclusion_deadline = MonotonicTime::min();
   uint64_t used_bytes = 0;
   uint64_t rate_lease_number = 0;
+  // Heartbeat::sent_time, on the server's own clock.
+  int64_t heartbeat_sent_time = 0;
   // Registered with this leader. Fill orders, directives and leases need that.
   bool has_session = false;
 };

@@ -67,7 +67,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (entry.status.is_reachable)
     entry.estimator.record_delay(now - entry.receive_time - kHeartbeatInterval, now);
   entry.receive_time = now;
-  entry.heartbeat_sent_time = heartbeat.sent_time();
+  entry.status.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.used_bytes = heartbeat.used_bytes();
   entry.status.rate_lease_number = heartbeat.rate_lease_number();

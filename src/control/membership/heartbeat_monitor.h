@@ -26,7 +26,6 @@ class HeartbeatMonitor {
     ConnectionId last_earlier_connection{};
     ConnectionId connection{};
     MonotonicTime receive_time{};
-    int64_t heartbeat_sent_time = 0;
     bool lacks_leader = false;
     // The highest durable store position heard of, recorded or not.
     uint64_t position = 0;

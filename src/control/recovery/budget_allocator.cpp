@@ -20,6 +20,8 @@ constexpr double kClockFactor = 1.04;
 constexpr uint64_t kReplyBurstBytes = 2 * kKiB;
 // Bounds the flows on a link, and with them the one-block bursts.
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
+// A source that has died under a much higher budget must not stop the re-copy of its data.
+constexpr double kMaxSilentShare = 0.1;
 
 // Allocating takes about a microsecond per flow, so these keep it to a few percent of a core.
 constexpr Duration kMinAllocationInterval = 20ms;
@@ -36,6 +38,8 @@ BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeove
                                  Transport transport)
     : links_(links),
       transport_(std::move(transport)),
+      silent_flows_(transport_.get_source_time,
+                    add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds))),
       first_lease_time_(takeover_time + add_drift_margin(kRateLeaseDuration)) {}
 
 void BudgetAllocator::set_budgets(const Budgets& budgets) {
@@ -63,6 +67,7 @@ void BudgetAllocator::clear_demand(FlowId id) {
 
 void BudgetAllocator::update_leases(MonotonicTime now) {
   if (now < first_lease_time_ || now < next_update_time_) return;
+  has_new_demands_ |= silent_flows_.remove_expired_flows();
   if (has_new_demands_ && now >= next_allocation_time_) {
     compute_fair_rates();
     next_allocation_time_ = now + allocation_interval_;
@@ -70,10 +75,11 @@ void BudgetAllocator::update_leases(MonotonicTime now) {
   next_update_time_ = now + allocation_interval_ / kUpdatesPerAllocation;
   for (auto& [disk, source] : sources_) {
     if (source.lowering_number == 0) continue;
-    if (now >= source.lowering_deadline ||
-        transport_.get_acknowledged_number(disk) >= source.lowering_number) {
-      release_lowered_rates(source);
+    if (transport_.get_acknowledged_number(disk) < source.lowering_number) {
+      if (now < source.lowering_deadline) continue;
+      if (!is_bug_seeded("budget_forgets_silent_source")) record_silent_flows(disk, source);
     }
+    release_lowered_rates(source);
   }
   for (auto entry = sources_.begin(); entry != sources_.end();) {
     update_lease(entry->first, entry->second, now);
@@ -126,16 +132,19 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
       for (const uint32_t link : flow.demand.path) ++reserved_counts[link];
     }
   }
+  const std::vector<uint64_t> silent_bytes = silent_flows_.count_link_bytes(flow_counts.size());
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
     const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
     const uint64_t opposing_count =
         std::max(flow_counts[reverse_link], reserved_counts[reverse_link]);
     const uint64_t burst_bytes = flow_counts[link] * kMinFlowBurst.forward_bytes +
                                  opposing_count * (kMinFlowBurst.reverse_bytes + kReplyBurstBytes);
-    const double paced_rate = (static_cast<double>(get_budget(link)) -
-                               static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
-                              kBurstFactor /
-                              (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
+    const auto budget = static_cast<double>(get_budget(link));
+    const double silent_rate = std::min(
+        static_cast<double>(silent_bytes[link]) / kBudgetWindowSeconds, kMaxSilentShare * budget);
+    const double paced_rate =
+        (budget - silent_rate - static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
+        kBurstFactor / (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
     // Both directions have one budget, so the opposing leases are at most this link's without them.
     double reverse_rate =
         opposing_count > 0 ? compute_reverse_rate(paced_rate / kHeaderFactor, opposing_count) : 0;
@@ -253,6 +262,14 @@ void BudgetAllocator::reserve_rate(Flow& flow, uint64_t rate) {
   flow.reserved_rate = rate;
   // The room for its replies is free again.
   if (rate == 0) has_new_demands_ = true;
+}
+
+void BudgetAllocator::record_silent_flows(DiskId disk, const Source& source) {
+  for (const auto& [target, flow] : source.flows) {
+    if (flow.reserved_rate == flow.leased_rate) continue;
+    silent_flows_.add_flow(disk, target, flow.demand.path, flow.reserved_rate);
+    has_new_demands_ = true;
+  }
 }
 
 void BudgetAllocator::release_lowered_rates(Source& source) {

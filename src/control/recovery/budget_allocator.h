@@ -17,6 +17,7 @@
 #include "common/identifiers.h"
 #include "common/units.h"
 #include "control/recovery/budget_links.h"
+#include "control/recovery/silent_flows.h"
 #include "control/state/settings.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
@@ -46,6 +47,8 @@ class BudgetAllocator {
     // Numbers and sends the lease. Returns its number, or 0 if it was not sent.
     std::function<uint64_t(DiskId source, proto::RateLease lease)> send_lease;
     std::function<uint64_t(DiskId source)> get_acknowledged_number;
+    // The source's own clock, as of its last heartbeat.
+    std::function<MonotonicTime(DiskId source)> get_source_time;
   };
 
   // No earlier leader sends a lease after `takeover_time`.
@@ -98,10 +101,12 @@ class BudgetAllocator {
   void send_lease(DiskId disk, Source& source, MonotonicTime now);
   uint64_t get_available_rate(const Flow& flow) const;
   void reserve_rate(Flow& flow, uint64_t rate);
+  void record_silent_flows(DiskId disk, const Source& source);
   void release_lowered_rates(Source& source);
 
   const BudgetLinks& links_;
   Transport transport_;
+  SilentFlows silent_flows_;
   Budgets budgets_{};
   std::map<DiskId, Source> sources_;
   std::vector<uint64_t> link_capacities_;

@@ -31,6 +31,7 @@ class BudgetAllocatorTest : public ::testing::Test {
     proto::RateLease lease;
     MonotonicTime expiry_time;
     bool is_reachable = true;
+    MonotonicTime heartbeat_time;
   };
 
   BudgetAllocatorTest() {
@@ -52,7 +53,8 @@ class BudgetAllocatorTest : public ::testing::Test {
     const auto get_number = [this](DiskId disk) {
       return sources_[to_integer(disk)].lease.number();
     };
-    allocator_.emplace(links_, now_, BudgetAllocator::Transport{send_lease, get_number});
+    const auto get_time = [this](DiskId disk) { return sources_[to_integer(disk)].heartbeat_time; };
+    allocator_.emplace(links_, now_, BudgetAllocator::Transport{send_lease, get_number, get_time});
     allocator_->set_budgets(budgets_);
   }
 
@@ -156,6 +158,37 @@ TEST_F(BudgetAllocatorTest, ReusesRateOfUnreachableSourceOnlyAfterExpiry) {
   EXPECT_EQ(get_rate(2, 1), 0);
   run_for(500ms);
   EXPECT_THAT(get_rate(2, 1), is_nearly(kBudget));
+}
+
+TEST_F(BudgetAllocatorTest, KeepsRoomForSilentSourceUntilItsClockHasPassedTheLease) {
+  constexpr uint64_t kLowBudget = 64 * kKiB;
+  set_budgets({kLowBudget, kBudget, kBudget});
+  add_flow(0, 1);
+  run_for(100ms);
+  const double full_rate = get_rate(0, 1);
+  sources_[0].is_reachable = false;
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  add_flow(2, 1);
+  run_for(1min);
+  // The burst may have been sent within the last 10 s.
+  sources_[0].heartbeat_time += kRateLeaseDuration + 10s;
+  run_for(1s);
+  EXPECT_THAT(10 * (full_rate - get_rate(2, 1)),
+              AllOf(Ge(0.1 * full_rate + kBlockBytes), Le(0.25 * full_rate)));
+  sources_[0].heartbeat_time += 2s;
+  run_for(1s);
+  EXPECT_EQ(get_rate(2, 1), full_rate);
+}
+
+TEST_F(BudgetAllocatorTest, SilentSourceDoesNotExhaustLoweredBudget) {
+  add_flow(0, 1);
+  run_for(100ms);
+  sources_[0].is_reachable = false;
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  add_flow(2, 1);
+  set_budgets({kMiB, kBudget, kBudget});
+  run_for(5s);
+  EXPECT_THAT(get_rate(2, 1), is_nearly(0.9 * kMiB));
 }
 
 TEST_F(BudgetAllocatorTest, OpposingFlowWaitsUntilItsRepliesFit) {

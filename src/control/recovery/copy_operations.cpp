@@ -275,8 +275,9 @@ Epoch CopyOperations::send_rate_lease(DiskId source_id, proto::RateLease lease) 
   if (!sessions_.has_session(source) || !context_.log.is_leadership_confirmed()) return {};
   const Epoch number = context_.allocate_epoch();
   lease.set_number(to_integer(number));
-  lease.set_heartbeat_time(context_.monitor.get_entry(source).heartbeat_sent_time);
-  for (const proto::FlowRate& flow : lease.flows()) {
+  lease.set_heartbeat_time(get_disk_status(source_id).heartbeat_sent_time);
+  for (proto::FlowRate& flow : *lease.mutable_flows()) {
+    flow.set_target_heartbeat_time(get_disk_status(DiskId{flow.target()}).heartbeat_sent_time);
     sessions_.add_address(source, DiskId{flow.target()});
   }
   *sessions_.get_outbox(source).mutable_rate_lease() = std::move(lease);

@@ -116,14 +116,17 @@ class Planner final : public RecoveryPlanner {
 
  private:
   static BudgetAllocator::Transport make_transport(RecoveryContext& context) {
-    return {.send_lease =
-                [&context](DiskId source, proto::RateLease lease) {
-                  return to_integer(context.send_rate_lease(source, std::move(lease)));
-                },
-            .get_acknowledged_number =
-                [&context](DiskId source) {
-                  return context.get_disk_status(source).rate_lease_number;
-                }};
+    return {
+        .send_lease =
+            [&context](DiskId source, proto::RateLease lease) {
+              return to_integer(context.send_rate_lease(source, std::move(lease)));
+            },
+        .get_acknowledged_number =
+            [&context](DiskId source) { return context.get_disk_status(source).rate_lease_number; },
+        .get_source_time =
+            [&context](DiskId source) {
+              return MonotonicTime(Duration(context.get_disk_status(source).heartbeat_sent_time));
+            }};
   }
 
   MonotonicTime get_time() const { return context_.get_runtime().get_time(); }

@@ -30,6 +30,23 @@ class FillBudgetTest : public ScenarioTest {
     // More than one link carries in the checker's window.
     EXPECT_GT(cluster->get_fill_bytes(), 10 * zone_budget);
   }
+
+  // Returns when old_primary is sending a full copy at the whole kSlowBudget.
+  void start_full_copy() {
+    ClusterOptions options = make_options(kShortWaitSeconds);
+    options.settings.set_is_latency_feedback_enabled(false);
+    start_cluster(options);
+    replace_buddy();
+    ASSERT_TRUE(wait_for_fill_bytes(kSlowBudget));
+  }
+
+  // Lets the frozen old_primary run without a controller, and returns the fill bytes that follow.
+  uint64_t resume_source() {
+    const uint64_t initial_bytes = cluster->get_fill_bytes();
+    old_primary->get_host().resume();
+    cluster->run_for(5s);
+    return cluster->get_fill_bytes() - initial_bytes;
+  }
 };
 
 TEST_F(FillBudgetTest, OneBlockFramesStayWithinTheBudget) {
@@ -43,6 +60,64 @@ TEST_F(FillBudgetTest, SourceWithFastClockStaysWithinTheBudget) {
   old_primary->get_host().set_clock_drift(40'000);
   replace_buddy();
   EXPECT_TRUE(wait_until_synchronized());
+}
+
+TEST_F(FillBudgetTest, FrozenSourceSendsOneWindowAfterItsLease) {
+  for (Duration delay = 0ms; delay < 700ms; delay += 70ms) {
+    start_full_copy();
+    cluster->run_for(delay);
+    isolate_from_controllers(*old_primary);
+    old_primary->get_host().freeze();
+    cluster->run_for(4s);
+    EXPECT_LE(resume_source(), kSlowBudget * 15 / 100);
+  }
+}
+
+// The frame has left the product before the freeze, so no check could hold it back.
+TEST_F(FillBudgetTest, SourceThatWasFrozenWhileRecopyWasPausedSendsOnlyItsLastFrame) {
+  start_full_copy();
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kFillData));
+  isolate_from_controllers(*old_primary);
+  old_primary->get_host().freeze();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->run_for(4s);
+  EXPECT_LT(resume_source(), 2 * kBlockBytes);
+}
+
+// The other sources inherit the rate of each one that freezes.
+TEST_F(FillBudgetTest, FrozenSourcesResumeWithinTheBudgetThatOthersUse) {
+  constexpr uint64_t kZoneBudget = 64 * kKiB;
+  ClusterOptions options = make_options(900, /*server_count=*/10);
+  options.zone_count = 2;
+  options.settings.set_zone_bytes_per_second(kZoneBudget);
+  options.settings.set_is_latency_feedback_enabled(false);
+  options.settings.set_server_bytes_per_second(100 * kMiB);
+  start_cluster(options, 4 * kMiB);
+  cluster->set_sample_probabilities(0, 0);
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(cluster->write_blocks(cluster->create_volume(4 * kMiB), 0, kPrefilledBlocks));
+  }
+  SimulatedHost* source = nullptr;
+  cluster->get_frame_monitor().add_observer([&source](const ObservedFrame& frame) {
+    if (frame.type == FrameType::kFillData) source = &frame.stream.source;
+  });
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    server.get_host().set_clock_drift(40'000);
+  }
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  std::set<SimulatedHost*> frozen_hosts;
+  for (int count = 0; count < 3; ++count) {
+    cluster->run_for(5s);
+    ASSERT_TRUE(source != nullptr && frozen_hosts.insert(source).second);
+    isolate_from_controllers(*cluster->find_server(*source));
+    source->freeze();
+  }
+  cluster->run_for(5s);
+  const uint64_t initial_bytes = cluster->get_fill_bytes();
+  cluster->run_for(10s);
+  EXPECT_GT(cluster->get_fill_bytes() - initial_bytes, 8 * kZoneBudget);
+  for (const SimulatedServer& server : cluster->get_servers()) server.get_host().resume();
+  cluster->run_for(5s);
 }
 
 TEST_F(FillBudgetTest, OneBlockFillsStayWithinTheBudget) {
