@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import socket
 import subprocess
 import tomllib
@@ -9,6 +10,8 @@ import tomllib
 import nbd
 
 from harness import BUDDY, wait_until
+
+GATEWAY_EXECUTABLE = os.environ.get("BUDDY_GATEWAY_EXECUTABLE", BUDDY)
 
 
 def get_gateway_name(cluster):
@@ -61,7 +64,8 @@ class Gateway:
         return False
 
     def start(self, prefix=()):
-        self.process = subprocess.Popen([*prefix, BUDDY, "gateway", "--config", self.config])
+        self.process = subprocess.Popen(
+            [*prefix, GATEWAY_EXECUTABLE, "gateway", "--config", self.config])
         wait_until(self.is_listening, "the gateway listens")
 
     def stop(self):

@@ -9,7 +9,7 @@
 #include "common/log.h"
 #include "config/client_config.h"
 #include "config/config_table.h"
-#include "control/controller.h"
+#include "control/controller_options.h"
 #include "etcd/client/etcd_log.h"
 #include "etcd/launcher/member_launcher.h"
 #include "frontend/gateway.h"
