@@ -1,5 +1,7 @@
 #include "admin/admin_client.h"
 
+#include <list>
+
 #include "admin/snapshot_requests.h"
 #include "common/quantities.h"
 #include "config/client_config.h"
@@ -76,6 +78,30 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duratio
   if (reply_ || !error) return check_reply(std::move(reply_).value_or(proto::AdminReply()));
   if (is_change_sent) error->message += "; the request was sent and may still take effect";
   return tl::unexpected(*error);
+}
+
+std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminRequest request,
+                                                                 Duration timeout) {
+  request.set_request_id(loop_->generate_random() | 1);
+  std::vector<proto::AdminReply> replies;
+  std::list<std::unique_ptr<Channel>> channels;  // Of the controllers that may still reply.
+  for (const std::string& address : client_options_.controller_addresses) {
+    const auto channel = channels.emplace(channels.end());
+    const auto on_frame = [&, channel](Frame& frame) {
+      proto::AdminReply reply;
+      if (frame.type != FrameType::kAdminReply || !frame.decode_message(reply)) return;
+      replies.push_back(std::move(reply));
+      channels.erase(channel);
+    };
+    *channel = connect_channel(*loop_, address, client_options_.credential,
+                               {.on_frame = on_frame, .on_closed = [&, channel](const Error&) {
+                                  channels.erase(channel);
+                                }});
+    (*channel)->send_message(FrameType::kAdminRequest, request);
+  }
+  const MonotonicTime deadline = loop_->get_time() + timeout;
+  while (!channels.empty() && loop_->get_time() < deadline) pause(kPollInterval);
+  return replies;
 }
 
 Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,

@@ -28,6 +28,9 @@ class AdminClient {
   // Repeats the request in each new session; the controller applies it once. A refusal becomes an
   // Error.
   Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
+  // For a request that needs no leader. Returns the replies that arrive within `timeout`.
+  std::vector<proto::AdminReply> call_each_controller(proto::AdminRequest request,
+                                                      Duration timeout);
 
   // Asks the volume's primary. Fails with kTimeout if none answers within `timeout`.
   Result<AttachmentStatus> control_attachment(const std::string& name,

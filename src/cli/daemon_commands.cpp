@@ -41,8 +41,6 @@ class EtcdCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_flag("--authorize-bootstrap", is_authorizing_,
                      "Permit this member to form a new cluster at its next start, and exit");
-    options.add_flag("--trust-disk", is_disk_trusted_,
-                     "Assert that the data directory was not rolled back");
     options.add_flag("--sole-survivor", is_sole_survivor_,
                      "Make this member's data a cluster of one, which the others then join");
   }
@@ -53,14 +51,12 @@ class EtcdCommand : public Command {
     EtcdMemberOptions& options = config->options;
     RETURN_IF_ERROR(create_private_directory(options.data_directory));
     if (is_authorizing_) return authorize_etcd_bootstrap(options.data_directory);
-    options.is_disk_trusted = is_disk_trusted_;
     options.is_sole_survivor = is_sole_survivor_;
     install_daemon_log(config->log_level);
     return tl::unexpected(execute_etcd_member(options));
   }
 
   bool is_authorizing_ = false;
-  bool is_disk_trusted_ = false;
   bool is_sole_survivor_ = false;
 };
 

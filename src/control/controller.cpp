@@ -1,5 +1,6 @@
 #include "control/controller.h"
 
+#include "common/log.h"
 #include "control/admin/backup_receiver.h"
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
@@ -27,7 +28,7 @@ class ControllerProcess final : public Controller {
                    if (is_handling_close_) presence_.handle_closed_connection(disk);
                    if (leader_) leader_->handle_disk_change(disk);
                  }),
-        processes_(runtime, options_, connections_),
+        processes_(runtime, options_, log_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},
         queries_(query_sources_) {}
@@ -111,6 +112,9 @@ class ControllerProcess final : public Controller {
                                  make_error(ErrorCode::kUnauthenticated,
                                             "administrative commands need the cluster key"));
       }
+      if (admin_request.has_vouch_for_log_members()) {
+        return vouch_for_log_members(connection, admin_request);
+      }
       if (backup_receiver_)
         return backup_receiver_->handle_admin_request(connection, admin_request);
       if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
@@ -118,6 +122,23 @@ class ControllerProcess final : public Controller {
       connections_.close(connection,
                          fmt::format("frame type {} is malformed or not allowed", frame.type));
     }
+  }
+
+  void vouch_for_log_members(ConnectionId connection, const proto::AdminRequest& request) {
+    for (const proto::WaitingLogMember& member : request.vouch_for_log_members().members()) {
+      log_event(LogLevel::kWarning, "etcd_member_vouched", "name={} incarnation={:016x}",
+                member.name(), member.incarnation());
+      options_.vouch_for_log_member(member.incarnation());
+    }
+    proto::AdminReply reply;
+    reply.set_request_id(request.request_id());
+    for (const LogMember& member : options_.get_log_members()) {
+      if (member.incarnation == 0) continue;
+      proto::WaitingLogMember& entry = *reply.mutable_waiting_log_members()->add_members();
+      entry.set_name(member.name);
+      entry.set_incarnation(member.incarnation);
+    }
+    connections_.send_message(connection, FrameType::kAdminReply, reply);
   }
 
   Runtime& runtime_;

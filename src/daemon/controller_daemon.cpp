@@ -1,3 +1,4 @@
+#include "control/controller.h"
 #include "daemon/daemon_loop.h"
 #include "daemon/daemons.h"
 #include "daemon/dashboard/dashboard.h"
@@ -17,6 +18,7 @@ Result<> run_controller(const ControllerConfig& config) {
   RETURN_IF_ERROR(monitor);
   ControllerOptions options = config.options;
   options.get_log_members = [&] { return (*monitor)->get_members(); };
+  options.vouch_for_log_member = std::bind_front(&EtcdMonitor::vouch_for_member, monitor->get());
   auto controller = start_controller(**loop, std::move(options), std::move(*log));
   RETURN_IF_ERROR(controller);
   PrefaultedHeap heap(**loop, [&] { return (*controller)->get_state().volumes.size(); });

@@ -18,7 +18,7 @@ namespace buddy {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, certificate_path, key_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, name, peer_address, client_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMemberOptions, name, members, data_directory, tls,
-                                   etcd_program, is_disk_trusted, is_sole_survivor)
+                                   etcd_program, is_sole_survivor)
 
 // A test fixture with three real etcd members and an EtcdLog. Each member is this test program,
 // started again to run EtcdMemberProcess.DISABLED_Launch.

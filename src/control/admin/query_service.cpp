@@ -351,7 +351,6 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
   processes_.describe_processes(status);
   HealthEvidence evidence = volume_evidence_;
   evidence.is_starting = presence_.is_starting();
-  evidence.is_log_rolled_back = log_.is_rolled_back();
   evidence.are_processes_known = !status.processes().empty();
   evidence.has_library_client = processes_.has_library_client();
   evidence.version_refusal = connections_.get_version_refusal();
@@ -383,7 +382,8 @@ void QueryService::add_server_evidence(HealthEvidence& evidence) const {
 void QueryService::count_versions(proto::ClusterStatus& status) const {
   std::map<std::pair<std::string_view, std::string_view>, uint32_t> counts;
   for (const proto::ProcessStatus& process : status.processes()) {
-    if (process.state() != "down") ++counts[{process.role(), process.version()}];
+    if (process.state() == "down" || process.state() == "waiting") continue;
+    ++counts[{process.role(), process.version()}];
   }
   for (const auto& [name, server] : state_.servers) {
     if (server.disks.empty() ||

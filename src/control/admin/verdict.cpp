@@ -29,8 +29,9 @@ std::vector<std::string> list_processes(const proto::ClusterStatus& status, std:
   std::vector<std::string> names;
   for (const proto::ProcessStatus& process : status.processes()) {
     if (process.role() != role || process.state() != state) continue;
-    names.push_back(state == "impaired" ? fmt::format("{} ({})", process.name(), process.error())
-                                        : process.name());
+    names.push_back(state != "down" && !process.error().empty()
+                        ? fmt::format("{} ({})", process.name(), process.error())
+                        : process.name());
   }
   return names;
 }
@@ -38,6 +39,8 @@ std::vector<std::string> list_processes(const proto::ClusterStatus& status, std:
 void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& status) {
   add_named_finding(status, kCritical, "etcd_error", "etcd reports an error",
                     list_processes(status, "etcd", "impaired"));
+  add_named_finding(status, kWarning, "etcd_waiting", "etcd members have not started",
+                    list_processes(status, "etcd", "waiting"));
   add_named_finding(status, kWarning, "etcd_down", "etcd members are down",
                     list_processes(status, "etcd", "down"));
   add_named_finding(status, kWarning, "controllers_down", "controllers are down",
@@ -170,10 +173,8 @@ void assess_cluster(const HealthEvidence& evidence, proto::ClusterStatus& status
     add_finding(status, kWarning, "recovery", warning);
   recovery_findings.Swap(status.mutable_findings());
 
-  if (evidence.is_log_rolled_back) {
-    add_finding(status, kCritical, "log_rolled_back",
-                "the control log lacks records that were seen earlier: restore a backup");
-  }
+  add_named_finding(status, kCritical, "log_rolled_back", "controllers cannot lead",
+                    list_processes(status, "controller", "impaired"));
   if (evidence.is_starting && is_any_process_awaited(evidence, status)) {
     add_finding(status, proto::VERDICT_STARTING, "starting",
                 "this controller has just started, and waits for the other processes to connect");

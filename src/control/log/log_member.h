@@ -10,8 +10,12 @@ struct LogMember {
   std::string address;
   std::string version;  // The last known one.
   bool is_reachable = false;
-  // Why it is unreachable, or what it reports: an alarm such as NOSPACE, or "no leader".
+  // Its launcher runs, but has not started etcd.
+  bool is_waiting = false;
+  // Why it is unreachable or waits, or what it reports: an alarm such as NOSPACE, or "no leader".
   std::string error;
+  // Identifies one start of a waiting member whose disk may be old. Otherwise 0.
+  uint64_t incarnation = 0;
 };
 
 }  // namespace buddy

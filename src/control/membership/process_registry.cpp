@@ -12,11 +12,16 @@ constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kGatewayRetention = 10min;
 constexpr size_t kMaxGatewayCount = 100'000;
 
+const char* get_state_name(const LogMember& member) {
+  if (!member.is_reachable) return member.is_waiting ? "waiting" : "down";
+  return member.error.empty() ? "up" : "impaired";
+}
+
 }  // namespace
 
 ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& options,
-                                 ConnectionTable& connections)
-    : runtime_(runtime), options_(options), connections_(connections) {
+                                 const ReplicatedLog& log, ConnectionTable& connections)
+    : runtime_(runtime), options_(options), log_(log), connections_(connections) {
   std::vector<std::string> peer_addresses = options.controller_addresses;
   if (peer_addresses.empty()) return;
   proto::ProcessStatus& self = *own_report_.mutable_process();
@@ -41,12 +46,20 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
 
 void ProcessRegistry::send_report() {
   timer_->start(kReportInterval);
+  proto::ProcessStatus& self = *own_report_.mutable_process();
+  self.set_state(log_.is_rolled_back() ? "impaired" : "up");
+  self.set_error(log_.is_rolled_back()
+                     ? "the control log lacks records that were seen earlier: restore a backup"
+                     : "");
   peers_->send_to_leader(FrameType::kProcessReport, own_report_);
   peers_->send_to_standbys(FrameType::kProcessReport, own_report_);
 
+  proto::ClusterStatus status;
+  describe_control_plane(status);
   std::vector<std::string> errors;
-  for (const LogMember& member : options_.get_log_members()) {
-    if (!member.error.empty()) errors.push_back(fmt::format("{}: {}", member.name, member.error));
+  for (const proto::ProcessStatus& process : status.processes()) {
+    if (process.error().empty()) continue;
+    errors.push_back(fmt::format("{}: {}", process.name(), process.error()));
   }
   connections_.set_log_error(fmt::to_string(fmt::join(errors, "; ")));
   const MonotonicTime now = runtime_.get_time();
@@ -97,7 +110,7 @@ proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
   return process;
 }
 
-void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
+void ProcessRegistry::describe_control_plane(proto::ClusterStatus& status) const {
   for (const std::string& address : options_.controller_addresses) {
     const auto peer = controllers_.find(address);
     *status.add_processes() =
@@ -110,10 +123,14 @@ void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
     process.set_role("etcd");
     process.set_name(member.name);
     process.set_address(member.address);
-    process.set_state(!member.is_reachable ? "down" : member.error.empty() ? "up" : "impaired");
+    process.set_state(get_state_name(member));
     process.set_error(member.error);
     if (!member.version.empty()) process.set_version(member.version);
   }
+}
+
+void ProcessRegistry::describe_processes(proto::ClusterStatus& status) const {
+  describe_control_plane(status);
   for (const auto& [name, entry] : gateways_) *status.add_processes() = describe_entry(entry);
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/connection_table.h"
 #include "control/controller.h"
+#include "control/log/replicated_log.h"
 #include "rpc/controller_connection.h"
 
 namespace buddy {
@@ -13,7 +14,8 @@ namespace buddy {
 // durable, and no decision depends on it.
 class ProcessRegistry {
  public:
-  ProcessRegistry(Runtime& runtime, const ControllerOptions& options, ConnectionTable& connections);
+  ProcessRegistry(Runtime& runtime, const ControllerOptions& options, const ReplicatedLog& log,
+                  ConnectionTable& connections);
 
   void handle_report(ConnectionId connection, AccessLevel access, proto::ProcessStatus process);
   // The connection belongs to a gateway or to a program that uses the client library.
@@ -31,10 +33,12 @@ class ProcessRegistry {
   };
 
   proto::ProcessStatus describe_entry(const Entry& entry) const;
+  void describe_control_plane(proto::ClusterStatus& status) const;
   void send_report();
 
   Runtime& runtime_;
   const ControllerOptions& options_;
+  const ReplicatedLog& log_;
   ConnectionTable& connections_;
   proto::ProcessReport own_report_;
   std::map<std::string, Entry> controllers_;  // By address.

@@ -10,6 +10,7 @@
 
 #include "common/log.h"
 #include "etcd/client/etcd_api.h"
+#include "etcd/client/launcher_status.h"
 #include "runtime/host_cache.h"
 
 namespace buddy {
@@ -40,7 +41,17 @@ class PollingMonitor final : public EtcdMonitor {
     return members_;
   }
 
+  void vouch_for_member(uint64_t incarnation) override {
+    const std::lock_guard lock(mutex_);
+    vouched_incarnations_.insert(incarnation);
+  }
+
  private:
+  std::set<uint64_t> get_vouched_incarnations() const {
+    const std::lock_guard lock(mutex_);
+    return vouched_incarnations_;
+  }
+
   void run_polls(const std::stop_token& token) {
     while (!token.stop_requested()) {
       std::vector<LogMember> members;
@@ -61,13 +72,24 @@ class PollingMonitor final : public EtcdMonitor {
     }
   }
 
-  static void poll_status(Endpoint& endpoint) {
+  void poll_status(Endpoint& endpoint) const {
     const auto status = fetch_member_status(*endpoint.client, kPollTiming);
     LogMember& member = endpoint.member;
     member.is_reachable = status.has_value();
     member.error =
         status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
     if (status) member.version = status->version;
+
+    std::optional<LauncherStatus> launcher;
+    if (!status && status.error().code != ErrorCode::kTimeout) {
+      launcher =
+          fetch_launcher_status(*endpoint.client, get_vouched_incarnations(), kPollTiming.timeout);
+    }
+    member.is_waiting = launcher.has_value();
+    member.incarnation = launcher ? launcher->incarnation : 0;
+    if (!launcher) return;
+    member.name = launcher->name;
+    member.error = launcher->reason;
   }
 
   static void log_health(const LogMember& member) {
@@ -118,7 +140,8 @@ class PollingMonitor final : public EtcdMonitor {
   std::vector<Endpoint> endpoints_;
   std::map<uint64_t, std::string> published_addresses_;
   mutable std::mutex mutex_;
-  std::vector<LogMember> members_;  // Guarded by mutex_.
+  std::vector<LogMember> members_;           // Guarded by mutex_.
+  std::set<uint64_t> vouched_incarnations_;  // Guarded by mutex_.
   std::jthread thread_;
 };
 

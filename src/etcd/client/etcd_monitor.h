@@ -17,6 +17,8 @@ class EtcdMonitor {
 
   // Thread-safe. In the order of the endpoints; empty until each has been polled.
   virtual std::vector<LogMember> get_members() const = 0;
+  // Thread-safe. Tells the member that waits with `incarnation` that its disk is not an old copy.
+  virtual void vouch_for_member(uint64_t incarnation) = 0;
 };
 
 }  // namespace buddy

@@ -3,6 +3,7 @@
 // HTTP over mutual TLS, on Boost.Beast. Each side accepts any certificate of the cluster's own
 // authority, whatever host it names.
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -45,12 +46,15 @@ class HttpsClient {
   virtual void cancel() = 0;
 };
 
-// Answers every request with one response, on its own thread, until it is destroyed.
+// Answers requests on its own thread, until it is destroyed.
 class HttpsResponder {
  public:
+  // Receives the request's target and body.
+  using Handler = std::function<HttpsResponse(const HttpRequest&)>;
+
   static Result<std::unique_ptr<HttpsResponder>> create(const TlsFiles& tls,
                                                         const std::string& listen_address,
-                                                        const HttpsResponse& response);
+                                                        const Handler& handler);
   virtual ~HttpsResponder() = default;
 };
 

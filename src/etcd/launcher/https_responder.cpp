@@ -24,28 +24,25 @@ using asio::ip::tcp;
 
 constexpr size_t kMaxResponderConnections = 64;
 
-class FixedResponder final : public HttpsResponder {
+class ThreadResponder final : public HttpsResponder {
  public:
-  FixedResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, HttpsResponse response)
-      : tls_(std::move(tls)), acceptor_(io_, endpoint.protocol()) {
+  ThreadResponder(asio::ssl::context tls, const tcp::endpoint& endpoint, Handler handler)
+      : tls_(std::move(tls)), handler_(std::move(handler)), acceptor_(io_, endpoint.protocol()) {
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
     if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
     acceptor_.bind(endpoint);
     acceptor_.listen();
-    response_.result(response.status);
-    response_.body() = std::move(response.body);
-    response_.keep_alive(false);
-    response_.prepare_payload();
     accept_connection();
     thread_ = std::jthread([this] { io_.run(); });
   }
 
-  ~FixedResponder() override { io_.stop(); }
+  ~ThreadResponder() override { io_.stop(); }
 
  private:
   struct Session : TlsConnection {
     using TlsConnection::TlsConnection;
     http::request<http::string_body> request;
+    http::response<http::string_body> response;
   };
 
   // The oldest connection is evicted, so silent peers cannot exhaust the responder.
@@ -68,14 +65,22 @@ class FixedResponder final : public HttpsResponder {
   void answer_request(const std::shared_ptr<Session>& session) {
     http::async_read(session->stream, session->buffer, session->request,
                      [this, session](AsioError error, size_t) {
-                       if (!error)
-                         http::async_write(session->stream, response_,
-                                           [session](AsioError, size_t) {});
+                       if (!error) write_response(session);
                      });
   }
 
+  void write_response(const std::shared_ptr<Session>& session) {
+    HttpsResponse response =
+        handler_({std::string(session->request.target()), std::move(session->request.body())});
+    session->response.result(response.status);
+    session->response.body() = std::move(response.body);
+    session->response.keep_alive(false);
+    session->response.prepare_payload();
+    http::async_write(session->stream, session->response, [session](AsioError, size_t) {});
+  }
+
   asio::ssl::context tls_;
-  http::response<http::string_body> response_;
+  const Handler handler_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
   std::list<std::weak_ptr<Session>> sessions_;
@@ -86,16 +91,16 @@ class FixedResponder final : public HttpsResponder {
 
 Result<std::unique_ptr<HttpsResponder>> HttpsResponder::create(const TlsFiles& tls,
                                                                const std::string& listen_address,
-                                                               const HttpsResponse& response) {
+                                                               const Handler& handler) {
   const Result<HostAndPort> parsed = parse_host_and_port(listen_address);
   if (!parsed) return tl::unexpected(parsed.error());
   for (int attempt = 1;; ++attempt) {
     Result<asio::ssl::context> context = create_tls_context(tls);
     if (!context) return tl::unexpected(context.error());
     try {
-      return std::make_unique<FixedResponder>(
+      return std::make_unique<ThreadResponder>(
           std::move(*context), tcp::endpoint(asio::ip::make_address(parsed->host), parsed->port),
-          response);
+          handler);
     } catch (const boost::system::system_error& error) {
       if (error.code() != asio::error::address_in_use || attempt == kMaxListenAttempts) {
         return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", listen_address,

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "etcd/launcher/etcd_program.h"
+#include "etcd/launcher/launcher_endpoint.h"
 #include "etcd/launcher/member_directory.h"
 #include "etcd/launcher/member_peers.h"
 #include "runtime/daemon_log.h"
@@ -83,6 +84,8 @@ class MemberLauncher {
         self_(std::move(self)),
         peer_listen_address_(
             select_listen_address(options.peer_listen_address, self_.peer_address)),
+        client_listen_address_(
+            select_listen_address(options.client_listen_address, self_.client_address)),
         directory_(options.data_directory) {}
 
   // Returns etcd's command line once it may start.
@@ -102,7 +105,8 @@ class MemberLauncher {
   Result<StartPlan> wait_for_plan() {
     Result<MemberPeers> peers = MemberPeers::create(options_, self_);
     if (!peers) return tl::unexpected(peers.error());
-    RETURN_IF_ERROR(publish_report());
+    inspect_disk();
+    RETURN_IF_ERROR(endpoint_.listen(options_.tls, peer_listen_address_, client_listen_address_));
     if (options_.is_sole_survivor) return plan_sole_survivor(*peers);
 
     for (;; std::this_thread::sleep_for(kPollInterval)) {
@@ -112,7 +116,8 @@ class MemberLauncher {
         log_progress("etcd_member_waiting", plan.error().message);
         continue;
       }
-      const StartDecision decision = decide_start(report_, peers->fetch_reports());
+      const std::vector<MemberReport> reports = peers->fetch_reports();
+      const StartDecision decision = decide_start(endpoint_.get_report(), reports);
       const bool is_waiting = decision.action == StartAction::kWait;
       log_progress(is_waiting ? "etcd_member_waiting" : "etcd_member_starting", decision.reason);
       if (!is_waiting)
@@ -135,7 +140,7 @@ class MemberLauncher {
     RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
-    RETURN_IF_ERROR(publish_report());
+    inspect_disk();
     return peers.add_new_identity().map([this](std::vector<EtcdMember> members) {
       log_progress("etcd_member_starting", "joining a healthy majority under a new identity");
       return StartPlan{.members = std::move(members)};
@@ -144,7 +149,8 @@ class MemberLauncher {
 
   // A running peer would keep the old membership, and could form a second cluster.
   Result<StartPlan> plan_sole_survivor(MemberPeers& peers) const {
-    if (report_.state != MemberState::kProven && report_.state != MemberState::kUnproven) {
+    const MemberState state = endpoint_.get_report().state;
+    if (state != MemberState::kProven && state != MemberState::kUnproven) {
       return make_error(ErrorCode::kFailedPrecondition, "{} holds no usable etcd data",
                         options_.data_directory);
     }
@@ -158,23 +164,17 @@ class MemberLauncher {
     return StartPlan{.members = {self_}};
   }
 
-  // Inspects the disk, and answers other launchers on the peer port until etcd takes it over.
-  Result<> publish_report() {
-    report_ = directory_.inspect();
-    report_.name = self_.name;
-    if (options_.is_disk_trusted && report_.state == MemberState::kUnproven) {
-      report_.state = MemberState::kProven;
-    }
-    responder_.reset();
-    return HttpsResponder::create(options_.tls, peer_listen_address_,
-                                  encode_launcher_report(report_))
-        .map([this](std::unique_ptr<HttpsResponder> created) { responder_ = std::move(created); });
+  void inspect_disk() {
+    MemberReport report = directory_.inspect();
+    report.name = self_.name;
+    endpoint_.set_report(std::move(report));
   }
 
   void log_progress(std::string_view event, const std::string& reason) {
-    if (std::exchange(last_reason_, reason) == reason) return;
+    if (!endpoint_.set_reason(reason)) return;
+    const RaftPosition position = endpoint_.get_report().position;
     log_event(LogLevel::kInfo, event, "name={} term={} index={} reason=\"{}\"", self_.name,
-              report_.position.term, report_.position.index, reason);
+              position.term, position.index, reason);
   }
 
   std::vector<std::string> build_arguments(const StartPlan& plan) const {
@@ -188,8 +188,7 @@ class MemberLauncher {
         "--name=" + self_.name,
         "--data-dir=" + directory_.get_etcd_path().string(),
         "--listen-peer-urls=https://" + peer_listen_address_,
-        "--listen-client-urls=https://" +
-            select_listen_address(options_.client_listen_address, self_.client_address),
+        "--listen-client-urls=https://" + client_listen_address_,
         "--initial-advertise-peer-urls=https://" + self_.peer_address,
         "--advertise-client-urls=https://" + self_.client_address,
         fmt::format("--initial-cluster={}", fmt::join(peer_urls, ",")),
@@ -214,10 +213,9 @@ class MemberLauncher {
   const EtcdProgram program_;
   const EtcdMember self_;
   const std::string peer_listen_address_;
+  const std::string client_listen_address_;
   const MemberDirectory directory_;
-  MemberReport report_;
-  std::unique_ptr<HttpsResponder> responder_;
-  std::string last_reason_;
+  LauncherEndpoint endpoint_;
 };
 
 }  // namespace

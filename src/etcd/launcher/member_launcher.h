@@ -26,10 +26,8 @@ struct EtcdMemberOptions {
   TlsFiles tls;
   std::string etcd_program = "etcd";  // A path, or a name to look up in PATH.
 
-  // Operator overrides for one start, after members are permanently lost; see docs/etcd.md.
-  // Asserts that data_directory was not rolled back.
-  bool is_disk_trusted = false;
-  // Makes this member's data a cluster of one, which the other members then join.
+  // Makes this member's data a cluster of one, which the other members then join. It is for one
+  // start, after the other members are permanently lost; see docs/etcd.md.
   bool is_sole_survivor = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include "etcd/client/etcd_monitor.h"
 #include "etcd/etcd_cluster_fixture.h"
 #include "etcd/launcher/etcd_program.h"
 #include "etcd/launcher/member_directory.h"
@@ -158,7 +159,7 @@ TEST_F(MemberLauncherTest, RepeatedPowerLossWithOneDamagedDiskLosesNothing) {
   start_all_members();
 }
 
-TEST_F(MemberLauncherTest, TwoMembersRestartWithoutTheThirdIfTheirDisksAreProvenOrTrusted) {
+TEST_F(MemberLauncherTest, TwoMembersRestartWithoutTheThirdIfTheirDisksAreProvenOrVouched) {
   append_record("first");
   kill_all_members();
   EXPECT_EQ(inspect_state(0), MemberState::kProven);
@@ -166,10 +167,31 @@ TEST_F(MemberLauncherTest, TwoMembersRestartWithoutTheThirdIfTheirDisksAreProven
   restore_disk(1);
   EXPECT_EQ(inspect_state(1), MemberState::kUnproven);
 
-  EtcdMemberOptions options = get_options(1);
-  options.is_disk_trusted = true;
   start_member(0);
-  start_member(1, options);
+  const auto monitor = EtcdMonitor::create({.endpoints = {members_[1].client_address},
+                                            .tls = get_tls_files(get_path("tls"))})
+                           .value();
+  LogMember member;
+  const auto wait_for_new_incarnation = [&] {
+    return run_until([&, previous_incarnation = member.incarnation] {
+      for (const LogMember& polled : monitor->get_members()) member = polled;
+      return member.incarnation != 0 && member.incarnation != previous_incarnation &&
+             member.error.find("start c, or run `buddy vouch`") != std::string::npos;
+    });
+  };
+  start_member(1);
+  ASSERT_TRUE(wait_for_new_incarnation());
+  EXPECT_EQ(member.name, "b");
+
+  // The assertion does not cover a later start.
+  kill_member(1);
+  monitor->vouch_for_member(member.incarnation);
+  start_member(1);
+  ASSERT_TRUE(wait_for_new_incarnation());
+  EXPECT_FALSE(run_until([&] { return monitor->get_members()[0].is_reachable; }, 1s));
+  EXPECT_EQ(read_output(1).find("etcd_member_starting"), std::string::npos);
+
+  monitor->vouch_for_member(member.incarnation);
   expect_all_records(*log_);
 }
 

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "etcd/client/launcher_status.h"
+
 namespace buddy {
 namespace {
-
-// etcd's peers treat this status as temporary.
-constexpr unsigned kStatusServiceUnavailable = 503;
 
 constexpr Duration kProbeTimeout = 500ms;
 constexpr CallTiming kHealthTiming{.timeout = 1s, .hedge_interval = 250ms};

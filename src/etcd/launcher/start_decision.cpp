@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include <fmt/format.h>
+
 namespace buddy {
 namespace {
 
@@ -18,14 +20,18 @@ StartDecision decide_bootstrap(const std::vector<MemberReport>& peers) {
 }
 
 // Members start in descending order of their logs, and only until they make a bare majority. That
-// majority includes the most recent log, and cannot elect a leader without its vote.
+// majority includes the most recent log, and cannot elect a leader without its vote. Vouching
+// waives only the wait for unreachable members, so the order still protects against a wrong
+// assertion when every member answers.
 StartDecision decide_unproven_restart(const MemberReport& self,
                                       const std::vector<MemberReport>& peers) {
   size_t running_count = 0;
   for (const MemberReport& peer : peers) {
-    if (peer.state == MemberState::kUnreachable) {
+    if (peer.state == MemberState::kUnreachable && !self.is_vouched) {
       return {StartAction::kWait,
-              "this disk may be old, and the unreachable " + peer.name + " may have a newer log"};
+              fmt::format("its disk may be old, and the unreachable {0} may have a newer log: "
+                          "start {0}, or run `buddy vouch` if no disk was restored from a copy",
+                          peer.name)};
     }
     if (peer.state == MemberState::kUnproven &&
         std::tie(peer.position, peer.name) > std::tie(self.position, self.name)) {
@@ -50,7 +56,9 @@ StartDecision decide_start(const MemberReport& self, const std::vector<MemberRep
     case MemberState::kEmptyAuthorized:
       return decide_bootstrap(peers);
     default:
-      return {StartAction::kWait, "the disk is empty or damaged, so it needs a healthy majority"};
+      return {
+          StartAction::kWait,
+          "its disk is empty or damaged, so it needs a healthy majority: start the other members"};
   }
 }
 

@@ -45,6 +45,8 @@ struct MemberReport {
   std::string name;
   MemberState state = MemberState::kUnreachable;
   RaftPosition position;  // For kUnproven.
+  // An operator asserts that the unproven disk was not rolled back. Peers are not told.
+  bool is_vouched = false;
 };
 
 enum class StartAction { kWait, kBootstrap, kRestart };

@@ -47,6 +47,17 @@ TEST(StartDecisionTest, NoMajorityWithoutTheCommittedEntryCanElectALeader) {
   }
 }
 
+TEST(StartDecisionTest, VouchingWaivesOnlyTheWaitForUnreachableMembers) {
+  Members members = {{{"a", kUnproven, {1, 3}, /*is_vouched=*/true},
+                      {"b", kUnproven, {1, 2}},
+                      {"c", kUnproven, {1, 5}}}};
+  EXPECT_EQ(decide_for_member(members, 0), StartAction::kWait);
+  members[2].state = kUnreachable;
+  start_members(members, 0);
+  EXPECT_EQ(members[0].state, kRunning);
+  EXPECT_EQ(members[1].state, kUnproven);
+}
+
 TEST(StartDecisionTest, BootstrapNeedsEveryMemberAuthorized) {
   for (const MemberState state : {kUnreachable, kEmpty, kUnproven, kProven, kRunning}) {
     EXPECT_EQ(
