@@ -23,8 +23,7 @@ void ReplyChecker::record_primaries() {
 void ReplyChecker::handle_frame(const ObservedFrame& frame) {
   const uint64_t connection = frame.stream.connection_number;
   if (const auto request = frame.decode_header<ClientRequest>()) {
-    // Any copy that has a snapshot may serve it. LineageWorkload checks the content.
-    if (request->operation > Operation::kBlockStatus || request->snapshots.selected != 0) return;
+    if (request->operation > Operation::kBlockStatus) return;
     const auto write = frame.payload.empty()
                            ? std::nullopt
                            : identify_sector(frame.payload, request->offset_bytes / kSectorBytes);
@@ -44,7 +43,9 @@ Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenReque
   const Volume* volume = state.volumes.find(seen.request.volume);
   if (volume == nullptr) return {};
   const auto primary = complete_primaries_.find({volume->id, reply.epoch});
-  if (reply.epoch < seen.current_epoch || primary == complete_primaries_.end() ||
+  // A snapshot never changes, so a deposed primary may serve it too.
+  const bool is_deposed = reply.epoch < seen.current_epoch && seen.request.snapshots.selected == 0;
+  if (is_deposed || primary == complete_primaries_.end() ||
       primary->second != stream.source.get_name() + ":" + stream.port) {
     return make_violation(
         "one primary: {} served volume {} in epoch {}, but is not the complete primary of that "

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "checkers/violation.h"
+#include "control/lineage/lineage_queries.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
@@ -108,37 +109,46 @@ void StallChecker::poll() {
   poll_event_.start(kPollInterval);
   const Duration now = deployment_.get_world().get_time();
   const std::map<Path, Duration> previous_times = std::exchange(conditions_start_times_, {});
-  for (const SimulatedClient& client : deployment_.get_clients()) {
-    if (client.is_guest()) continue;  // It also waits for its gateway and its own reconnects.
-    for (const auto& [id, attachment] : client.get_attachments()) {
-      const Volume* volume = deployment_.get_state().volumes.find(id);
-      if (volume == nullptr || !attachment.get_stall_start_time()) continue;
-      for (const Copy& copy : volume->copies) {
-        if (!are_conditions_met(client, *volume, copy)) continue;
-        const Path path{client.get_host().get_index(), id, copy.disk};
-        const auto previous = previous_times.find(path);
-        const Duration start_time = previous == previous_times.end() ? now : previous->second;
-        conditions_start_times_.emplace(path, start_time);
-        deployment_.get_observations().record_result(check_stall(client, *volume, start_time));
-      }
+  for (const RequestWait& wait : list_waits()) {
+    const Volume* volume = deployment_.get_state().volumes.find(wait.volume);
+    if (volume == nullptr) continue;
+    for (const Copy& copy : volume->copies) {
+      if (!are_conditions_met(*wait.client, *volume, copy)) continue;
+      const Path path{wait.client->get_host().get_index(), volume->id, copy.disk};
+      const auto previous = previous_times.find(path);
+      const Duration start_time = previous == previous_times.end() ? now : previous->second;
+      conditions_start_times_.emplace(path, start_time);
+      deployment_.get_observations().record_result(check_stall(wait, start_time));
     }
   }
 }
 
-Result<> StallChecker::check_stall(const SimulatedClient& client, const Volume& volume,
-                                   Duration conditions_start_time) {
+std::vector<RequestWait> StallChecker::list_waits() const {
+  std::vector<RequestWait> waits;
+  for (const SimulatedClient& client : deployment_.get_clients()) {
+    if (client.is_guest()) continue;  // It also waits for its gateway and its own reconnects.
+    for (const auto& [id, attachment] : client.get_attachments()) {
+      if (const auto time = attachment.get_stall_start_time())
+        waits.push_back({&client, id, *time});
+    }
+  }
+  for (const auto& [name, wait] : deployment_.get_observations().lineage_waits) {
+    waits.push_back(wait);
+  }
+  return waits;
+}
+
+Result<> StallChecker::check_stall(const RequestWait& wait, Duration conditions_start_time) {
   const Duration now = deployment_.get_world().get_time();
-  const Duration stall_start_time =
-      client.get_attachments().at(volume.id).get_stall_start_time().value_or(now);
-  const Duration stall = now - std::max({stall_start_time, conditions_start_time,
+  const Duration stall = now - std::max({wait.start_time, conditions_start_time,
                                          deployment_.get_observations().last_fault_time});
   longest_stall_ = std::max(longest_stall_, stall);
   if (stall <= kStallBound) return {};
   return make_violation("stall bound: {} has waited {:.1f} s for volume {} under the conditions",
-                        client.get_name(), to_seconds(stall), volume.id);
+                        wait.client->get_name(), to_seconds(stall), wait.volume);
 }
 
-bool StallChecker::are_conditions_met(const SimulatedClient& client, const Volume& volume,
+bool StallChecker::are_conditions_met(const SimulatedProcess& client, const Volume& volume,
                                       const Copy& copy) {
   if (!complete_disks_[volume.id].contains(copy.disk) || !is_usable(copy.disk)) return false;
   const SimulatedServer& server = deployment_.get_server(copy.disk);
@@ -151,7 +161,16 @@ bool StallChecker::are_conditions_met(const SimulatedClient& client, const Volum
     return false;
   }
   return is_connected(client, server) && reaches_control_plane(client) &&
-         reaches_control_plane(server) && reaches_partner(server, volume, copy.disk);
+         reaches_control_plane(server) && reaches_partner(server, volume, copy.disk) &&
+         reaches_parent(server, volume);
+}
+
+// A clone's primary is a client of its parent.
+bool StallChecker::reaches_parent(const SimulatedServer& server, const Volume& volume) {
+  const Volume* parent = find_parent(deployment_.get_state(), volume);
+  return parent == nullptr || std::ranges::any_of(parent->copies, [&](const Copy& copy) {
+           return are_conditions_met(server, *parent, copy);
+         });
 }
 
 // Any controller that can append may be the leader, so all of those must be reachable.

@@ -29,9 +29,10 @@ class StallChecker {
   void record_promise(const ObservedFrame& frame);
   void check_directives(const ObservedFrame& frame);
   void poll();
-  Result<> check_stall(const SimulatedClient& client, const Volume& volume,
-                       Duration conditions_start_time);
-  bool are_conditions_met(const SimulatedClient& client, const Volume& volume, const Copy& copy);
+  std::vector<RequestWait> list_waits() const;
+  Result<> check_stall(const RequestWait& wait, Duration conditions_start_time);
+  bool are_conditions_met(const SimulatedProcess& client, const Volume& volume, const Copy& copy);
+  bool reaches_parent(const SimulatedServer& server, const Volume& volume);
   bool reaches_control_plane(const SimulatedProcess& process);
   bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
   bool is_restarted(const SimulatedServer& server, const Volume& volume) const;

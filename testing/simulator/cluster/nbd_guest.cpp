@@ -7,6 +7,7 @@
 #include "client/completion_queue.h"
 #include "common/check.h"
 #include "common/log.h"
+#include "rpc/lineage.h"
 #include "simulator/cluster/nbd_client_connection.h"
 
 namespace buddy {
@@ -146,7 +147,7 @@ class GuestVolume final : public AttachedVolume {
     log_event(LogLevel::kInfo, "guest_connected", "address={} export={} is_reconnect={}", address_,
               export_name_, on_opened_ == nullptr);
     silence_timer_->start(kSilenceTimeout);
-    if ((description.flags & nbd::kReadOnly) != 0) {
+    if ((description.flags & nbd::kReadOnly) != 0 && !is_snapshot_path(export_name_)) {
       return callbacks_.push([this] {
         handle_close({ErrorCode::kAttachedElsewhere, "read-only"});
       });

@@ -11,6 +11,15 @@
 
 namespace buddy {
 
+class SimulatedProcess;
+
+// Since `start_time`, a request of `client` has been waiting for `volume` or one of its snapshots.
+struct RequestWait {
+  const SimulatedProcess* client = nullptr;
+  VolumeId volume{};
+  Duration start_time{};
+};
+
 // What a simulation has seen so far, shared by the clients and the checkers.
 struct Observations {
   // Keeps the first violation.
@@ -23,6 +32,8 @@ struct Observations {
   Result<> verdict;
   std::map<VolumeId, VolumeHistory> histories;
   uint64_t write_count = 0;
+  // LineageWorkload's, by the name of the volume or snapshot.
+  std::map<std::string, RequestWait> lineage_waits;
 
   // Disks that a fault emptied, rolled back, corrupted or declared lost. The checkers expect
   // nothing of their content.

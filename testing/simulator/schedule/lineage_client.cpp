@@ -1,0 +1,211 @@
+#include "simulator/schedule/lineage_client.h"
+
+#include "checkers/violation.h"
+#include "rpc/lineage.h"
+
+namespace buddy {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+
+bool is_contention(const Error& error) {
+  return error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
+}
+
+}  // namespace
+
+LineageClient::LineageClient(SimulatedCluster& cluster)
+    : SimulatedProcess(cluster.get_world(), "lineage-client"), cluster_(cluster) {
+  start();
+}
+
+void LineageClient::create_program() {
+  ClientOptions options = cluster_.get_client_options();
+  options.io_timeout = 30min;
+  for (auto& client : native_clients_) client = create_client(host_, options);
+  snapshot_client_ = create_snapshot_client(host_, options);
+  GuestOptions guest{.is_local = world_.get_random().generate_bool(0.5)};
+  for (const SimulatedGateway& gateway : cluster_.get_gateways()) {
+    guest.gateway_addresses.push_back(fmt::format("{}:{}", gateway.get_name(), kNbdPort));
+  }
+  if (!guest.gateway_addresses.empty()) guest_ = create_nbd_guest(host_, std::move(guest));
+}
+
+void LineageClient::count_event(std::string_view name) const {
+  ++cluster_.get_observations().counters[fmt::format("lineage.{}", name)];
+}
+
+void LineageClient::record_result(std::string_view subject, const Result<>& result) const {
+  if (result) return;
+  cluster_.get_observations().record_result(
+      make_violation("snapshots: {}: {}", subject, result.error().message));
+}
+
+LineageSession::LineageSession(LineageClient& client, std::string name, VolumeId volume)
+    : client_(client),
+      world_(client.get_cluster().get_world()),
+      name_(std::move(name)),
+      volume_(volume) {}
+
+LineageSession::~LineageSession() {
+  client_.get_cluster().get_observations().lineage_waits.erase(name_);
+}
+
+uint64_t LineageSession::get_size_bytes() const {
+  return handle_ ? handle_->get_info().size_bytes : 0;
+}
+
+void LineageSession::open_handle(bool may_use_gateway) {
+  if (handle_ || is_opening_ || is_backing_off_) return;
+  is_opening_ = true;
+  is_guest_ =
+      may_use_gateway && client_.find_guest() != nullptr && world_.get_random().generate_bool(0.6);
+  has_competitor_ |= is_guest_;
+  const Client::Callback<std::shared_ptr<AttachedVolume>> on_opened =
+      lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
+        finish_opening(std::move(handle));
+      });
+  if (is_guest_) return client_.find_guest()->attach_volume(name_, false, on_opened);
+  if (is_snapshot_path(name_)) return client_.get_snapshot_client().open_snapshot(name_, on_opened);
+  client_.get_native_client(client_index_).attach_volume(name_, has_competitor_, on_opened);
+}
+
+void LineageSession::finish_opening(Result<std::shared_ptr<AttachedVolume>> handle) {
+  is_opening_ = false;
+  log_event(LogLevel::kInfo, "lineage_opened", "name={} is_guest={} error={}", name_, is_guest_,
+            handle ? "" : handle.error().message);
+  if (!handle) {
+    check_error(handle.error());
+    return advance_later();
+  }
+  handle_ = std::move(*handle);
+  advance();
+}
+
+void LineageSession::close_handle(Continuation on_closed) {
+  on_closed_ = std::move(on_closed);
+  advance();
+}
+
+void LineageSession::advance_handover() {
+  if (!handle_ || is_guest_ || is_opening_ || is_closing()) return;
+  if (standby_) {
+    if (!requests_.empty()) return;
+    handle_ = std::move(standby_);
+    client_index_ = 1 - client_index_;
+    return client_.count_event("handover");
+  }
+  is_opening_ = has_competitor_ = true;
+  const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
+    is_opening_ = false;
+    if (!handle) check_error(handle.error());
+    if (handle && handle_) standby_ = std::move(*handle);
+    advance();
+  });
+  Client& other = client_.get_native_client(1 - client_index_);
+  other.control_attachment(
+      name_, {AttachmentCommand::Kind::kAllowHandover, 10s},
+      lifetime_.guard([=, this, &other](const Result<AttachmentStatus>& status) {
+        const Client::Callback<std::shared_ptr<AttachedVolume>> callback = on_attached;
+        if (!status) return callback(tl::unexpected(status.error()));
+        other.attach_volume(name_, /*is_forced=*/false, callback);
+      }));
+}
+
+void LineageSession::advance() {
+  if (!is_backing_off_ && !is_detaching_ && (!requests_.empty() || is_closing())) {
+    // An attach that has timed out may hold the volume, so even a close first attaches.
+    open_handle(/*may_use_gateway=*/false);
+    if (handle_) send_requests();
+    if (handle_ && requests_.empty() && !is_opening_) detach_handle();
+  }
+  report_wait();
+}
+
+void LineageSession::advance_later() {
+  report_wait();
+  if (std::exchange(is_backing_off_, true)) return;
+  world_.schedule(kRetryDelay, lifetime_.guard([this] {
+    is_backing_off_ = false;
+    advance();
+  }));
+}
+
+void LineageSession::send_requests() {
+  for (auto& [number, request] : requests_) {
+    if (request.send_time) continue;
+    const bool uses_standby =
+        standby_ && request.access == Access::kRead && world_.get_random().generate_bool(0.5);
+    AttachedVolume& handle = uses_standby ? *standby_ : *handle_;
+    // This handle may learn of a resize later than the one for which the request was made.
+    if (request.end_bytes > handle.get_info().size_bytes) return advance_later();
+    request.send_time = world_.get_time();
+    request.send(handle);
+  }
+}
+
+void LineageSession::detach_handle() {
+  is_detaching_ = true;
+  standby_.reset();
+  handle_->detach([this](const Result<>& result) {
+    if (!result) check_error(result.error());
+    is_detaching_ = false;
+    const Continuation on_closed = std::exchange(on_closed_, nullptr);
+    drop_handles();
+    on_closed();
+  });
+}
+
+void LineageSession::drop_handles() {
+  for (auto& [number, request] : requests_) request.send_time.reset();
+  standby_.reset();
+  handle_.reset();
+}
+
+void LineageSession::finish_request(uint64_t number) {
+  client_.count_event(is_guest_ ? "guest_request" : "native_request");
+  end_attempt(number);
+  requests_.erase(number);
+  advance();
+}
+
+void LineageSession::fail_request(uint64_t number, const Error& error) {
+  check_error(error);
+  end_attempt(number);
+  if (is_contention(error)) drop_handles();
+  advance_later();
+}
+
+void LineageSession::end_attempt(uint64_t number) {
+  std::optional<Duration>& send_time = requests_.at(number).send_time;
+  if (send_time == find_oldest_send_time()) progress_time_ = world_.get_time();
+  send_time.reset();
+}
+
+// A disk may be full, or the only intact copy of a block absent. Neither may last.
+void LineageSession::check_error(const Error& error) const {
+  if (is_retryable(error.code) || is_deletion_pending_ ||
+      (has_competitor_ && is_contention(error)) ||
+      client_.get_cluster().get_observations().expected_errors.contains(error.code)) {
+    return;
+  }
+  client_.record_result(name_, tl::unexpected(error));
+}
+
+std::optional<Duration> LineageSession::find_oldest_send_time() const {
+  std::optional<Duration> oldest;
+  for (const auto& [number, request] : requests_) {
+    if (request.send_time && (!oldest || request.send_time < oldest)) oldest = request.send_time;
+  }
+  return oldest;
+}
+
+void LineageSession::report_wait() {
+  auto& waits = client_.get_cluster().get_observations().lineage_waits;
+  waits.erase(name_);
+  if (const auto send_time = find_oldest_send_time(); send_time && !is_guest_) {
+    waits[name_] = {&client_, volume_, std::max(*send_time, progress_time_)};
+  }
+}
+
+}  // namespace buddy
