@@ -16,6 +16,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kWrongEpoch, ErrorCode::kUnavailable, "in another epoch"},
     {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
+    {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
     {ReplyStatus::kHandoverOffered, ErrorCode::kUnavailable, "open for a handover"},

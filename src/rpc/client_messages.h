@@ -119,6 +119,8 @@ enum class ReplyStatus : uint64_t {
   kGenerationMismatch = 5,
   // kAttach: retry with kStandbyFlag and the reply's owner.
   kHandoverOffered = 6,
+  // Another primary would refuse it too, and would have to start the rollback again.
+  kRollingBack = 7,
 
   // Final.
 

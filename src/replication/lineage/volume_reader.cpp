@@ -71,6 +71,11 @@ void VolumeReader::update_parent() {
       {VolumeId{parent.volume()}, parent.sequence(), parent_block_count_ * kBlockBytes});
 }
 
+bool VolumeReader::has_absent_copy() const {
+  return std::ranges::any_of(view_.retained,
+                             [this](DiskId disk) { return !host_.get_link(disk)->is_reachable(); });
+}
+
 void VolumeReader::get_allocation(BlockRange range, Sequence as_of, RunCallback callback) {
   // The parent counts if it did before the query, which may precede the arrival of its blocks.
   const uint64_t parent_end = is_within_parent(range) ? parent_block_count_ : 0;

@@ -30,6 +30,9 @@ class VolumeReader {
   // A run is zero if it has not been written after `since`, through `as_of`.
   void get_changes(BlockRange range, Sequence since, Sequence as_of, RunCallback callback);
 
+  // Whether a block that reads as kDamaged may be intact on a retained copy that is unreachable.
+  bool has_absent_copy() const;
+
   // Call it when the view has changed.
   void update_parent();
 

@@ -132,7 +132,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
   }
   if (AttachFence::is_control_operation(header.operation)) {
     const bool is_change = header.operation != Operation::kInspect;
-    return is_change && lineage_.is_rolling_back() ? ReplyStatus::kUnavailable : ReplyStatus::kOk;
+    return is_change && lineage_.is_rolling_back() ? ReplyStatus::kRollingBack : ReplyStatus::kOk;
   }
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.

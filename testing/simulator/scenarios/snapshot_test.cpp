@@ -23,6 +23,31 @@ class SnapshotScenarioTest : public ScenarioTest {
     EXPECT_TRUE(cluster->run_until([&] { return !data->empty(); }));
     return *data;
   }
+
+  // Attaches `volume` from a new host, outside the history, which knows no clone or rollback.
+  AttachedVolume& attach_new_client(bool is_forced) {
+    SimulatedHost& host = cluster->get_world().add_host(fmt::format("user-{}", clients_.size()));
+    clients_.push_back(create_client(host, cluster->get_client_options()));
+    clients_.back()->attach_volume(
+        cluster->get_volume(volume).name, is_forced,
+        [this](const auto& handle) { handles_.push_back(handle.value()); });
+    EXPECT_TRUE(cluster->run_until([&] { return handles_.size() == clients_.size(); }));
+    return *handles_.at(clients_.size() - 1);
+  }
+
+  void expect_snapshot_content() {
+    const auto data = std::make_shared<Buffer>();
+    attach_new_client(/*is_forced=*/true)
+        .read(0, kBlockBytes, [data](const Result<Buffer>& result) { *data = result.value(); });
+    ASSERT_TRUE(cluster->run_until([&] { return !data->empty(); }));
+    EXPECT_TRUE(std::ranges::equal(data->span(), expected_.span()));
+  }
+
+  Buffer expected_;  // Block 0 of the snapshot.
+
+ private:
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::vector<std::shared_ptr<AttachedVolume>> handles_;
 };
 
 TEST_F(SnapshotScenarioTest, PreCopyForADrainKeepsOldVersions) {
@@ -54,6 +79,67 @@ TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   cluster->run_for(20s);
   EXPECT_EQ(get_epoch(), epoch);
   expect_convergence();
+}
+
+// The snapshot is damaged on both members, and intact on the absent `old_buddy`.
+class WaitingRollbackTest : public SnapshotScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster(make_options(kShortWaitSeconds));
+    ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+    expected_ = read_snapshot(*old_primary);
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
+    replace_buddy();
+    cluster->add_bad_sectors(*old_primary, 10'000);
+    ASSERT_TRUE(cluster->run_until([&] { return find_copy(get_buddy())->coverage.is_complete(); }));
+  }
+
+  void start_rollback() {
+    get_client().detach_volume(volume);
+    cluster->run_for(30s);
+    cluster->get_administrator().submit_request(*make_rollback_request(get_path()),
+                                                [this](const auto& reply) { reply_ = reply; });
+    cluster->run_for(10s);
+  }
+
+  std::optional<Result<proto::AdminReply>> reply_;
+};
+
+TEST_F(WaitingRollbackTest, FinishesWhenTheIntactCopyReturns) {
+  start_rollback();
+  ASSERT_FALSE(reply_);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
+  expect_snapshot_content();
+}
+
+TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
+  start_rollback();
+  cluster->get_observations().is_block_damaged_everywhere = true;
+  proto::AdminRequest request = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
+  request.mutable_set_server_mode()->set_is_forced(true);
+  ASSERT_TRUE(execute_request(request));
+  EXPECT_TRUE(cluster->run_until([&] {
+    return reply_ && !reply_->has_value() && reply_->error().code == ErrorCode::kDamaged;
+  }));
+}
+
+// Each new primary would start the rollback again.
+TEST_F(WaitingRollbackTest, RefusedStandbyCausesNoHandover) {
+  cluster->get_control_client().control_attachment(cluster->get_volume(volume).name,
+                                                   {AttachmentCommand::Kind::kAllowHandover, 60s},
+                                                   [](const Result<AttachmentStatus>&) {});
+  cluster->run_for(1s);
+  AttachedVolume& standby = attach_new_client(/*is_forced=*/false);
+  SimulatedHost& host = cluster->get_world().get_hosts().back();
+  host.pause();
+  start_rollback();
+  const Epoch epoch = get_epoch();
+  host.resume();
+  standby.write_zeroes(0, kBlockBytes, [](const Result<>& result) { EXPECT_FALSE(result); });
+  cluster->run_for(10s);
+  EXPECT_FALSE(reply_);
+  EXPECT_EQ(get_epoch(), epoch);
 }
 
 // `volume` is a clone that has copied its parent, and `old_disk_` a member's disk from before that.
@@ -94,31 +180,7 @@ class OldCloneDiskTest : public SnapshotScenarioTest {
     return cluster->run_until([&] { return cluster->get_state().disks.find(disk)->is_lost; });
   }
 
-  void expect_parent_content() {
-    SimulatedWorld& world = cluster->get_world();
-    const auto client =
-        create_client(world.add_host(fmt::format("reader-{}", world.get_hosts().size())),
-                      cluster->get_client_options());
-    std::shared_ptr<AttachedVolume> handle;
-    client->attach_volume("clone", true,
-                          [&](const auto& result) { handle = result.value_or(nullptr); });
-    ASSERT_TRUE(cluster->run_until([&] { return handle != nullptr; }));
-    Buffer data;
-    handle->read(0, kBlockBytes,
-                 [&](const Result<Buffer>& result) { data = result.value_or(Buffer()); });
-    ASSERT_TRUE(cluster->run_until([&] { return !data.empty(); }));
-    EXPECT_TRUE(std::ranges::equal(data.span(), expected_.span()));
-  }
-
-  proto::AdminRequest restore_request_;
-  Buffer expected_;
-  SimulatedServer* old_member_ = nullptr;
-  SimulatedServer* partner_ = nullptr;
-  SimulatedDisk::Snapshot old_disk_;
-};
-
-TEST_F(OldCloneDiskTest, RestoreRefillsTheParentsBlocks) {
-  for (const bool is_primary_old : {true, false}) {
+  void expect_refill_after_restore(bool is_primary_old) {
     ASSERT_NO_FATAL_FAILURE(create_independent_clone(is_primary_old));
     const DiskId disk = old_member_->list_stores().front()->get_disk_id();
     cluster->crash_server(*partner_);
@@ -128,12 +190,25 @@ TEST_F(OldCloneDiskTest, RestoreRefillsTheParentsBlocks) {
     cluster->run_for(2s);
     ASSERT_TRUE(execute_request(restore_request_));
     cluster->run_for(6s);
-    expect_parent_content();
+    expect_snapshot_content();
     ASSERT_TRUE(wait_until_synchronized());
     EXPECT_TRUE(cluster->get_volume(volume).is_member(disk));
     cluster->crash_server(*partner_);
-    expect_parent_content();
+    expect_snapshot_content();
   }
+
+  proto::AdminRequest restore_request_;
+  SimulatedServer* old_member_ = nullptr;
+  SimulatedServer* partner_ = nullptr;
+  SimulatedDisk::Snapshot old_disk_;
+};
+
+TEST_F(OldCloneDiskTest, RestoreRefillsThePrimary) {
+  expect_refill_after_restore(/*is_primary_old=*/true);
+}
+
+TEST_F(OldCloneDiskTest, RestoreRefillsTheBuddy) {
+  expect_refill_after_restore(/*is_primary_old=*/false);
 }
 
 TEST_F(OldCloneDiskTest, MemberRejectsAViewThatCountsItAsComplete) {
@@ -142,7 +217,7 @@ TEST_F(OldCloneDiskTest, MemberRejectsAViewThatCountsItAsComplete) {
   remove_parent_blocks_flag();
   ASSERT_TRUE(execute_request(make_resize_request("clone", 2 * kGiB)));
   EXPECT_TRUE(wait_until_lost(disk));
-  expect_parent_content();
+  expect_snapshot_content();
 }
 
 TEST_F(OldCloneDiskTest, MemberIsNoSourceForAnotherClone) {
