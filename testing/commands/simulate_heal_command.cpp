@@ -27,8 +27,15 @@ Result<BottleneckKind> parse_bottleneck(const std::string& name) {
 
 void print_report(const heal::HealReport& report, bool is_json) {
   nlohmann::ordered_json summary = {{"heal_seconds", nullptr},
+                                    {"primary_return_seconds", nullptr},
+                                    {"replay_bytes", report.replay_bytes},
+                                    {"hold_down_p99_ms", report.hold_down_p99 / 1.0ms},
+                                    {"max_latency_ms", report.max_latency / 1.0ms},
                                     {"false_suspicions", report.false_suspicion_count}};
   if (report.heal_time) summary["heal_seconds"] = to_seconds(*report.heal_time);
+  if (report.primary_return_time) {
+    summary["primary_return_seconds"] = to_seconds(*report.primary_return_time);
+  }
   nlohmann::ordered_json timeline = {{"degraded_volumes", report.degraded_counts}};
   for (size_t group = 0; group < kGroupNames.size(); ++group) {
     std::vector<double> p99s_ms;
@@ -52,6 +59,7 @@ class SimulateHealCommand : public Command {
     options.add("--use-percent", use_percent_, "The foreground's use of the busiest of those");
     options.add_flag("--mixed", scenario_.has_mixed_sizes, "Requests of 4 KiB to 512 KiB");
     options.add_flag("--boot-storm", scenario_.has_boot_storm, "Double the requests at the heal");
+    options.add_flag("--jitter", scenario_.has_jitter, "The network delays of busy machines");
     options.add_flag("--fault-free", scenario_.is_fault_free, "The same load without the outage");
     options.add("--servers", scenario_.server_count, "Number of servers");
     options.add("--volumes", scenario_.volume_count, "Number of volumes");

@@ -46,7 +46,7 @@ Bottleneck::Bottleneck(Deployment& deployment, BottleneckKind kind) : deployment
             }
           });
   }
-  set_enabled(false);
+  set_slowdown(1);
 }
 
 void Bottleneck::add_links(const std::function<std::string(const ServerOptions&)>& get_group) {
@@ -90,12 +90,11 @@ void Bottleneck::calibrate(Duration duration, double utilization) {
   for (size_t index = 0; index < resources_.size(); ++index) {
     busiest_time = std::max(busiest_time, resources_[index].get_busy_time() - initial_times[index]);
   }
-  slowdown_ = utilization * to_seconds(duration) / to_seconds(busiest_time);
-  set_enabled(true);
+  set_slowdown(utilization * to_seconds(duration) / to_seconds(busiest_time));
 }
 
-void Bottleneck::set_enabled(bool is_enabled) {
-  for (const Resource& resource : resources_) resource.set_slowdown(is_enabled ? slowdown_ : 1);
+void Bottleneck::set_slowdown(double slowdown) {
+  for (const Resource& resource : resources_) resource.set_slowdown(slowdown);
 }
 
 }  // namespace buddy::heal

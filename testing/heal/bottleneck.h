@@ -19,8 +19,6 @@ class Bottleneck {
   // Runs the world for `duration`, and then sets the speed at which the busiest resource would have
   // been busy for `utilization` of that time.
   void calibrate(Duration duration, double utilization);
-  // Switches between the calibrated and the ample speed.
-  void set_enabled(bool is_enabled);
 
  private:
   struct Resource {
@@ -30,12 +28,12 @@ class Bottleneck {
   };
 
   void add_links(const std::function<std::string(const ServerOptions&)>& get_group);
+  void set_slowdown(double slowdown);
   void add_disk(SimulatedDisk& disk);
   void add_processor(EventQueue::Group& group);
 
   Deployment& deployment_;
   std::vector<Resource> resources_;
-  double slowdown_ = 1;
 };
 
 }  // namespace buddy::heal

@@ -83,21 +83,20 @@ class HealSimulation {
 
   Result<HealReport> run() {
     RETURN_IF_ERROR(prepare_loads());
+    if (scenario_.has_jitter) {
+      deployment_.get_network().set_conditions({.minimum_delay = 1ms, .maximum_delay = 1500us});
+    }
+    const uint64_t primary_count = count_failed_zone_primaries();
     Bottleneck bottleneck(deployment_, scenario_.bottleneck);
     load_.start(scenario_.seed);
     world_.run_for(kWarmUpDuration);
     bottleneck.calibrate(kCalibrationDuration, scenario_.utilization);
     world_.run_for(kDurationBeforeCut);
     if (!scenario_.is_fault_free) cut_zone();
-    // Two zones cannot carry 70% of what three can, and that backlog would hide the re-copy's
-    // effect.
-    bottleneck.set_enabled(false);
     world_.run_for(scenario_.outage);
     deployment_.get_network().heal_partitions();
-    world_.run_for(get_hold_down());
-    bottleneck.set_enabled(true);
-    boot_storm_.start(scenario_.seed + 1);
-    observe_heal();
+    measure_latencies(observe_heal(primary_count));
+    report_.replay_bytes = deployment_.get_state().replay_bytes;
     for (const Load* load : {&load_, &boot_storm_}) {
       if (load->result.is_correct()) continue;
       return make_error(ErrorCode::kDamaged, "{}", format_bench_summary(load->result));
@@ -111,8 +110,7 @@ class HealSimulation {
   }
 
   Duration get_heal_offset() const {
-    return kWarmUpDuration + kCalibrationDuration + kDurationBeforeCut + scenario_.outage +
-           get_hold_down();
+    return kWarmUpDuration + kCalibrationDuration + kDurationBeforeCut + scenario_.outage;
   }
 
   Result<> prepare_loads() {
@@ -150,34 +148,62 @@ class HealSimulation {
     }
   }
 
-  void observe_heal() {
+  uint64_t count_failed_zone_primaries() const {
+    uint64_t count = 0;
+    for (const Disk* disk : deployment_.get_state().disks_by_index) {
+      if (disk->server->zone == kFailedZone) count += disk->primary_count;
+    }
+    return count;
+  }
+
+  // `primary_count` is the failed zone's before the cut. Returns the observed time.
+  Duration observe_heal(uint64_t primary_count) {
     set_log_sink(LogLevel::kWarning, [this](LogLevel, std::string_view event, std::string_view) {
       if (event == "peer_unreachable") ++report_.false_suspicion_count;
     });
     Duration end = scenario_.timeout;
     for (Duration elapsed{}; elapsed < end; elapsed += kPollInterval) {
+      if (elapsed == get_hold_down()) boot_storm_.start(scenario_.seed + 1);
       const size_t degraded_count =
           std::ranges::count_if(deployment_.get_state().volumes,
                                 [](const auto& entry) { return !is_synchronized(entry.second); });
       if (elapsed % 1s == 0s) report_.degraded_counts.push_back(degraded_count);
       if (degraded_count == 0 && !report_.heal_time && !scenario_.is_fault_free) {
         report_.heal_time = elapsed;
+      }
+      if (report_.heal_time && !report_.primary_return_time &&
+          10 * count_failed_zone_primaries() >= 9 * primary_count) {
+        report_.primary_return_time = elapsed;
         end = std::min<Duration>(end, elapsed + HealReport::kWindowSeconds * 1s);
       }
       world_.run_for(kPollInterval);
     }
     // Lets the requests of the last window finish.
     world_.run_for(1s);
+    return end;
+  }
+
+  // Of the requests in `second_count` seconds, from `first_second` after the heal.
+  LatencyHistogram merge_latencies(size_t group, size_t first_second, size_t second_count) const {
+    LatencyHistogram latencies;
+    for (size_t index = first_second; index < first_second + second_count; ++index) {
+      latencies.merge(load_.result.timeline[get_heal_offset() / 1s + index].write_latencies[group]);
+    }
+    return latencies;
+  }
+
+  void measure_latencies(Duration observed_time) {
+    LatencyHistogram hold_down_latencies;
     for (size_t group = 0; group < report_.window_p99s.size(); ++group) {
-      for (size_t first = 0; (first + HealReport::kWindowSeconds) * 1s <= end; ++first) {
-        LatencyHistogram window;
-        for (size_t index = first; index < first + HealReport::kWindowSeconds; ++index) {
-          window.merge(
-              load_.result.timeline[get_heal_offset() / 1s + index].write_latencies[group]);
-        }
+      hold_down_latencies.merge(
+          merge_latencies(group, 0, std::min(get_hold_down(), observed_time) / 1s));
+      for (size_t first = 0; (first + HealReport::kWindowSeconds) * 1s <= observed_time; ++first) {
+        const LatencyHistogram window = merge_latencies(group, first, HealReport::kWindowSeconds);
         report_.window_p99s[group].push_back(window.get_quantile(0.99));
+        report_.max_latency = std::max(report_.max_latency, window.get_quantile(1));
       }
     }
+    report_.hold_down_p99 = hold_down_latencies.get_quantile(0.99);
   }
 
   const HealScenario& scenario_;

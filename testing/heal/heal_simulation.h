@@ -1,8 +1,7 @@
 #pragma once
 
 // A zone outage and its heal, with the production servers, controllers, client and load generator,
-// on simulated hardware of which one kind is the bottleneck. The bottleneck is lifted from the cut
-// to the end of the hold-down, and "the heal" means that end.
+// on simulated hardware of which one kind is the bottleneck. "The heal" is the end of the cut.
 
 #include <array>
 #include <optional>
@@ -19,15 +18,18 @@ struct HealScenario {
   // The foreground's use of the busiest resource of that kind, without a fault.
   double utilization = 0.3;
   bool has_mixed_sizes = false;
-  // From the heal, other volumes double the request rate for 15 s, mostly with reads.
+  // From the end of the hold-down, other volumes double the request rate for 15 s, mostly with
+  // reads.
   bool has_boot_storm = false;
+  // The network has the delay and the jitter of busy virtual machines.
+  bool has_jitter = false;
   // Without the outage, which gives the reference for the latencies.
   bool is_fault_free = false;
   uint32_t server_count = 12;
   uint32_t volume_count = 400;
   double requests_per_second = 4000;
   Duration outage = 10s;
-  // The run ends this long after the heal, or one window after the last volume is healthy.
+  // The run ends this long after the heal, or one window after the primaries are back.
   Duration timeout = 90s;
   uint64_t seed = 1;
   proto::ClusterSettings settings;
@@ -38,11 +40,18 @@ struct HealReport {
 
   // From the heal until every volume has two complete copies.
   std::optional<Duration> heal_time;
+  // From the heal until, besides, the zone has 90% of its former number of primaries.
+  std::optional<Duration> primary_return_time;
+  // The p99 of all small writes in the hold-down, which no re-copy can have caused.
+  Duration hold_down_p99{};
+  // The longest small write after the heal.
+  Duration max_latency{};
   // The p99 of the small writes in the window that starts at each second from the heal, for
   // unaffected and for affected volumes.
   std::array<std::vector<Duration>, 2> window_p99s;
   // At each second from the heal.
   std::vector<size_t> degraded_counts;
+  uint64_t replay_bytes = 0;
   uint64_t false_suspicion_count = 0;
 };
 
