@@ -47,13 +47,13 @@ class Leader {
   CopyVerifier verifier_{context_, sessions_};
   Reconfigurator reconfigurator_;
   RouteService routes_;
+  VolumeStatistics volume_statistics_{context_.state};
   CopyOperations copies_;
   VolumeCreator creator_;
   VolumeConfirmer confirmer_;
   LineageService lineages_;
   ChangeWriter change_writer_;
   FleetStatistics traffic_;
-  VolumeStatistics volume_statistics_{context_.state};
   RecoveryPlanner& planner_;
   QueryService::LeaderSources query_sources_;
   QueryService queries_;

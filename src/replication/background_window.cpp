@@ -22,6 +22,11 @@ constexpr double kAdditiveBytesPerSecond = 2 * kKiB;
 constexpr double kMaxBackoffDelayCount = 4;
 // The first delays may all have met a queue, so their minimum does not yet describe the path.
 constexpr uint64_t kMinPathReplyCount = 16;
+// See BackgroundLimits. Beyond kMaxQueueDelay no floor applies, so that a floor that exceeds the
+// capacity cannot make peers suspect each other.
+constexpr Duration kFloorQueueDelay = 20ms;
+constexpr Duration kMaxQueueDelay = 200ms;
+constexpr double kMinRequestsPerSecond = 4;
 
 }  // namespace
 
@@ -31,7 +36,9 @@ uint64_t BackgroundWindow::get_request_bytes() const {
       std::clamp(window_bytes_ * allowed_share_, std::min(window_bytes_, kEfficientWindowBytes),
                  window_bytes_) /
       kRequestsPerWindow;
-  return std::max<uint64_t>(static_cast<uint64_t>(size_bytes) / kBlockBytes, 1) * kBlockBytes;
+  return std::max<uint64_t>(
+             static_cast<uint64_t>(std::max(size_bytes, min_request_bytes_)) / kBlockBytes, 1) *
+         kBlockBytes;
 }
 
 Duration BackgroundWindow::get_send_interval() const {
@@ -74,7 +81,12 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
   // The replies of one round trip take a bounded number of steps, however many they are.
   const double weight =
       std::min(1.0, kRequestsPerWindow * static_cast<double>(size_bytes) / window_bytes_);
-  if (latest_delay_ > target_delay_) {
+  const Duration floor_delay = limits.is_competing
+                                   ? latest_delay_
+                                   : std::min(latest_delay_, target_delay_ + kFloorQueueDelay);
+  const bool is_below_floor = window_bytes_ < min_rate_ * to_seconds(floor_delay) &&
+                              latest_delay_ < target_delay_ + kMaxQueueDelay;
+  if (latest_delay_ > target_delay_ && !is_below_floor) {
     timely_reply_streak_ = 0;
     const double step_count =
         std::min(kMaxDecreaseSteps, to_seconds(latest_delay_) / to_seconds(target_delay_));
@@ -85,7 +97,10 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
     window_bytes_ *= std::exp(weight * step_count * kStep);
     window_bytes_ += weight * kAdditiveBytesPerSecond * round_trip_seconds;
   }
-  window_bytes_ = std::max(window_bytes_, min_rate_ * to_seconds(target_delay_));
+  window_bytes_ = std::max(window_bytes_, kMinBytesPerSecond * to_seconds(target_delay_));
+  const double rate = std::max(window_bytes_ / to_seconds(target_delay_), min_rate_);
+  min_request_bytes_ = std::min({static_cast<double>(limits.min_request_bytes),
+                                 kEfficientWindowBytes, rate / kMinRequestsPerSecond});
 }
 
 }  // namespace buddy

@@ -11,8 +11,13 @@ struct BackgroundLimits {
   // The median delay without background work, and how far the stream may raise it.
   Duration base_delay{};
   Duration allowed_delay{};
-  // The rate that the stream keeps whatever the delay, if one block per round trip allows it.
+  // The rate that the stream keeps behind a queue of up to 20 ms. Behind a longer one it keeps the
+  // same window, so its rate falls in proportion.
   uint64_t min_bytes_per_second = 0;
+  // It keeps that rate behind a queue of up to 200 ms.
+  bool is_competing = false;
+  // It sends requests of this size instead of more and smaller ones, if that leaves 4 per second.
+  uint64_t min_request_bytes = 0;
 };
 
 // Delay-based congestion control for one stream of background requests, such as a fill flow.
@@ -24,7 +29,7 @@ struct BackgroundLimits {
 // higher quantile would mostly measure the foreground's own bursts (journal/recopy-feedback.md).
 class BackgroundWindow {
  public:
-  // Applies when BackgroundLimits::min_bytes_per_second is lower.
+  // The rate that every stream keeps whatever the delay, if one block per round trip allows it.
   static constexpr uint64_t kMinBytesPerSecond = 16 * kKiB;
 
   // The block data to put in one request.
@@ -52,6 +57,7 @@ class BackgroundWindow {
   Duration target_delay_{};
   // The part of the target delay that is this stream's own.
   double allowed_share_ = 0;
+  double min_request_bytes_ = 0;
   MonotonicTime send_time_{};
   uint64_t sent_bytes_ = 0;
 };

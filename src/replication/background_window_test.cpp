@@ -95,6 +95,15 @@ TEST_F(BackgroundWindowTest, KeepsItsFloorBehindAForegroundQueueAndRecovers) {
   EXPECT_GT(run_for(1s), link_bytes_per_second * 0.85);
 }
 
+TEST_F(BackgroundWindowTest, FloorAboveTheCapacityKeepsTheQueueBounded) {
+  link_bytes_per_second = 10e6;
+  limits.min_bytes_per_second = 100 * kMiB;
+  limits.is_competing = true;
+  streams.resize(10);
+  EXPECT_LT(run_for(10s), link_bytes_per_second * 1.05);
+  EXPECT_LT(queue_delays.get_quantile(1), 400ms);
+}
+
 TEST_F(BackgroundWindowTest, UsesAPathThatIsSlowerThanTheBaseline) {
   path_delay = 10ms;
   run_for(10s);

@@ -225,11 +225,10 @@ void DiskService::run_periodic_work() {
   }
   if (!is_second_tick) return;
 
-  ForegroundBaseline::Interval interval = statistics_.finish_interval();
-  interval.is_recovering =
-      fill_receiver_.update_sources() || !links_.list_unreachable_peers().empty();
-  interval.flow_count = fill_sender_.get_flow_count();
-  baseline_.observe_interval(interval);
+  const LatencyHistogram& latencies = statistics_.finish_interval();
+  const bool is_recovering = fill_receiver_.update_sources() || fill_sender_.has_flows() ||
+                             !links_.list_unreachable_peers().empty();
+  baseline_.record_latencies(latencies, is_recovering);
   fill_sender_.update_flows();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();

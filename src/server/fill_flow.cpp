@@ -52,9 +52,11 @@ void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
   if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
 }
 
-void FillFlow::set_lease(uint64_t bytes_per_second, MonotonicTime expiry,
+void FillFlow::set_lease(const proto::FlowRate& rate, MonotonicTime expiry,
                          MonotonicTime target_expiry) {
-  pacer_.set_lease(bytes_per_second, expiry, runtime_.get_time());
+  min_bytes_per_second_ = rate.min_bytes_per_second();
+  is_rebuild_ = rate.is_rebuild();
+  pacer_.set_lease(rate.bytes_per_second(), expiry, runtime_.get_time());
   target_expiry_ = target_expiry;
   check_target_expiry();
   schedule_advance();
@@ -69,21 +71,28 @@ void FillFlow::check_target_expiry() {
 void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
   // The source's disk and the path to the target's disk each delay other foreground requests.
   const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
-  context_.statistics.record_fill_reply(sent.window_bytes, delay);
   BackgroundLimits limits = context_.baseline.get_limits();
+  limits.min_bytes_per_second = min_bytes_per_second_;
+  limits.is_competing = is_rebuild_;
   const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
+  if (is_idle || is_urgent_) limits.min_request_bytes = 0;
   if (is_idle) {
     limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
     limits.min_bytes_per_second = std::max(limits.min_bytes_per_second, kIdleMinBytesPerSecond);
   }
   if (is_urgent_) limits.allowed_delay = std::max(limits.allowed_delay, kUrgentAllowedDelay);
+  // A fill reads one chunk at a time, so a slow read must be large enough for the floor.
+  const double floor_bytes =
+      static_cast<double>(min_bytes_per_second_) * to_seconds(sent.read_delay);
+  min_chunk_bytes_ =
+      is_rebuild_ ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
 uint64_t FillFlow::get_chunk_bytes() const {
   const uint64_t paced_bytes = pacer_.get_chunk_bytes(runtime_.get_time());
-  return context_.is_feedback_enabled ? std::min(paced_bytes, window_.get_request_bytes())
-                                      : paced_bytes;
+  const uint64_t window_bytes = std::max(window_.get_request_bytes(), min_chunk_bytes_);
+  return context_.is_feedback_enabled ? std::min(paced_bytes, window_bytes) : paced_bytes;
 }
 
 void FillFlow::report_progress() {

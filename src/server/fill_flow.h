@@ -41,7 +41,7 @@ class FillFlow : private Connection::Handler {
   // Drops the volume's orders numbered up to `number`.
   void cancel_orders_through(VolumeId volume, Epoch number);
   // The lease ends at `expiry`, or when a reply shows `target_expiry` on the target's clock.
-  void set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime target_expiry);
+  void set_lease(const proto::FlowRate& rate, MonotonicTime expiry, MonotonicTime target_expiry);
 
   // Call about once a second. Reports progress, and closes a silent channel.
   void report_progress();
@@ -97,6 +97,9 @@ class FillFlow : private Connection::Handler {
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
   BackgroundWindow window_;
+  uint64_t min_bytes_per_second_ = 0;
+  uint64_t min_chunk_bytes_ = 0;
+  bool is_rebuild_ = false;
   bool is_urgent_ = false;
 };
 

@@ -44,12 +44,12 @@ bool FillSender::apply_lease(const proto::RateLease& lease) {
   for (const proto::FlowRate& flow : lease.flows()) {
     rates[DiskId{flow.target()}] = flow.bytes_per_second();
     get_flow(DiskId{flow.target()})
-        .set_lease(flow.bytes_per_second(), expiry, compute_expiry(flow.target_heartbeat_time()));
+        .set_lease(flow, expiry, compute_expiry(flow.target_heartbeat_time()));
   }
   bool has_rate_fallen = false;
   for (const auto& [target, previous_rate] : leased_rates_) {
     const auto found = rates.find(target);
-    if (found == rates.end()) get_flow(target).set_lease(0, expiry, {});
+    if (found == rates.end()) get_flow(target).set_lease({}, expiry, {});
     has_rate_fallen |= found == rates.end() || found->second < previous_rate;
   }
   leased_rates_ = std::move(rates);

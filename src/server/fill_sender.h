@@ -12,7 +12,7 @@ class FillSender {
   explicit FillSender(FlowContext context) : context_(context) {}
 
   bool has_orders() const;
-  size_t get_flow_count() const { return flows_.size(); }
+  bool has_flows() const { return !flows_.empty(); }
   uint64_t get_lease_number() const { return lease_number_; }
 
   void add_order(const proto::FillOrder& order);

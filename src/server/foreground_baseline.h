@@ -11,32 +11,22 @@ namespace buddy {
 // background work from that.
 class ForegroundBaseline {
  public:
-  // About one second of the server's traffic.
-  struct Interval {
-    // Of the small writes that it served as the primary, and of the fill frames that it sent.
-    LatencyHistogram delays;
-    uint64_t written_bytes = 0;
-    uint64_t fill_bytes = 0;
-    size_t flow_count = 0;
-    // It has received fills, or misses a partner.
-    bool is_recovering = false;
-  };
-
   ForegroundBaseline();
 
-  void observe_interval(const Interval& interval);
-  // For each of the flows of the latest interval.
+  // Of about one second of the small writes that the server served as the primary.
+  // `is_recovering`: it has sent or received fills, or misses a partner.
+  void record_latencies(const LatencyHistogram& latencies, bool is_recovering);
   const BackgroundLimits& get_limits() const { return limits_; }
 
  private:
-  void learn_delays(const LatencyHistogram& delays, bool is_starved);
-
-  double write_rate_ = 0;
   LatencyHistogram unfinished_group_;
-  uint64_t starved_group_count_ = 0;
   // One entry per group of samples, oldest first.
   std::deque<Duration> medians_;
   std::deque<Duration> p99s_;
+  Duration median_{};
+  Duration p99_{};
+  // Below 1 while the current p99 exceeds its goal.
+  double scale_ = 1;
   BackgroundLimits limits_;
 };
 

@@ -7,9 +7,10 @@ namespace {
 
 class ForegroundBaselineTest : public testing::Test {
  protected:
-  void observe_seconds(int count, Duration delay, ForegroundBaseline::Interval interval = {}) {
-    for (int index = 0; index < 100; ++index) interval.delays.record(delay);
-    for (int index = 0; index < count; ++index) baseline.observe_interval(interval);
+  void observe_seconds(int count, Duration delay, bool is_recovering = false) {
+    LatencyHistogram latencies;
+    for (int index = 0; index < 100; ++index) latencies.record(delay);
+    for (int index = 0; index < count; ++index) baseline.record_latencies(latencies, is_recovering);
   }
   double get_base_ms() const { return baseline.get_limits().base_delay / 1.0ms; }
   double get_allowed_ms() const { return baseline.get_limits().allowed_delay / 1.0ms; }
@@ -17,36 +18,27 @@ class ForegroundBaselineTest : public testing::Test {
   ForegroundBaseline baseline;
 };
 
-TEST_F(ForegroundBaselineTest, AllowsTheHeadroomBelowTheTargetOrAShareOfTheP99) {
+TEST_F(ForegroundBaselineTest, AllowsAFixedDelayOrAShareOfTheP99) {
   observe_seconds(10, 1ms);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
-  EXPECT_NEAR(get_allowed_ms(), 0.7, 0.02);
+  EXPECT_NEAR(get_allowed_ms(), 0.25, 0.02);
   observe_seconds(11, 40ms);
   EXPECT_NEAR(get_allowed_ms(), 4, 0.3);
 }
 
-TEST_F(ForegroundBaselineTest, IgnoresOutagesFillsAndShortBursts) {
+TEST_F(ForegroundBaselineTest, IgnoresShortBursts) {
   observe_seconds(20, 1ms);
-  observe_seconds(600, 10ms, {.is_recovering = true});
-  observe_seconds(600, 10ms, {.fill_bytes = kMiB, .flow_count = 2});
   observe_seconds(10, 100ms);
+  observe_seconds(30, 1ms);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
 }
 
-TEST_F(ForegroundBaselineTest, AcceptsADelayThatStarvesTheFillsForLong) {
-  observe_seconds(240, 1ms);
-  const ForegroundBaseline::Interval starved{.fill_bytes = 2 * BackgroundWindow::kMinBytesPerSecond,
-                                             .flow_count = 2,
-                                             .is_recovering = true};
-  observe_seconds(300, 10ms, starved);
+TEST_F(ForegroundBaselineTest, LimitsShrinkWhileRecoveryRaisesTheP99) {
+  observe_seconds(20, 1ms);
+  observe_seconds(600, 2ms, /*is_recovering=*/true);
+  EXPECT_NEAR(get_base_ms(), 0.5, 0.04);
+  observe_seconds(10, 1ms, /*is_recovering=*/true);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
-  observe_seconds(100, 10ms, starved);
-  EXPECT_NEAR(get_base_ms(), 10, 0.7);
-}
-
-TEST_F(ForegroundBaselineTest, FlowsShareAFloorThatFollowsTheWriteRate) {
-  observe_seconds(60, 1ms, {.written_bytes = 100'000'000, .flow_count = 4});
-  EXPECT_NEAR(baseline.get_limits().min_bytes_per_second, 1'000'000, 100);
 }
 
 }  // namespace

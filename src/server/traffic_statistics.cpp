@@ -26,7 +26,6 @@ void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus 
     record_volume_request(header, now - request.arrival_time);
     ++total_.write_count;
     total_.written_bytes += header.length_bytes;
-    interval_.written_bytes += header.length_bytes;
     if (header.length_bytes <= kSmallWriteBytes)
       current_latency_.record(now - request.arrival_time);
   }
@@ -62,15 +61,8 @@ void TrafficStatistics::record_fill(uint64_t data_bytes, bool is_full_copy) {
   (is_full_copy ? total_.full_copy_bytes : total_.replay_bytes) += data_bytes;
 }
 
-void TrafficStatistics::record_fill_reply(uint64_t frame_bytes, Duration delay) {
-  interval_.fill_bytes += frame_bytes;
-  interval_.delays.record(delay);
-}
-
-ForegroundBaseline::Interval TrafficStatistics::finish_interval() {
-  finished_latency_ = std::exchange(current_latency_, {});
-  interval_.delays.merge(finished_latency_);
-  return std::exchange(interval_, {});
+const LatencyHistogram& TrafficStatistics::finish_interval() {
+  return finished_latency_ = std::exchange(current_latency_, {});
 }
 
 void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaired_block_count,

@@ -5,7 +5,6 @@
 #include "common/latency_histogram.h"
 #include "common/metrics.h"
 #include "replication/replica_host.h"
-#include "server/foreground_baseline.h"
 
 namespace buddy {
 
@@ -17,10 +16,9 @@ class TrafficStatistics {
   // A client's request, or a primary's append.
   void record_foreground(MonotonicTime now) { idle_time_ = now + kIdleTimeout; }
   bool is_idle(MonotonicTime now) const { return now >= idle_time_; }
-  void record_fill_reply(uint64_t frame_bytes, Duration delay);
 
-  // Returns the traffic since the previous call.
-  ForegroundBaseline::Interval finish_interval();
+  // Returns the latencies of the small writes since the previous call.
+  const LatencyHistogram& finish_interval();
   // Moves the increments since the previous call into `report`.
   void write_report(proto::Statistics& report, uint64_t repaired_block_count, MonotonicTime now);
   void collect_metrics(MetricList& metrics) const;
@@ -51,7 +49,6 @@ class TrafficStatistics {
   Counters reported_;
   LatencyHistogram current_latency_;
   LatencyHistogram finished_latency_;
-  ForegroundBaseline::Interval interval_;
   MonotonicTime idle_time_ = MonotonicTime::min();
 };
 

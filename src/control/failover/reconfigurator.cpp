@@ -267,8 +267,8 @@ bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
       candidate.server == proposer.server) {
     return false;
   }
-  // An unavailable volume's reconfiguration is not optional.
-  const bool is_optional = volume.is_complete(volume.primary) &&
+  // A reconfiguration that restores service or redundancy is not optional.
+  const bool is_optional = volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
                            context_.monitor.is_alive(context_.get_disk(volume.primary));
   if (is_optional && !context_.take_token(volume.id)) return false;
   const Directive& directive =

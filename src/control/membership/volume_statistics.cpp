@@ -32,6 +32,8 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
   for (const proto::VolumeTrafficReport& report : statistics.volume_traffic()) {
     const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
     if (volume == nullptr || volume->primary != sender.id) continue;
+    uint64_t& max_bytes = windows_[sender.index].max_volume_bytes;
+    max_bytes = std::max(max_bytes, report.read_bytes() + report.written_bytes());
     Entry& entry = entries_[volume->id];
     entry = {.used_bytes = entry.used_bytes,
              .disk_index = sender.index,
@@ -97,6 +99,18 @@ double VolumeStatistics::compute_rank(const Entry& entry, proto::TrafficOrder or
   if (order != proto::ORDER_LATENCY) return divide(request_count, seconds);
   return divide(entry.read_microseconds + entry.write_microseconds,
                 static_cast<double>(request_count));
+}
+
+double VolumeStatistics::get_request_rate(VolumeId volume, MonotonicTime now) const {
+  const auto entry = entries_.find(volume);
+  if (entry == entries_.end()) return 0;
+  const double seconds = get_window_seconds(entry->second, now);
+  return seconds == 0 ? 0 : divide(entry->second.read_count + entry->second.write_count, seconds);
+}
+
+double VolumeStatistics::get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const {
+  const double seconds = get_window_seconds(disk.index, now);
+  return seconds == 0 ? 0 : divide(windows_[disk.index].max_volume_bytes, seconds);
 }
 
 std::vector<const Volume*> VolumeStatistics::find_top_volumes(proto::TrafficOrder order,

@@ -23,11 +23,15 @@ class VolumeStatistics {
   // At most `limit` volumes, in descending `order`, without those whose figure is 0 or unknown.
   std::vector<const Volume*> find_top_volumes(proto::TrafficOrder order, size_t limit,
                                               MonotonicTime now) const;
+  // These have the contracts of RecoveryContext.
+  double get_request_rate(VolumeId volume, MonotonicTime now) const;
+  double get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const;
 
  private:
   struct Window {
     MonotonicTime end_time;
     double seconds = 0;  // 0 before the disk's first report.
+    uint64_t max_volume_bytes = 0;
   };
 
   struct Entry {

@@ -25,12 +25,13 @@ proto::CopyChange make_copy_change(VolumeId volume, const Disk& disk) {
 
 CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
                                Placement& placement, Reconfigurator& reconfigurator,
-                               const RouteService& routes)
+                               const RouteService& routes, const VolumeStatistics& statistics)
     : context_(context),
       sessions_(sessions),
       placement_(placement),
       reconfigurator_(reconfigurator),
       routes_(routes),
+      statistics_(statistics),
       event_timer_(context.runtime.create_timer([this] { report_ended_fills(); })),
       recheck_timer_(context.runtime.create_timer([this] { recheck_unrecorded_copies(); })) {}
 
@@ -77,6 +78,14 @@ bool CopyOperations::is_volume_busy(VolumeId id) const {
 std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
   const std::string_view client_zone = routes_.get_client_zone(volume.id);
   return client_zone.empty() ? volume.preferred_zone : client_zone;
+}
+
+double CopyOperations::get_request_rate(VolumeId volume) const {
+  return statistics_.get_request_rate(volume, context_.runtime.get_time());
+}
+
+double CopyOperations::get_busiest_volume_rate(DiskId disk) const {
+  return statistics_.get_busiest_volume_rate(context_.get_disk(disk), context_.runtime.get_time());
 }
 
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {

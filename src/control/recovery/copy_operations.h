@@ -12,6 +12,7 @@
 #include <set>
 
 #include "control/failover/reconfigurator.h"
+#include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 #include "control/routing/route_service.h"
 
@@ -20,7 +21,8 @@ namespace buddy {
 class CopyOperations final : public RecoveryContext {
  public:
   CopyOperations(LeaderContext& context, ServerSessions& sessions, Placement& placement,
-                 Reconfigurator& reconfigurator, const RouteService& routes);
+                 Reconfigurator& reconfigurator, const RouteService& routes,
+                 const VolumeStatistics& statistics);
 
   RecoveryPlanner& get_planner() const { return *planner_; }
 
@@ -35,6 +37,8 @@ class CopyOperations final : public RecoveryContext {
   const DiskStatus& get_disk_status(DiskId disk) const override;
   bool is_volume_busy(VolumeId volume) const override;
   std::string_view get_preferred_zone(const Volume& volume) const override;
+  double get_request_rate(VolumeId volume) const override;
+  double get_busiest_volume_rate(DiskId disk) const override;
   uint64_t get_reservable_bytes(DiskId disk) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
   DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;
@@ -86,6 +90,7 @@ class CopyOperations final : public RecoveryContext {
   Placement& placement_;
   Reconfigurator& reconfigurator_;
   const RouteService& routes_;
+  const VolumeStatistics& statistics_;
 
   std::map<FillKey, Fill> fills_;
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;

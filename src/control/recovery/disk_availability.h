@@ -35,6 +35,11 @@ struct DiskAvailability {
   bool operator==(const DiskAvailability&) const = default;
 };
 
+struct Deadline {
+  MonotonicTime end_time = MonotonicTime::min();
+  Duration length{};
+};
+
 class AvailabilityTracker {
  public:
   // `on_changed` runs for each disk whose DiskAvailability changes.
@@ -51,6 +56,8 @@ class AvailabilityTracker {
   MonotonicTime get_absence_time(DiskId disk) const { return get_entry(disk).absence_time; }
   // When the disk's hold-down or wait ends.
   MonotonicTime get_deadline(DiskId disk) const { return get_entry(disk).deadline; }
+  // When the replays to the disk that began at `start_time` are due.
+  Deadline get_replay_deadline(DiskId disk, MonotonicTime start_time) const;
   // A rack, or 5% of the servers, is absent and has not yet been awaited for the outage wait.
   bool is_mass_outage() const { return is_mass_outage_; }
 
@@ -64,6 +71,9 @@ class AvailabilityTracker {
     // The first update that found the disk lost.
     std::optional<MonotonicTime> loss_time;
     bool is_in_maintenance = false;
+    // Unreachable at some time since it was last stable, unlike a disk that only changed leaders.
+    bool was_absent = false;
+    Deadline replay_deadline;
   };
 
   const Entry& get_entry(DiskId disk) const;

@@ -37,7 +37,8 @@ bool FillQueue::submit(VolumeId volume, const FillRequest& request) {
     const Entry& entry = found->second;
     const bool is_admitted = entry.stage != Stage::kQueued;
     if (entry.stage == Stage::kRunning || entry.request == request) return is_admitted;
-    if (is_admitted && request.priority <= entry.request.priority) stage = Stage::kAdmitted;
+    if (is_admitted && request.is_admissible && request.priority <= entry.request.priority)
+      stage = Stage::kAdmitted;
     remove(volume);
   }
   insert_entry(volume, request, stage);
@@ -50,6 +51,7 @@ void FillQueue::insert_entry(VolumeId volume, const FillRequest& request, Stage 
   for (const EndpointId& id : get_endpoints(request.flow))
     endpoints_[id].flows.insert(request.flow);
   ++entry_counts_[to_integer(request.priority)];
+  ++flow.requests[to_integer(request.priority)].count;
 
   // The upper limit keeps a large fill from starving a small one.
   const uint64_t max_weight = std::max(kMinWeight, kAdmittedSeconds * server_budget_);
@@ -58,11 +60,11 @@ void FillQueue::insert_entry(VolumeId volume, const FillRequest& request, Stage 
                           .stage = stage,
                           .weight = std::clamp(request.estimated_bytes, kMinWeight, max_weight)};
   add_remaining_bytes(entry, static_cast<int64_t>(request.estimated_bytes));
-  if (stage == Stage::kQueued) {
-    flow.queued.emplace(request.priority, request.estimated_bytes, volume);
-    admission_candidates_.insert(get_endpoints(request.flow).back());
-  } else {
+  if (stage != Stage::kQueued) {
     add_admitted_load(entry, 1);
+  } else if (request.is_admissible) {
+    flow.queued.emplace(request.priority, request.rank, volume);
+    admission_candidates_.insert(get_endpoints(request.flow).back());
   }
 }
 
@@ -73,7 +75,7 @@ void FillQueue::remove(VolumeId volume) {
   const FillRequest request = entry.request;
   Flow& flow = flows_.at(request.flow);
   if (entry.stage == Stage::kQueued) {
-    flow.queued.erase({request.priority, request.estimated_bytes, volume});
+    flow.queued.erase({request.priority, request.rank, volume});
   } else {
     set_running(volume, false, flow.progress_time);
     add_admitted_load(entry, -1);
@@ -81,6 +83,7 @@ void FillQueue::remove(VolumeId volume) {
   }
   add_remaining_bytes(entry, -static_cast<int64_t>(entry.remaining_bytes));
   --entry_counts_[to_integer(request.priority)];
+  --flow.requests[to_integer(request.priority)].count;
   entries_.erase(found);
   if (--flow.entry_count > 0) return;
   flows_.erase(request.flow);
@@ -117,13 +120,13 @@ std::vector<VolumeId> FillQueue::admit_requests(Flow& flow) {
   std::vector<VolumeId> batch;
   uint64_t batch_bytes = 0;
   while (!flow.queued.empty() && batch.size() < kMaxBatchCount) {
-    const auto [priority, size_bytes, volume] = *flow.queued.begin();
-    batch_bytes += size_bytes;
+    const auto [priority, rank, volume] = *flow.queued.begin();
+    Entry& entry = entries_.at(volume);
+    batch_bytes += entry.request.estimated_bytes;
     const bool is_fitting =
         priority == first_priority && batch_bytes <= kBatchSeconds * server_budget_;
     if (!batch.empty() && !is_fitting) break;
     flow.queued.erase(flow.queued.begin());
-    Entry& entry = entries_.at(volume);
     entry.stage = Stage::kAdmitted;
     add_admitted_load(entry, 1);
     batch.push_back(volume);
@@ -178,7 +181,8 @@ void FillQueue::record_progress(VolumeId volume, uint64_t added_bytes, Monotonic
 void FillQueue::add_remaining_bytes(Entry& entry, int64_t bytes) {
   entry.remaining_bytes += bytes;
   remaining_bytes_ += bytes;
-  flows_.at(entry.request.flow).remaining_bytes += bytes;
+  flows_.at(entry.request.flow).requests[to_integer(entry.request.priority)].remaining_bytes +=
+      bytes;
   for (const EndpointId& id : get_endpoints(entry.request.flow)) {
     endpoints_[id].loads[to_integer(entry.request.priority)].remaining_bytes += bytes;
   }
@@ -245,10 +249,11 @@ size_t FillQueue::count_more_urgent(FillPriority priority) const {
   return std::reduce(entry_counts_.begin(), entry_counts_.begin() + to_integer(priority));
 }
 
-std::vector<uint64_t> FillQueue::get_link_backlogs(size_t link_count) const {
-  std::vector<uint64_t> backlogs(link_count);
+std::vector<FlowBacklog> FillQueue::list_backlogs() const {
+  std::vector<FlowBacklog> backlogs;
+  backlogs.reserve(flows_.size());
   for (const auto& [id, flow] : flows_) {
-    for (const uint32_t link : flow.path) backlogs[link] += flow.remaining_bytes;
+    backlogs.push_back({id, flow.path, flow.requests, !flow.running.empty(), !flow.queued.empty()});
   }
   return backlogs;
 }

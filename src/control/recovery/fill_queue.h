@@ -1,7 +1,7 @@
 #pragma once
 
 // Admission control for fills. Each source and target runs only as many at a time as keep its share
-// of the budget busy; the rest wait here, by priority and then smallest first.
+// of the budget busy; the rest wait here, by priority and then by rank.
 
 #include <array>
 #include <map>
@@ -22,8 +22,25 @@ struct FillRequest {
   FlowId flow;
   FillPriority priority{};
   uint64_t estimated_bytes = 0;
+  // The lowest is admitted first.
+  uint64_t rank = 0;
+  // Otherwise the request only counts towards the backlog.
+  bool is_admissible = true;
 
   bool operator==(const FillRequest&) const = default;
+};
+
+struct FlowBacklog {
+  struct Requests {
+    uint64_t count = 0;
+    uint64_t remaining_bytes = 0;
+  };
+
+  FlowId id;
+  LinkPath path;
+  std::array<Requests, kFillPriorityCount> requests;
+  bool is_running = false;
+  bool awaits_admission = false;
 };
 
 class FillQueue {
@@ -60,8 +77,7 @@ class FillQueue {
   uint64_t get_remaining_bytes() const { return remaining_bytes_; }
   // The number of requests that are more urgent than `priority`.
   size_t count_more_urgent(FillPriority priority) const;
-  // The remaining bytes of all requests on each of `link_count` links.
-  std::vector<uint64_t> get_link_backlogs(size_t link_count) const;
+  std::vector<FlowBacklog> list_backlogs() const;
 
  private:
   enum class Stage : uint8_t { kQueued, kAdmitted, kRunning };
@@ -80,7 +96,7 @@ class FillQueue {
     std::set<QueueKey> queued;
     boost::container::flat_set<VolumeId> running;
     size_t entry_count = 0;
-    uint64_t remaining_bytes = 0;
+    std::array<FlowBacklog::Requests, kFillPriorityCount> requests;
     MonotonicTime progress_time;
   };
 

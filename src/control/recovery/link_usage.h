@@ -13,6 +13,7 @@ class LinkUsage {
   explicit LinkUsage(const ClusterState& state) : state_(state) {}
 
   const BudgetLinks& get_links() const { return links_; }
+  NetworkLocation get_location(DiskId disk);
   LinkPath get_path(FlowId flow);
 
   void record_bytes(FlowId flow, uint64_t bytes);
@@ -22,8 +23,6 @@ class LinkUsage {
   uint64_t get_rate(uint32_t link) const { return link < rates_.size() ? rates_[link] : 0; }
 
  private:
-  NetworkLocation get_location(DiskId disk);
-
   const ClusterState& state_;
   BudgetLinks links_;
   std::vector<NetworkLocation> locations_;  // By Disk::index.

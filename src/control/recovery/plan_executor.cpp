@@ -22,13 +22,12 @@ constexpr size_t kVolumesPerDirective = 256;
 constexpr Duration kRecentDirectiveAge = 500ms;
 // A search for space that finds none has examined every disk; this many cost as much as one plan.
 constexpr size_t kSearchedDisksPerPlan = 32;
-// A replay grows until its target is a member again, so a large one moves back before it is
-// admitted. A small one gains more from sharing its control messages with a batch.
-constexpr uint64_t kMinEarlyReturnBytes = kMiB;
+// For ordering rejoins: how long a volume is assumed to keep its current request rate.
+constexpr Duration kRequestRateHorizon = 1min;
 
-bool can_rejoin_before_admission(const VolumePlan& plan) {
-  return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kReplay &&
-         plan.estimated_bytes >= kMinEarlyReturnBytes;
+// A replay grows until its target is a member again, so this step does not wait for admission.
+bool is_rejoin(const VolumePlan& plan) {
+  return plan.step == PlanStep::kReconfigure && plan.priority == FillPriority::kReplay;
 }
 
 // Such a step copies nothing, and may be all that an unavailable volume needs. It waits neither for
@@ -56,12 +55,18 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   return plan_volume(inputs_, volume, hints);
 }
 
-void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_return_early) {
+void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoin) {
   ++work_count_;
   const Volume* volume = context_.get_state().volumes.find(id);
   const VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
   if (plan.step == PlanStep::kNone) rebalancer_.end_move(id);
-  if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{}) return erase_task(id, now);
+  if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{}) {
+    const auto task = tasks_.find(id);
+    if (volume != nullptr && task != tasks_.end() && task->second.has_taken_step) {
+      rebalancer_.restore_primary(*volume);
+    }
+    return erase_task(id, now);
+  }
 
   VolumeTask& task = tasks_[id];
   if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
@@ -86,12 +91,25 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_retur
   } else if (now < task.backoff_end_time) {
     schedule_retry(id, task.backoff_end_time);
   } else if (!task.fill) {
-    const FillRequest request{{plan.source, plan.target}, plan.priority, plan.estimated_bytes};
-    if (queue_.submit(id, request) || (may_return_early && can_rejoin_before_admission(plan))) {
-      take_step(*volume, task, plan, now);
-    } else if (can_rejoin_before_admission(plan)) {
-      early_returns_.push(plan.candidate, id, plan.estimated_bytes);
-    }
+    submit_step(*volume, task, plan, now, may_rejoin);
+  }
+}
+
+void PlanExecutor::submit_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
+                               MonotonicTime now, bool may_rejoin) {
+  // The busiest volume relieves the survivors most. Other fills reduce a risk, which the smallest
+  // does soonest.
+  const uint64_t activity =
+      plan.estimated_bytes + static_cast<uint64_t>(context_.get_request_rate(volume.id) *
+                                                   to_seconds(kRequestRateHorizon) * kBlockBytes);
+  const uint64_t rank = plan.priority == FillPriority::kReplay ? ~activity : plan.estimated_bytes;
+  const bool is_admitted = queue_.submit(
+      volume.id,
+      {{plan.source, plan.target}, plan.priority, plan.estimated_bytes, rank, !is_rejoin(plan)});
+  if (is_rejoin(plan) && !may_rejoin && task.directive_epoch == Epoch{}) {
+    rejoins_.push(plan.source, volume.id, activity);
+  } else if (is_admitted || is_rejoin(plan)) {
+    take_step(volume, task, plan, now);
   }
 }
 
@@ -109,11 +127,10 @@ void PlanExecutor::advance_due_volumes(MonotonicTime now, size_t limit) {
     if (batch.empty()) break;
     for (const VolumeId volume : batch) advance_volume(volume, now);
   }
-  // Half of the directives are left to admitted volumes, which keep the links busy.
-  while (work_count_ < end && recent_directives_.size() < max_directive_count / 2) {
-    const std::optional<VolumeId> volume = early_returns_.pop(now);
+  while (work_count_ < end && recent_directives_.size() < max_directive_count) {
+    const std::optional<VolumeId> volume = rejoins_.pop(now);
     if (!volume) break;
-    advance_volume(*volume, now, /*may_return_early=*/true);
+    advance_volume(*volume, now, /*may_rejoin=*/true);
   }
 }
 
@@ -171,6 +188,7 @@ void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const Volum
     task.renewal_epoch = {};
     is_taken = context_.reserve_copy(volume.id, plan.target);
   }
+  task.has_taken_step |= is_taken;
   if (!is_taken) back_off(volume.id, task, now);
 }
 

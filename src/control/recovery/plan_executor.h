@@ -33,6 +33,7 @@ struct VolumeTask {
   // The epoch in which a move asked to renew the pair, or 0.
   Epoch renewal_epoch{};
   uint32_t failure_count = 0;
+  bool has_taken_step = false;
   MonotonicTime backoff_end_time;
   MonotonicTime retry_time;
 };
@@ -48,10 +49,10 @@ class PlanExecutor {
  public:
   PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalancer& rebalancer);
 
-  // Plans the volume anew, and takes the step if it is admitted. With `may_return_early`, a volume
-  // with a large replay moves back to its returned copy without admission.
-  void advance_volume(VolumeId volume, MonotonicTime now, bool may_return_early = false);
-  // Advances the volumes whose retry is due, admits queued ones, and then starts early returns,
+  // Plans the volume anew, and takes the step if it is admitted. A rejoin is queued instead,
+  // unless `may_rejoin` says that its turn has come.
+  void advance_volume(VolumeId volume, MonotonicTime now, bool may_rejoin = false);
+  // Advances the volumes whose retry is due, admits queued ones, and then starts rejoins,
   // `limit` in all.
   void advance_due_volumes(MonotonicTime now, size_t limit);
 
@@ -66,6 +67,7 @@ class PlanExecutor {
   // Those whose fill was aborted, or whose steps failed repeatedly, with no progress since.
   const std::set<VolumeId>& get_failing_volumes() const { return failing_volumes_; }
   size_t get_waiting_count(WaitReason reason) const { return waiting_counts_[to_integer(reason)]; }
+  Duration estimate_rejoin_time() const { return rejoins_.estimate_remaining_time(); }
   // The work done so far, in units of one plan. Callers bound their slices with it.
   uint64_t get_work_count() const { return work_count_; }
   const RecoveryCounters& get_counters() const { return counters_; }
@@ -76,6 +78,8 @@ class PlanExecutor {
   bool can_continue_fill(const Volume& volume, const RunningFill& fill,
                          const VolumePlan& plan) const;
   void cancel_fill(VolumeId volume, VolumeTask& task, MonotonicTime now);
+  void submit_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
+                   MonotonicTime now, bool may_rejoin);
   void take_step(const Volume& volume, VolumeTask& task, const VolumePlan& plan, MonotonicTime now);
   bool start_fill(VolumeId volume, VolumeTask& task, const VolumePlan& plan, MonotonicTime now);
   bool send_directive(const Volume& volume, VolumeTask& task, const VolumePlan& plan,
@@ -89,7 +93,7 @@ class PlanExecutor {
   Rebalancer& rebalancer_;
   std::map<VolumeId, VolumeTask> tasks_;
   std::set<std::pair<MonotonicTime, VolumeId>> retries_;
-  ReturnQueue early_returns_;
+  ReturnQueue rejoins_;
   std::set<VolumeId> failing_volumes_;
   // When each unanswered directive was sent, for the last moments only.
   std::map<VolumeId, MonotonicTime> recent_directives_;

@@ -51,11 +51,12 @@ class Planner final : public RecoveryPlanner {
         state_(context.get_state()),
         disks_(context, [this](DiskId disk) { changed_disks_.push(disk); }),
         usage_(state_),
-        allocator_(usage_.get_links(), get_time() + kLeadershipTimeout, make_transport(context)),
+        allocator_(usage_.get_links(), get_time() + kLeadershipTimeout, make_transport()),
         queue_(allocator_, [this](FlowId flow) { return usage_.get_path(flow); }),
+        schedule_(context, disks_, queue_, usage_),
         rebalancer_(context, disks_, [this](VolumeId volume) { changed_volumes_.push(volume); }),
         executor_({context, disks_, sizes_}, queue_, rebalancer_),
-        reporter_({context, disks_, sizes_}, executor_, queue_, allocator_, usage_),
+        reporter_({context, disks_, sizes_}, executor_, queue_, allocator_, usage_, schedule_),
         timer_(context.get_runtime().create_timer([this] { run_tick(); })) {
     for (const Disk* disk : state_.disks_by_index) changed_disks_.push(disk->id);
     disks_.update(get_time());
@@ -93,6 +94,7 @@ class Planner final : public RecoveryPlanner {
     if (fill == nullptr || volume == nullptr || sent_bytes <= fill->sent_bytes) return;
     const uint64_t added_bytes = sent_bytes - std::exchange(fill->sent_bytes, sent_bytes);
     executor_.record_progress(id, added_bytes, get_time());
+    schedule_.record_progress(fill->flow, added_bytes);
     usage_.record_bytes(fill->flow, added_bytes);
     if (fill->is_full_copy)
       sizes_.record_full_copy_progress(*volume, fill->flow.target, added_bytes);
@@ -115,17 +117,18 @@ class Planner final : public RecoveryPlanner {
   void collect_metrics(MetricList& metrics) const override { reporter_.collect_metrics(metrics); }
 
  private:
-  static BudgetAllocator::Transport make_transport(RecoveryContext& context) {
+  BudgetAllocator::Transport make_transport() {
     return {
         .send_lease =
-            [&context](DiskId source, proto::RateLease lease) {
-              return to_integer(context.send_rate_lease(source, std::move(lease)));
+            [this](DiskId source, proto::RateLease lease) {
+              schedule_.add_floors(source, lease);
+              return to_integer(context_.send_rate_lease(source, std::move(lease)));
             },
         .get_acknowledged_number =
-            [&context](DiskId source) { return context.get_disk_status(source).rate_lease_number; },
+            [this](DiskId source) { return context_.get_disk_status(source).rate_lease_number; },
         .get_source_time =
-            [&context](DiskId source) {
-              return MonotonicTime(Duration(context.get_disk_status(source).heartbeat_sent_time));
+            [this](DiskId source) {
+              return MonotonicTime(Duration(context_.get_disk_status(source).heartbeat_sent_time));
             }};
   }
 
@@ -147,12 +150,13 @@ class Planner final : public RecoveryPlanner {
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
+    schedule_.update(now);
     allocator_.update_leases(now);
     usage_.update_rates(now);
 
     is_busy_ = !changed_disks_.empty() || !changed_volumes_.empty() ||
                !changed_admitted_volumes_.empty() || !allocator_.is_idle() ||
-               queue_.get_waiting_count() > 0 ||
+               queue_.get_waiting_count() > 0 || rebalancer_.has_queued_swaps() ||
                executor_.get_waiting_count(WaitReason::kNoSpace) > 0;
     timer_->start(is_busy_ ? kBusyTickInterval : kIdleTickInterval);
   }
@@ -218,6 +222,7 @@ class Planner final : public RecoveryPlanner {
   LinkUsage usage_;
   BudgetAllocator allocator_;
   FillQueue queue_;
+  HealSchedule schedule_;
   Rebalancer rebalancer_;
   PlanExecutor executor_;
   RecoveryReporter reporter_;

@@ -409,5 +409,75 @@ TEST_F(PlannerTest, PrimaryMovesToTheClientsZone) {
   EXPECT_TRUE(is_at_rest());
 }
 
+TEST_F(PlannerTest, ReplayFloorMeetsTheDeadlineAndAtMostDoubles) {
+  constexpr uint64_t kChangedBytes = 400 * kMiB;
+  replace_buddy();
+  run_for(595s);
+  report_copy(volume_, kC, kChangedBytes);
+  set_reachable(kB, true);
+  run_for(6s);
+  commit_directive(kA, kB, 1500);
+  const auto run_slow_fill = [&](Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, world.get_time() / 1s);
+      run_for(1s);
+    }
+    return leases[kA].flows(0).min_bytes_per_second();
+  };
+  // Two thirds of the absence are 400 s.
+  EXPECT_NEAR(run_slow_fill(3s), kMiB, 20 * kKiB);
+  EXPECT_NEAR(run_slow_fill(97s), kChangedBytes / 300, 20 * kKiB);
+  EXPECT_NEAR(run_slow_fill(10min), 2 * kMiB, 20 * kKiB);
+}
+
+TEST_F(PlannerTest, TimeToHealFollowsTheMeasuredRate) {
+  replace_buddy();
+  lose_disk(kB);
+  run_for();
+  for (uint64_t second = 1; second <= 20; ++second) {
+    planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, second * kMiB);
+    run_for(1s);
+  }
+  proto::ClusterStatus status;
+  planner->describe_recovery(status);
+  EXPECT_NEAR(status.recopy().seconds_to_heal(), 10'220, 100);
+  proto::VolumeDescription description;
+  planner->describe_volume(volume_, description);
+  EXPECT_NEAR(description.seconds_to_heal(), 10'220, 100);
+}
+
+TEST_F(PlannerTest, BusiestVolumesRejoinFirstAndOneAtATime) {
+  for (const double rate : {10, 3000, 100}) {
+    Volume& volume = add_volume(kA, kB);
+    reconfigure(volume, kA, kC, 900);
+    request_rates[volume.id] = rate;
+  }
+  replace_buddy();
+  set_reachable(kB, true);
+  for (const uint64_t id : {3, 4, 2, 1}) {
+    ASSERT_TRUE(world.run_until([&] { return !directives.empty(); }, 10s));
+    ASSERT_EQ(directives.size(), 1U);
+    EXPECT_EQ(directives.begin()->first, VolumeId{id});
+    reconfigure(state.volumes[directives.begin()->first], kA, kB, 1500);
+  }
+}
+
+TEST_F(PlannerTest, FormerPrimaryResumesItsRoleAsSoonAsItsReplayEnds) {
+  const Volume& other = add_volume(kB, kA);
+  set_reachable(kA, false);
+  reconfigure(volume_, kB, kC, 900);
+  reconfigure(state.volumes[other.id], kB, kC, 900);
+  run_for();
+  set_reachable(kA, true);
+  run_for(6s);
+  commit_directive(kB, kA, 1500);
+  finish_fill(kB, kA, {900, 1500}, FillPriority::kReplay);
+  commit_directive(kA, kB, 1600);
+
+  reconfigure(state.volumes[other.id], kB, kA, 900);
+  run_for(1min);
+  EXPECT_TRUE(is_at_rest());
+}
+
 }  // namespace
 }  // namespace buddy

@@ -11,6 +11,7 @@ constexpr Duration kUpdateInterval = 250ms;
 constexpr size_t kVolumesPerUpdate = 500;
 // Each swap pauses its volume for one reconfiguration.
 constexpr size_t kMaxSwapsPerUpdate = 25;
+constexpr size_t kMaxRestorationsPerCall = 40;
 constexpr int64_t kMaxIncomingMoves = 4;
 // A volume moves only to a disk whose reserved share of its capacity is lower by more than this.
 constexpr double kUtilizationThreshold = 0.1;
@@ -31,7 +32,22 @@ Rebalancer::Rebalancer(RecoveryContext& context, const AvailabilityTracker& disk
       on_move_started_(std::move(on_move_started)),
       next_update_time_(context.get_runtime().get_time() + kDelayAfterRecovery) {}
 
+void Rebalancer::restore_primary(const Volume& volume) {
+  if (!should_restore_primary(volume)) return;
+  swaps_.push(volume.primary, volume.id,
+              static_cast<uint64_t>(context_.get_request_rate(volume.id)));
+}
+
 void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
+  for (size_t count = 0; count < kMaxRestorationsPerCall; ++count) {
+    const std::optional<VolumeId> id = swaps_.pop(now);
+    if (!id) break;
+    const Volume* volume = context_.get_state().volumes.find(*id);
+    // If this fails, examine_volumes finds the imbalance later.
+    if (volume != nullptr && should_restore_primary(*volume)) {
+      context_.send_directive(*id, volume->buddy, volume->primary);
+    }
+  }
   // Each move ends with a replay of its own.
   const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
   if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
@@ -103,7 +119,12 @@ void Rebalancer::examine_volumes() {
     const Volume& volume = entry->second;
     last_examined_volume_ = volume.id;
     if (!is_movable(volume)) continue;
-    if (should_swap_roles(volume, primary_changes) &&
+    const auto get_excess = [&](DiskId disk) {
+      return get_primary_excess(disk) + primary_changes[disk];
+    };
+    const bool is_unbalanced =
+        get_excess(volume.primary) - get_excess(volume.buddy) > kPrimaryThreshold;
+    if (is_buddy_preferred(volume).value_or(is_unbalanced) &&
         context_.send_directive(volume.id, volume.buddy, volume.primary)) {
       ++swap_count;
       --primary_changes[volume.primary];
@@ -125,21 +146,29 @@ void Rebalancer::separate_members(const Volume& volume) {
   }
 }
 
-bool Rebalancer::should_swap_roles(const Volume& volume,
-                                   const std::map<DiskId, int64_t>& changes) const {
-  const Disk& primary = *context_.get_state().disks.find(volume.primary);
-  const Disk& buddy = *context_.get_state().disks.find(volume.buddy);
-  const std::string_view preferred_zone = context_.get_preferred_zone(volume);
-  const bool is_primary_near = primary.server->zone == preferred_zone;
-  const bool is_buddy_near = buddy.server->zone == preferred_zone;
-  if (is_primary_near != is_buddy_near) return is_buddy_near;
-
-  const auto get_excess = [&](const Disk& disk) {
-    const auto change = changes.find(disk.id);
-    return static_cast<int64_t>(disk.primary_count - disk.volumes.size() / 2) +
-           (change == changes.end() ? 0 : change->second);
+std::optional<bool> Rebalancer::is_buddy_preferred(const Volume& volume) const {
+  const std::string_view zone = context_.get_preferred_zone(volume);
+  const auto is_near = [&](DiskId disk) {
+    return context_.get_state().disks.find(disk)->server->zone == zone;
   };
-  return get_excess(primary) - get_excess(buddy) > kPrimaryThreshold;
+  if (is_near(volume.primary) == is_near(volume.buddy)) return std::nullopt;
+  return is_near(volume.buddy);
+}
+
+int64_t Rebalancer::get_primary_excess(DiskId disk) const {
+  const Disk& record = *context_.get_state().disks.find(disk);
+  return static_cast<int64_t>(record.primary_count - record.volumes.size() / 2);
+}
+
+// Without a preferred zone, the role returns to the older copy, which was the first primary. Counts
+// alone would give a returned zone the primaries of all the busiest volumes, since they heal first.
+bool Rebalancer::should_restore_primary(const Volume& volume) const {
+  const ClusterState& state = context_.get_state();
+  if (!state.settings.is_rebalance_enabled() || !is_movable(volume)) return false;
+  // Moving the only primary of a disk would pause the volume and even out nothing.
+  return is_buddy_preferred(volume).value_or(volume.copies.front().disk == volume.buddy &&
+                                             get_primary_excess(volume.buddy) < kPrimaryThreshold &&
+                                             state.disks.find(volume.primary)->primary_count > 1);
 }
 
 // Looks for a volume for the next disk that is much emptier than the fullest.

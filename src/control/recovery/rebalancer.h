@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "control/recovery/return_queue.h"
 #include "control/recovery/volume_plan.h"
 
 namespace buddy {
@@ -17,10 +18,14 @@ class Rebalancer {
   Rebalancer(RecoveryContext& context, const AvailabilityTracker& disks,
              std::function<void(VolumeId)> on_move_started);
 
+  // The last step of a volume's recovery: queues a swap if the buddy should be the primary.
+  void restore_primary(const Volume& volume);
+  // Starts the queued swaps whose turn it is.
   // Examines a slice of the cluster if that is due, and recovery has been inactive for a while.
   // `urgent_fill_count` counts the queued and running fills that rank above full copies.
   void update(MonotonicTime now, size_t urgent_fill_count);
 
+  bool has_queued_swaps() const { return !swaps_.is_idle(); }
   std::optional<Move> find_move(VolumeId volume) const;
   void end_move(VolumeId volume);
   void end_all_moves();
@@ -48,7 +53,11 @@ class Rebalancer {
   void add_pending_change(const ActiveMove& active, int64_t sign);
   void examine_volumes();
   void separate_members(const Volume& volume);
-  bool should_swap_roles(const Volume& volume, const std::map<DiskId, int64_t>& changes) const;
+  // Whether the buddy is in the preferred zone, or nothing if both members or neither are.
+  std::optional<bool> is_buddy_preferred(const Volume& volume) const;
+  // Its number of primaries, beyond half of its copies.
+  int64_t get_primary_excess(DiskId disk) const;
+  bool should_restore_primary(const Volume& volume) const;
   void examine_disks();
   void move_volume_to(const Disk& target);
 
@@ -57,6 +66,7 @@ class Rebalancer {
   std::function<void(VolumeId)> on_move_started_;
   std::map<VolumeId, ActiveMove> moves_;
   std::map<DiskId, PendingChange> pending_changes_;
+  ReturnQueue swaps_;
   MonotonicTime next_update_time_;
   VolumeId last_examined_volume_{};
   size_t next_disk_index_ = 0;

@@ -61,6 +61,10 @@ class RecoveryContext {
   virtual bool is_volume_busy(VolumeId volume) const = 0;
   // Where the primary should be: the client's zone if it is known, else the one given at creation.
   virtual std::string_view get_preferred_zone(const Volume& volume) const = 0;
+  // Of the last few seconds, or 0 if unknown: a volume's requests per second, and the highest bytes
+  // per second of any volume whose primary is `disk`.
+  virtual double get_request_rate(VolumeId volume) const = 0;
+  virtual double get_busiest_volume_rate(DiskId disk) const = 0;
 
   // What full copies and new volumes may still reserve there, above the floor and the reserve.
   virtual uint64_t get_reservable_bytes(DiskId disk) const = 0;
@@ -92,7 +96,8 @@ class RecoveryContext {
   // Asks the member `proposer` to become primary with `candidate`, which may be the other member
   // (to raise start_sequence or swap roles), a retained copy or any other disk. The core repeats
   // the directive each second, and forgets it after 5 s or when the epoch changes. False if busy,
-  // the proposer has no session, or the volume's token bucket is empty.
+  // the proposer has no session, or both members are complete and the volume's token bucket is
+  // empty.
   virtual bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) = 0;
 
   // Sets the lease's number and heartbeat_time, sends it, and returns the number; 0 if the source

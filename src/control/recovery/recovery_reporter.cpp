@@ -25,8 +25,13 @@ constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
 
 RecoveryReporter::RecoveryReporter(const PlanInputs& inputs, const PlanExecutor& executor,
                                    const FillQueue& queue, const BudgetAllocator& allocator,
-                                   const LinkUsage& usage)
-    : inputs_(inputs), executor_(executor), queue_(queue), allocator_(allocator), usage_(usage) {}
+                                   const LinkUsage& usage, const HealSchedule& schedule)
+    : inputs_(inputs),
+      executor_(executor),
+      queue_(queue),
+      allocator_(allocator),
+      usage_(usage),
+      schedule_(schedule) {}
 
 void RecoveryReporter::describe_volume(const Volume& volume,
                                        proto::VolumeDescription& description) const {
@@ -57,6 +62,7 @@ void RecoveryReporter::describe_volume(const Volume& volume,
     if (const uint64_t rate = allocator_.get_leased_rate(fill->flow); rate > 0) {
       seconds = static_cast<double>(total_bytes - fill->sent_bytes) / static_cast<double>(rate);
     }
+    if (const auto measured = schedule_.estimate_seconds(fill->flow)) seconds = measured;
   }
   if (seconds && !is_paused() && !is_stuck) description.set_seconds_to_heal(*seconds);
 }
@@ -122,12 +128,17 @@ std::set<VolumeId> RecoveryReporter::list_stuck_volumes() const {
   return volumes;
 }
 
-// The time that the link with the most work for its budget needs.
+// The longest of the times that the measured rates, the rejoins and the budgets imply.
 std::optional<double> RecoveryReporter::estimate_backlog_seconds() const {
   if (is_paused()) return std::nullopt;
-  const std::vector<uint64_t> backlogs =
-      queue_.get_link_backlogs(usage_.get_links().get_link_count());
-  double seconds = 0;
+  std::vector<uint64_t> backlogs(usage_.get_links().get_link_count());
+  for (const FlowBacklog& flow : queue_.list_backlogs()) {
+    for (const FlowBacklog::Requests& requests : flow.requests) {
+      for (const uint32_t link : flow.path) backlogs[link] += requests.remaining_bytes;
+    }
+  }
+  double seconds =
+      std::max(schedule_.estimate_total_seconds(), to_seconds(executor_.estimate_rejoin_time()));
   for (uint32_t link = 0; link < backlogs.size(); ++link) {
     const double rate = kPayloadShare * static_cast<double>(allocator_.get_budget(link));
     seconds = std::max(seconds, static_cast<double>(backlogs[link]) / rate);

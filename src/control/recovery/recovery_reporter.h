@@ -2,7 +2,7 @@
 
 // Explains recovery to administrators. Nothing here affects a decision.
 
-#include "control/recovery/link_usage.h"
+#include "control/recovery/heal_schedule.h"
 #include "control/recovery/plan_executor.h"
 
 namespace buddy {
@@ -10,7 +10,8 @@ namespace buddy {
 class RecoveryReporter {
  public:
   RecoveryReporter(const PlanInputs& inputs, const PlanExecutor& executor, const FillQueue& queue,
-                   const BudgetAllocator& allocator, const LinkUsage& usage);
+                   const BudgetAllocator& allocator, const LinkUsage& usage,
+                   const HealSchedule& schedule);
 
   // These have the contracts of RecoveryPlanner.
   void describe_volume(const Volume& volume, proto::VolumeDescription& description) const;
@@ -33,6 +34,7 @@ class RecoveryReporter {
   const FillQueue& queue_;
   const BudgetAllocator& allocator_;
   const LinkUsage& usage_;
+  const HealSchedule& schedule_;
 };
 
 }  // namespace buddy

@@ -62,6 +62,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
                                           .primary = primary,
                                           .buddy = buddy,
                                           .size_bytes = kVolumeBytes};
+    ++state.disks[primary].primary_count;
     for (const DiskId disk : {primary, buddy}) {
       Copy& copy = add_copy(volume, disk);
       copy.coverage = SequenceRanges::make_complete();
@@ -98,6 +99,8 @@ class ScriptedRecoveryContext : public RecoveryContext {
     }
     add_copy(volume, buddy).coverage.add({start_sequence, kMaxSequence});
     volume.epoch = Epoch{++last_number};
+    --state.disks[volume.primary].primary_count;
+    ++state.disks[primary].primary_count;
     volume.primary = primary;
     volume.buddy = buddy;
     volume.start_sequence = start_sequence;
@@ -124,6 +127,10 @@ class ScriptedRecoveryContext : public RecoveryContext {
   std::string_view get_preferred_zone(const Volume& volume) const override {
     return volume.preferred_zone;
   }
+  double get_request_rate(VolumeId volume) const override {
+    return request_rates.contains(volume) ? request_rates.at(volume) : 0;
+  }
+  double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
   uint64_t get_reservable_bytes(DiskId disk) const override {
     return full_disks.contains(disk) ? 0 : kTiB;
@@ -160,7 +167,8 @@ class ScriptedRecoveryContext : public RecoveryContext {
     return true;
   }
 
-  Epoch send_rate_lease(DiskId source, proto::RateLease /*lease*/) override {
+  Epoch send_rate_lease(DiskId source, proto::RateLease lease) override {
+    leases[source] = std::move(lease);
     return Epoch{statuses[source].rate_lease_number = ++last_number};
   }
 
@@ -172,6 +180,9 @@ class ScriptedRecoveryContext : public RecoveryContext {
   std::set<DiskId> full_disks;
   std::map<VolumeId, std::pair<Epoch, FillPlan>> fills;
   std::map<VolumeId, SentDirective> directives;
+  std::map<DiskId, proto::RateLease> leases;
+  std::map<VolumeId, double> request_rates;
+  double busiest_volume_rate = 0;
   uint64_t last_number = 0;
   std::unique_ptr<RecoveryPlanner> planner;
 

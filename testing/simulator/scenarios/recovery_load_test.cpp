@@ -46,6 +46,64 @@ TEST_F(RecoveryLoadTest, IdleServersWithNoisyDisksCopyFarAboveTheFloor) {
   EXPECT_TRUE(wait_until_synchronized(5s));
 }
 
+TEST_F(RecoveryLoadTest, RebuildGetsOneBusyVolumesShareOfTheBottleneck) {
+  constexpr uint64_t kCapacity = 10 * kMiB;
+  constexpr uint64_t kReadBytes = 128 * kKiB;
+  for (const bool is_disk_limited : {false, true}) {
+    SCOPED_TRACE(is_disk_limited ? "disks" : "network");
+    start_cluster({.server_count = 3, .io_timeout = 1min});
+    cluster->set_sample_probabilities(0, 0);
+    for (uint64_t index = 1; index < 64; ++index) {
+      ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
+    }
+    // The primary learns a low write latency.
+    for (int count = 0; count < 500; ++count) {
+      submit_write(0);
+      cluster->run_for(10ms);
+    }
+    if (is_disk_limited) {
+      set_disk_conditions(*old_primary, {.bytes_per_second = kCapacity});
+    } else {
+      get_network().set_conditions({.bytes_per_second = kCapacity, .is_queue_shared = true});
+    }
+    uint64_t read_bytes = 0;
+    int reader_count = 0;
+    bool is_reading = true;
+    const std::function<void()> read_repeatedly = [&] {
+      ++reader_count;
+      get_client().submit_request(volume, VolumeHistory::Kind::kRead, 0, kReadBytes / kSectorBytes,
+                                  [&](const Result<>&) {
+                                    --reader_count;
+                                    read_bytes += kReadBytes;
+                                    if (is_reading) read_repeatedly();
+                                  });
+    };
+    while (reader_count < 4) read_repeatedly();
+    cluster->wipe_server(*old_buddy);
+    EXPECT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+    cluster->run_for(8s);
+    read_bytes = 0;
+    const uint64_t initial_fill_bytes = cluster->get_fill_bytes();
+    const Epoch epoch = get_epoch();
+    cluster->run_for(6s);
+    EXPECT_GE(cluster->get_fill_bytes() - initial_fill_bytes, read_bytes);
+    EXPECT_GT(read_bytes, 6 * kCapacity / 4);
+    EXPECT_EQ(get_epoch(), epoch);
+    is_reading = false;
+    EXPECT_TRUE(cluster->run_until([&] { return reader_count == 0; }));
+  }
+}
+
+TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
+  start_cluster();
+  // A volume's token bucket holds 10 optional reconfigurations.
+  for (int round = 0; round < 14; ++round) {
+    replace_buddy();
+    get_network().heal_partitions();
+    ASSERT_TRUE(wait_until_synchronized(8s)) << "round " << round;
+  }
+}
+
 TEST_F(RecoveryLoadTest, SaturatedLinkCausesBackPressureAndNoReconfiguration) {
   start_cluster();
   const Epoch epoch = get_epoch();

@@ -1,0 +1,162 @@
+#include "control/recovery/heal_schedule.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+// Sources report their progress at this interval too.
+constexpr Duration kUpdateInterval = 1s;
+// For every fill other than a replay.
+constexpr Duration kCopyDeadline = 6h;
+// Hardware that cannot meet a deadline must not get an ever higher floor.
+constexpr double kMaxCatchUpFactor = 2;
+// A rebuild slows the volume whose rate it follows, and that shows only some seconds later.
+constexpr double kShareGain = 1.0 / 3;
+// Framing, and the sawtooth of the window, leave a flow somewhat below its floor.
+constexpr double kShareFactor = 1.25;
+constexpr double kRateDecay = 0.7;
+constexpr double kMinReportCount = 2;
+
+double compute_deadline_rate(uint64_t remaining_bytes, uint64_t peak_bytes, Deadline deadline,
+                             MonotonicTime now) {
+  // The bytes are estimates, so a flow that seems to be ahead keeps this rate.
+  const double even_rate = static_cast<double>(peak_bytes) / to_seconds(deadline.length);
+  if (now >= deadline.end_time) return kMaxCatchUpFactor * even_rate;
+  return std::clamp(static_cast<double>(remaining_bytes) / to_seconds(deadline.end_time - now),
+                    even_rate, kMaxCatchUpFactor * even_rate);
+}
+
+}  // namespace
+
+std::optional<double> HealSchedule::Flow::estimate_seconds() const {
+  if (!rate || *rate < 1) return std::nullopt;
+  return static_cast<double>(remaining_bytes) / *rate;
+}
+
+void HealSchedule::LinkTotals::add_flow(const Flow& flow, const FlowBacklog& backlog) {
+  remaining_bytes += static_cast<double>(flow.remaining_bytes);
+  if (backlog.is_running) {
+    running_floor_rate += flow.floor_rate;
+    rebuild_count += flow.is_rebuild ? 1 : 0;
+    measured_rate += flow.rate.value_or(0);
+    has_unmeasured_flow |= !flow.rate;
+  } else if (backlog.awaits_admission) {
+    queued_floor_rate += flow.floor_rate;
+  }
+}
+
+void HealSchedule::record_progress(FlowId flow, uint64_t added_bytes) {
+  flows_[flow].sent_bytes += static_cast<double>(added_bytes);
+}
+
+void HealSchedule::update(MonotonicTime now) {
+  if (now < next_update_time_) return;
+  next_update_time_ = now + kUpdateInterval;
+  const std::vector<FlowBacklog> backlogs = queue_.list_backlogs();
+  std::vector<LinkTotals> totals(usage_.get_links().get_link_count());
+  LinkTotals cluster_totals;
+  std::vector<Flow*> flows;
+  for (const FlowBacklog& backlog : backlogs) {
+    Flow& flow = *flows.emplace_back(&flows_[backlog.id]);
+    update_flow(backlog, flow, now);
+    cluster_totals.add_flow(flow, backlog);
+    for (const uint32_t link : backlog.path) totals[link].add_flow(flow, backlog);
+  }
+  std::erase_if(flows_, [now](const auto& entry) { return entry.second.update_time != now; });
+  update_shares(cluster_totals.rebuild_count > 0);
+
+  total_seconds_ = 0;
+  for (size_t index = 0; index < flows.size(); ++index) {
+    if (!backlogs[index].is_running) continue;
+    Flow& flow = *flows[index];
+    const LinkPath& path = backlogs[index].path;
+    // The flows that await admission lend their floors to those that occupy their servers.
+    const auto get_lent_share = [&](uint32_t link) {
+      return totals[link].queued_floor_rate / std::max(totals[link].running_floor_rate, 1.0);
+    };
+    flow.floor_rate *= 1 + std::max(get_lent_share(path[0]), get_lent_share(path[1]));
+    if (flow.is_rebuild) {
+      flow.floor_rate = std::max(flow.floor_rate, cluster_share_ / cluster_totals.rebuild_count);
+      for (const uint32_t link : path) {
+        flow.floor_rate =
+            std::max(flow.floor_rate, link_shares_[link / 2] / totals[link].rebuild_count);
+      }
+    }
+    total_seconds_ = std::max(total_seconds_, flow.estimate_seconds().value_or(0));
+  }
+  for (const LinkTotals& link : totals) {
+    if (link.has_unmeasured_flow || link.measured_rate == 0) continue;
+    total_seconds_ = std::max(total_seconds_, link.remaining_bytes / link.measured_rate);
+  }
+}
+
+void HealSchedule::update_flow(const FlowBacklog& backlog, Flow& flow, MonotonicTime now) const {
+  flow.update_time = now;
+  flow.report_count += 1;
+  flow.rate =
+      flow.report_count < kMinReportCount || !backlog.is_running
+          ? std::nullopt
+          : std::optional(flow.sent_bytes / flow.report_count / to_seconds(kUpdateInterval));
+  const double decay = backlog.is_running ? kRateDecay : 0;
+  flow.sent_bytes *= decay;
+  flow.report_count *= decay;
+
+  flow.remaining_bytes = 0;
+  flow.floor_rate = 0;
+  flow.is_rebuild = false;
+  for (uint8_t index = 0; index < kFillPriorityCount; ++index) {
+    const FillPriority priority{index};
+    const auto [request_count, remaining_bytes] = backlog.requests[index];
+    Period& period = flow.periods[index];
+    if (request_count == 0 || period.peak_bytes == 0) period = {.start_time = now};
+    if (request_count == 0) continue;
+    period.peak_bytes = std::max(period.peak_bytes, remaining_bytes);
+    const Deadline deadline = priority == FillPriority::kReplay
+                                  ? disks_.get_replay_deadline(backlog.id.target, period.start_time)
+                                  : Deadline{period.start_time + kCopyDeadline, kCopyDeadline};
+    flow.remaining_bytes += remaining_bytes;
+    flow.floor_rate += compute_deadline_rate(remaining_bytes, period.peak_bytes, deadline, now);
+    flow.is_rebuild |= priority <= FillPriority::kFullCopy && priority != FillPriority::kReplay;
+  }
+}
+
+void HealSchedule::update_shares(bool has_rebuilds) {
+  if (!has_rebuilds) {
+    link_shares_.clear();
+    cluster_share_ = 0;
+    return;
+  }
+  std::vector<double> busiest_rates;
+  for (const Disk* disk : context_.get_state().disks_by_index) {
+    const NetworkLocation location = usage_.get_location(disk->id);
+    const double rate = kShareFactor * context_.get_busiest_volume_rate(disk->id);
+    busiest_rates.resize(usage_.get_links().get_link_count() / 2);
+    for (const uint32_t link : {location.server_link, location.rack_link, location.zone_link}) {
+      busiest_rates[link / 2] = std::max(busiest_rates[link / 2], rate);
+    }
+  }
+  link_shares_.resize(busiest_rates.size());
+  for (size_t index = 0; index < busiest_rates.size(); ++index) {
+    link_shares_[index] += kShareGain * (busiest_rates[index] - link_shares_[index]);
+  }
+  cluster_share_ += kShareGain * (std::ranges::max(busiest_rates) - cluster_share_);
+}
+
+void HealSchedule::add_floors(DiskId source, proto::RateLease& lease) const {
+  for (proto::FlowRate& rate : *lease.mutable_flows()) {
+    const auto flow = flows_.find({source, DiskId{rate.target()}});
+    if (flow == flows_.end()) continue;
+    rate.set_min_bytes_per_second(static_cast<uint64_t>(
+        std::min(flow->second.floor_rate, static_cast<double>(rate.bytes_per_second()))));
+    rate.set_is_rebuild(flow->second.is_rebuild);
+  }
+}
+
+std::optional<double> HealSchedule::estimate_seconds(FlowId flow) const {
+  const auto entry = flows_.find(flow);
+  return entry == flows_.end() ? std::nullopt : entry->second.estimate_seconds();
+}
+
+}  // namespace buddy
