@@ -83,9 +83,7 @@ class HealSimulation {
 
   Result<HealReport> run() {
     RETURN_IF_ERROR(prepare_loads());
-    if (scenario_.has_jitter) {
-      deployment_.get_network().set_conditions({.minimum_delay = 1ms, .maximum_delay = 1500us});
-    }
+    if (scenario_.has_jitter) deployment_.get_network().set_conditions(kLoadedMachineConditions);
     const uint64_t primary_count = count_failed_zone_primaries();
     Bottleneck bottleneck(deployment_, scenario_.bottleneck);
     load_.start(scenario_.seed);

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/units.h"
+
 namespace buddy {
 
 // Most urgent first.
@@ -18,5 +20,12 @@ enum class FillPriority : uint8_t {
 };
 
 inline constexpr size_t kFillPriorityCount = 7;
+
+// FillOrder.priority. Small fills overtake the others of their flow: they cost mostly messages, and
+// would otherwise all run together just before the deadline.
+constexpr uint32_t compute_send_priority(FillPriority priority, uint64_t estimated_bytes) {
+  if (priority == FillPriority::kUnavailable) return 0;
+  return 2 * static_cast<uint32_t>(priority) - (estimated_bytes < kMiB ? 1 : 0);
+}
 
 }  // namespace buddy

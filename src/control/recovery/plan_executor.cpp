@@ -194,13 +194,14 @@ void PlanExecutor::take_step(const Volume& volume, VolumeTask& task, const Volum
 
 bool PlanExecutor::start_fill(VolumeId volume, VolumeTask& task, const VolumePlan& plan,
                               MonotonicTime now) {
-  const Epoch number = context_.start_fill({.volume = volume,
-                                            .source = plan.source,
-                                            .target = plan.target,
-                                            .ranges = {plan.range},
-                                            .is_full_copy = plan.is_full_copy,
-                                            .priority = to_integer(plan.priority),
-                                            .is_parent_copy = plan.is_parent_copy});
+  const Epoch number =
+      context_.start_fill({.volume = volume,
+                           .source = plan.source,
+                           .target = plan.target,
+                           .ranges = {plan.range},
+                           .is_full_copy = plan.is_full_copy,
+                           .priority = compute_send_priority(plan.priority, plan.estimated_bytes),
+                           .is_parent_copy = plan.is_parent_copy});
   if (number == Epoch{}) return false;
   task.fill = {.number = number,
                .flow = {plan.source, plan.target},

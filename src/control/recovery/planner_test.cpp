@@ -43,7 +43,8 @@ class PlannerTest : public ::testing::Test, protected ScriptedRecoveryContext {
     EXPECT_EQ(plan.source, source);
     EXPECT_EQ(plan.target, target);
     EXPECT_EQ(plan.ranges, SequenceRanges{range});
-    EXPECT_EQ(plan.priority, to_integer(priority));
+    EXPECT_THAT(plan.priority, ::testing::AnyOf(compute_send_priority(priority, 0),
+                                                compute_send_priority(priority, kVolumeBytes)));
   }
 
   void finish_fill(DiskId source, DiskId target, SequenceRange range, FillPriority priority) {
