@@ -59,6 +59,4 @@ foreach(component common runtime health rpc storage replication server control e
 endforeach()
 add_subdirectory(testing)
 add_subdirectory(packaging)
-if(BUDDY_SANITIZE_THREADS)
-  add_subdirectory(tests/threads)
-endif()
+add_subdirectory(tests/threads)

@@ -1,3 +1,10 @@
+# Every configuration declares it, so that clang-tidy finds its compile command.
+add_library(gateway_main OBJECT EXCLUDE_FROM_ALL gateway_main.cpp)
+target_link_libraries(gateway_main PUBLIC buddy_config buddy_frontend)
+if(NOT BUDDY_SANITIZE_THREADS)
+  return()
+endif()
+
 # The libraries of these sources depend on the server, the controller and etcd.
 set(sources
     admin/cluster_settings.cpp control/state/settings.cpp daemon/background_process.cpp
@@ -5,5 +12,5 @@ set(sources
     daemon/gateway_loops.cpp daemon/http/http_server.cpp daemon/http/metrics_endpoint.cpp
     daemon/loop_thread.cpp etcd/launcher/tls_files.cpp)
 list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
-add_executable(buddy-gateway gateway_main.cpp ${sources})
-target_link_libraries(buddy-gateway PRIVATE buddy_config buddy_frontend)
+add_executable(buddy-gateway ${sources})
+target_link_libraries(buddy-gateway PRIVATE gateway_main)
