@@ -59,4 +59,3 @@ foreach(component common runtime health rpc storage replication server control e
 endforeach()
 add_subdirectory(testing)
 add_subdirectory(packaging)
-add_subdirectory(tests/threads)

@@ -2,3 +2,6 @@
 foreach(component checkers simulator fleet heal commands)
   add_subdirectory(${component})
 endforeach()
+
+# The gateway alone, for ThreadSanitizer.
+add_subdirectory(gateway)

@@ -1,5 +1,5 @@
 # Every configuration declares it, so that clang-tidy finds its compile command.
-add_library(gateway_main OBJECT EXCLUDE_FROM_ALL gateway_main.cpp)
+add_library(gateway_main OBJECT EXCLUDE_FROM_ALL main.cpp)
 target_link_libraries(gateway_main PUBLIC buddy_config buddy_frontend)
 if(NOT BUDDY_SANITIZE_THREADS)
   return()
