@@ -4,6 +4,8 @@
 
 #include "checkers/recovered_copy.h"
 #include "checkers/violation.h"
+#include "replication/wire_codec.h"
+#include "rpc/fill_messages.h"
 
 namespace buddy {
 namespace {
@@ -11,7 +13,7 @@ namespace {
 using SectorMap = VolumeHistory::SectorMap;
 
 struct InspectedCopy {
-  const Copy* record;
+  Copy record;
   std::string server_name;
   bool is_member;
   // Tail entries through this sequence are known to be committed.
@@ -22,19 +24,32 @@ struct InspectedCopy {
   Sequence get_kept_through() const { return is_member ? kMaxSequence : committed_through; }
 };
 
-Result<RecoveredCopy> recover_recorded_copy(Deployment& deployment, VolumeId volume, DiskId disk) {
-  SimulatedServer& server = deployment.get_server(disk);
-  ++deployment.get_observations().counters["check.recovered_copy"];
-  auto copy = recover_copy(server, deployment.get_state().disks.find(disk)->loop_index, disk,
-                           volume, deployment.get_world().get_random().generate());
-  if (!copy) return make_violation("{} on {}", copy.error().message, server.get_name());
-  if (!*copy) return make_violation("coverage: {} lacks its recorded copy", server.get_name());
-  // A fill passes the markers of damaged blocks on to intact disks.
-  if ((*copy)->has_damage && !deployment.get_observations().has_read_errors &&
-      !deployment.get_observations().expected_errors.contains(ErrorCode::kDamaged)) {
-    return make_violation("durability: {} has a damaged block", server.get_name());
+bool has_read_faults(const SimulatedServer& server, const ServerOptions& loop) {
+  const FileContent* file = server.get_host().get_disk().find_file(loop.store_path);
+  return file != nullptr && file->has_read_faults();
+}
+
+Result<InspectedCopy> inspect_copy(Deployment& deployment, const Volume& volume,
+                                   const Copy& record) {
+  Observations& observations = deployment.get_observations();
+  SimulatedServer& server = deployment.get_server(record.disk);
+  const std::string& name = server.get_server_name();
+  const uint32_t loop_index = deployment.get_state().disks.find(record.disk)->loop_index;
+  ++observations.counters["check.recovered_copy"];
+  auto copy = recover_copy(server, loop_index, record.disk, volume.id,
+                           deployment.get_world().get_random().generate());
+  if (!copy) return make_violation("{} on {}", copy.error().message, name);
+  if (!*copy) return make_violation("coverage: {} lacks its recorded copy", name);
+  for (const uint64_t block : (*copy)->damaged_blocks) {
+    if (!has_read_faults(server, server.get_loop_options().at(loop_index)) &&
+        !observations.received_markers[{name, block}].contains(volume.id)) {
+      return make_violation("durability: no fault explains the damage of block {} on {}", block,
+                            name);
+    }
   }
-  return std::move(**copy);
+  const bool is_member = volume.is_member(record.disk);
+  return InspectedCopy{record, name, is_member,
+                       is_member ? volume.start_sequence : record.keep_through, std::move(**copy)};
 }
 
 Result<> check_versions_agree(const std::vector<InspectedCopy>& copies, uint64_t block) {
@@ -68,7 +83,7 @@ Sequence find_latest_version(const std::vector<InspectedCopy>& copies, uint64_t 
 Result<> check_coverage(const std::vector<InspectedCopy>& copies, uint64_t block) {
   const Sequence latest = find_latest_version(copies, block);
   for (const InspectedCopy& copy : copies) {
-    if (latest == 0 || !copy.record->coverage.contains(latest)) continue;
+    if (latest == 0 || !copy.record.coverage.contains(latest)) continue;
     const auto kept = copy.recovered.list_versions(block, copy.get_kept_through());
     if (kept.empty() || kept.back().version != latest) {
       return make_violation("coverage: {} lacks version {} of block {}", copy.server_name, latest,
@@ -89,9 +104,11 @@ bool is_current_content(const SectorMap& sectors, uint64_t block, const BlockCon
   return true;
 }
 
-// A damaged block counts as a holder only if another copy has that version intact.
-Result<> check_redundancy(const std::vector<InspectedCopy>& copies, const SectorMap& sectors,
-                          uint64_t block, size_t required_count, bool is_damage_everywhere) {
+// The servers that hold a version of `block` whose content satisfies `is_expected`. A damage marker
+// counts only if another copy has that version intact.
+template <typename Predicate>
+std::set<std::string_view> list_holders(const std::vector<InspectedCopy>& copies, uint64_t block,
+                                        Predicate is_expected) {
   std::set<std::string_view> holders;
   std::set<Sequence> intact_versions;
   std::vector<std::pair<Sequence, std::string_view>> damaged_versions;
@@ -99,26 +116,45 @@ Result<> check_redundancy(const std::vector<InspectedCopy>& copies, const Sector
     for (const auto& held : copy.recovered.list_versions(block, copy.get_kept_through())) {
       if (!held.content) {
         damaged_versions.emplace_back(held.version, copy.server_name);
-      } else if (is_current_content(sectors, block, *held.content)) {
+      } else if (is_expected(*held.content)) {
         holders.insert(copy.server_name);
         intact_versions.insert(held.version);
       }
     }
   }
-  if (is_damage_everywhere && !damaged_versions.empty()) return {};
   for (const auto& [version, server_name] : damaged_versions) {
     if (intact_versions.contains(version)) holders.insert(server_name);
   }
+  return holders;
+}
+
+Result<> check_redundancy(const std::vector<InspectedCopy>& copies, const SectorMap& sectors,
+                          uint64_t block, size_t required_count) {
+  const auto holders = list_holders(copies, block, [&](const BlockContent& content) {
+    return is_current_content(sectors, block, content);
+  });
   if (holders.size() >= required_count) return {};
   return make_violation("two copies: acknowledged block {} is on {} servers, expected {}", block,
                         holders.size(), required_count);
+}
+
+// Whether a fault has taken one of the volume's own copies, and that has not been made up for.
+bool is_degraded(Deployment& deployment, const Volume& volume) {
+  const Observations& observations = deployment.get_observations();
+  const auto is_damaged = [&](DiskId disk) { return observations.damaged_disks.contains(disk); };
+  if (std::ranges::any_of(volume.copies, is_damaged, &Copy::disk)) return true;
+  if (deployment.get_state().get_redundant_coverage(volume).is_complete()) return false;
+  // A restore forgets which copies were on a lost disk.
+  return std::ranges::any_of(volume.lost_copies, is_damaged, &Copy::disk) ||
+         is_damaged(volume.primary) || is_damaged(volume.buddy) ||
+         (observations.was_control_plane_wiped && !observations.damaged_disks.empty());
 }
 
 Result<> check_members_equal(const std::vector<InspectedCopy>& copies, uint64_t block) {
   const RecoveredCopy* first = nullptr;
   for (const InspectedCopy& copy : copies) {
     const RecoveredCopy& recovered = copy.recovered;
-    if (!copy.is_member || !copy.record->coverage.is_complete() ||
+    if (!copy.is_member || !copy.record.coverage.is_complete() ||
         recovered.last_sequence != recovered.watermark) {
       continue;
     }
@@ -142,46 +178,75 @@ std::map<uint64_t, bool> list_written_blocks(const SectorMap& sectors) {
 
 }  // namespace
 
-Result<> check_write_is_durable(Deployment& deployment, VolumeId volume, DiskId disk,
-                                uint64_t sector, WriteId write) {
-  if (deployment.get_observations().damaged_disks.contains(disk)) return {};
-  const auto copy = recover_recorded_copy(deployment, volume, disk);
-  RETURN_IF_ERROR(copy);
-  const auto versions = copy->list_versions(sector / kSectorsPerBlock, kMaxSequence);
+Result<> check_write_is_durable(Deployment& deployment, const Volume& volume, uint64_t sector,
+                                WriteId write) {
+  std::vector<InspectedCopy> members;
+  for (const DiskId disk : {volume.primary, volume.buddy}) {
+    if (deployment.get_observations().damaged_disks.contains(disk)) continue;
+    auto member = inspect_copy(deployment, volume, {.disk = disk});
+    RETURN_IF_ERROR(member);
+    members.push_back(std::move(*member));
+  }
   // Write identifiers rise in submission order. Zeros may come from a later request.
-  const auto is_held = [&](const VersionedBlock& held) {
-    if (!held.content) return true;
-    const WriteId stored = (*held.content)[sector % kSectorsPerBlock];
-    return stored >= write || stored == WriteId{};
-  };
-  if (std::ranges::any_of(versions, is_held)) return {};
-  return make_violation("acknowledged on two disks: write {} is not durable on {}", write,
-                        deployment.get_server(disk).get_name());
+  const auto holders =
+      list_holders(members, sector / kSectorsPerBlock, [&](const BlockContent& content) {
+        const WriteId stored = content[sector % kSectorsPerBlock];
+        return stored >= write || stored == WriteId{};
+      });
+  for (const InspectedCopy& member : members) {
+    if (holders.contains(member.server_name)) continue;
+    return make_violation("acknowledged on two disks: write {} is not durable on {}", write,
+                          member.server_name);
+  }
+  return {};
 }
 
 Result<> check_copies(Deployment& deployment, const Volume& volume) {
   // An unconfirmed record is a backup, and claims nothing about the disks.
   if (!volume.has_started() || volume.is_unconfirmed) return {};
   Observations& observations = deployment.get_observations();
+  std::vector<Copy> records(volume.copies.begin(), volume.copies.end());
+  records.insert(records.end(), volume.lost_copies.begin(), volume.lost_copies.end());
   std::vector<InspectedCopy> copies;
-  for (const Copy& record : volume.copies) {
+  for (const Copy& record : records) {
     if (record.coverage.empty() || observations.damaged_disks.contains(record.disk)) continue;
-    auto recovered = recover_recorded_copy(deployment, volume.id, record.disk);
-    RETURN_IF_ERROR(recovered);
-    const bool is_member = volume.is_member(record.disk);
-    copies.push_back({&record, deployment.get_server(record.disk).get_name(), is_member,
-                      is_member ? volume.start_sequence : record.keep_through,
-                      std::move(*recovered)});
+    auto copy = inspect_copy(deployment, volume, record);
+    RETURN_IF_ERROR(copy);
+    copies.push_back(std::move(*copy));
   }
-  const bool is_degraded = !observations.damaged_disks.empty() && !deployment.has_full_redundancy();
+  const size_t required_count = is_degraded(deployment, volume) ? 1 : 2;
   const SectorMap sectors = observations.histories[volume.id].get_sectors();
   for (const auto& [block, is_acknowledged] : list_written_blocks(sectors)) {
     RETURN_IF_ERROR(check_versions_agree(copies, block));
     RETURN_IF_ERROR(check_coverage(copies, block));
     RETURN_IF_ERROR(check_members_equal(copies, block));
-    if (is_acknowledged) {
-      RETURN_IF_ERROR(check_redundancy(copies, sectors, block, is_degraded ? 1 : 2,
-                                       observations.is_block_damaged_everywhere));
+    if (is_acknowledged && !observations.destroyed_blocks.contains({volume.id, block})) {
+      RETURN_IF_ERROR(check_redundancy(copies, sectors, block, required_count));
+    }
+  }
+  return {};
+}
+
+Result<> check_sent_markers(Deployment& deployment, const ObservedFrame& frame) {
+  const auto header = frame.decode_header<FillData>();
+  if (!header) return {};
+  const SimulatedServer& source = *deployment.find_server(frame.stream.source);
+  const SimulatedServer& target = *deployment.find_server(frame.stream.destination);
+  const auto payload = decode_fill_payload(Buffer::copy_from(frame.payload), header->range_count);
+  if (!payload) return make_violation("durability: {} sent an invalid fill", source.get_name());
+  auto& markers = deployment.get_observations().received_markers;
+  const auto is_faulty = [&](const ServerOptions& loop) { return has_read_faults(source, loop); };
+  for (const Extent& extent : payload->extents) {
+    if (extent.kind != ExtentKind::kDamaged) continue;
+    for (uint64_t index = 0; index < extent.block_count; ++index) {
+      const uint64_t block = extent.first_block + index;
+      // A clone's markers come from its parent, so the source's may be of another volume.
+      if (std::ranges::none_of(source.get_loop_options(), is_faulty) &&
+          markers[{source.get_server_name(), block}].empty()) {
+        return make_violation("durability: no fault explains the marker of block {} from {}", block,
+                              source.get_name());
+      }
+      markers[{target.get_server_name(), block}].insert(header->volume);
     }
   }
   return {};

@@ -43,7 +43,9 @@ Result<> scan_stored_ranges(SimulatedWorld& world, Store& store, VolumeId volume
       RETURN_IF_ERROR(range);
       if (extent.kind == ExtentKind::kDamaged) {
         range->contents.assign(extent.block_count, std::nullopt);
-        copy.has_damage = true;
+        for (uint64_t index = 0; index < extent.block_count; ++index) {
+          copy.damaged_blocks.insert(extent.first_block + index);
+        }
       }
       copy.stored_ranges.emplace(extent.first_block, std::move(*range));
     }
@@ -61,7 +63,7 @@ Result<> read_log(const CopyState& state, RecoveredCopy& copy) {
     RETURN_IF_ERROR(range);
     for (const uint64_t block : entry.damaged_blocks) {
       range->contents[block - entry.first_block].reset();
-      copy.has_damage = true;
+      copy.damaged_blocks.insert(block);
     }
     copy.tail_ranges.push_back(std::move(*range));
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "checkers/sector_content.h"
@@ -37,7 +38,7 @@ struct RecoveredCopy {
     std::vector<std::optional<BlockContent>> contents;
   };
 
-  bool has_damage = false;
+  std::set<uint64_t> damaged_blocks;
   Sequence watermark = 0;
   Sequence last_sequence = 0;
   std::map<uint64_t, Range> stored_ranges;  // By first block.

@@ -16,7 +16,8 @@ void ReplyChecker::record_primaries() {
   for (const auto& [id, volume] : state.volumes) {
     const Disk* primary = state.disks.find(volume.primary);
     if (primary == nullptr || !(primary->is_lost || volume.is_complete(primary->id))) continue;
-    complete_primaries_[{id, volume.epoch}] = primary->address;
+    // A process that takes over the disk at another address may not continue the epoch.
+    complete_primaries_.try_emplace({id, volume.epoch}, primary->address);
   }
 }
 
@@ -58,11 +59,8 @@ Result<> ReplyChecker::check_reply(const StreamIdentity& stream, const SeenReque
     return {};
   }
   ++deployment_.get_observations().counters["check.acknowledgement"];
-  for (const DiskId member : {volume->primary, volume->buddy}) {
-    RETURN_IF_ERROR(check_write_is_durable(deployment_, volume->id, member,
-                                           seen.request.offset_bytes / kSectorBytes, seen.write));
-  }
-  return {};
+  return check_write_is_durable(deployment_, *volume, seen.request.offset_bytes / kSectorBytes,
+                                seen.write);
 }
 
 }  // namespace buddy

@@ -7,6 +7,7 @@
 #include "checkers/violation.h"
 #include "common/check.h"
 #include "simulator/schedule/lineage_workload.h"
+#include "storage/format.h"
 
 namespace buddy {
 namespace {
@@ -168,21 +169,31 @@ void SimulatedCluster::wipe_server(SimulatedServer& server) {
 void SimulatedCluster::roll_back_server(SimulatedServer& server,
                                         const SimulatedDisk::Snapshot& snapshot) {
   record_fault(snapshot.empty() ? "wipe" : "rollback", server.get_name());
+  Observations& observations = get_observations();
+  std::map<size_t, DiskId> intact_disks = server.get_latest_disks();
+  std::erase_if(intact_disks, [&](const auto& entry) {
+    return snapshot.empty() || observations.damaged_disks.contains(entry.second);
+  });
   mark_disks_damaged(server);
+  for (const auto& [loop, disk] : intact_disks) observations.rolled_back_disks.insert(disk);
   server.lose_power();
   server.get_host().get_disk().restore_snapshot(snapshot);
 }
 
-void SimulatedCluster::corrupt_disk(SimulatedServer& server, size_t block_count,
+bool SimulatedCluster::corrupt_disk(SimulatedServer& server, size_t block_count,
                                     bool is_client_data_only) {
   record_fault("corrupt", server.get_name());
   mark_disks_damaged(server);
   get_observations().expected_errors.insert(ErrorCode::kDamaged);
   Random& random = get_world().get_random();
+  bool has_hit_superblock = false;
   damage_blocks(server, block_count, is_client_data_only, [&](FileContent& file, uint64_t offset) {
+    has_hit_superblock |=
+        std::ranges::count(storage::kSuperblockLocations, offset / kBlockBytes) > 0;
     // Metadata blocks are mostly padding, so half of the bytes are chosen near the front.
     file.corrupt_byte(offset + random.generate_below(random.generate_bool(0.5) ? 64 : kBlockBytes));
   });
+  return has_hit_superblock;
 }
 
 void SimulatedCluster::add_bad_sectors(SimulatedServer& server, size_t block_count) {
@@ -206,7 +217,7 @@ std::function<void()> SimulatedCluster::displace_disk(SimulatedServer& server,
     if (observations.damaged_disks.insert(id).second) own_disks.push_back(id);
     observations.displaced_disks.insert(id);
   }
-  observations.is_disk_displaced = true;
+  observations.displaced_server = server.get_name();
   server.lose_power();
   SimulatedDisk& disk = server.get_host().get_disk();
   const SimulatedDisk::Snapshot own_files = disk.take_snapshot();
@@ -215,10 +226,22 @@ std::function<void()> SimulatedCluster::displace_disk(SimulatedServer& server,
     record_fault("return_disk", server.get_name());
     mark_disks_damaged(server);
     for (const DiskId id : own_disks) observations.damaged_disks.erase(id);
-    observations.is_disk_displaced = false;
+    observations.displaced_server.clear();
     server.lose_power();
     disk.restore_snapshot(own_files);
   };
+}
+
+SimulatedServer& SimulatedCluster::duplicate_server(const SimulatedServer& original) {
+  record_fault("duplicate", original.get_name());
+  get_observations().duplicated_server = original.get_server_name();
+  get_observations().was_duplicate_admitted = false;
+  SimulatedServer& duplicate =
+      get_servers().emplace_back(get_world(), original.get_loop_options().front(),
+                                 fmt::format("-duplicate-{}", get_servers().size()));
+  duplicate.get_host().get_disk().restore_snapshot(original.get_host().get_disk().take_snapshot());
+  duplicate.start();
+  return duplicate;
 }
 
 void SimulatedCluster::damage_blocks(
@@ -296,6 +319,7 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
       log_event(LogLevel::kDebug, "frame", "to={} {}", frame.stream.destination.get_name(), text);
     }
   }
+  get_observations().record_result(check_sent_markers(*this, frame));
   std::erase_if(triggers_, [&](const StepTrigger& trigger) {
     if (!contains_step(frame, trigger.step)) return false;
     // A later instant, so that the callback does not cut the sender's loop iteration short.
@@ -307,22 +331,43 @@ void SimulatedCluster::handle_frame(const ObservedFrame& frame) {
   });
 }
 
-void SimulatedCluster::handle_state_change() {
+void SimulatedCluster::check_disk_record(const Disk& disk) {
   Observations& observations = get_observations();
-  for (const auto& [id, disk] : get_state().disks) {
-    if (!disk.is_lost) {
-      if (observations.removed_disks.erase(id) > 0) observations.damaged_disks.erase(id);
-      continue;
-    }
-    if (disk.server->mode == proto::MODE_REMOVED && observations.damaged_disks.insert(id).second) {
+  std::set<DiskId>& damaged_disks = observations.damaged_disks;
+  const DiskId id = disk.id;
+  if (disk.is_lost) {
+    if (disk.server->mode == proto::MODE_REMOVED && damaged_disks.insert(id).second) {
       observations.removed_disks.insert(id);
     }
-    if (observations.damaged_disks.contains(id) || observations.displaced_disks.contains(id)) {
-      continue;
-    }
-    observations.record_result(
+    if (damaged_disks.contains(id) || observations.displaced_disks.contains(id)) return;
+    return observations.record_result(
         make_violation("two copies: the intact disk at {} is recorded as lost", disk.address));
   }
+  if (observations.removed_disks.erase(id) > 0) damaged_disks.erase(id);
+  const SimulatedServer& server = get_server(id);
+  if (disk.server->name == observations.duplicated_server) {
+    // The two stores diverge from here on, and either may displace the other.
+    observations.was_duplicate_admitted |= server.is_duplicate();
+    if (observations.was_duplicate_admitted) mark_disks_damaged(server);
+  }
+  if (!server.has_incarnation(disk.incarnation)) return;
+  observations.displaced_disks.erase(id);
+  const auto has_rejoined = [&](VolumeId volume_id) {
+    const Volume& volume = get_volume(volume_id);
+    return volume.is_member(id) && volume.epoch > disk.start_epoch;
+  };
+  // A restore records no start_epoch for a running process.
+  if (observations.rolled_back_disks.contains(id) && disk.start_epoch != Epoch{} &&
+      std::ranges::all_of(disk.volumes, has_rejoined)) {
+    ++observations.counters["check.rejoined_after_rollback"];
+    observations.rolled_back_disks.erase(id);
+    damaged_disks.erase(id);
+  }
+}
+
+void SimulatedCluster::handle_state_change() {
+  Observations& observations = get_observations();
+  for (const auto& [id, disk] : get_state().disks) check_disk_record(disk);
   for (const auto& [id, volume] : get_state().volumes) {
     std::string description = describe_volume(get_state(), volume);
     if (volume_descriptions_[id] == description) continue;

@@ -68,7 +68,8 @@ class SimulatedCluster : public Deployment {
   void wipe_server(SimulatedServer& server);
   void roll_back_server(SimulatedServer& server, const SimulatedDisk::Snapshot& snapshot);
   // Inverts one byte in each of up to `block_count` random disk blocks that are not all zero.
-  void corrupt_disk(SimulatedServer& server, size_t block_count, bool is_client_data_only);
+  // Returns whether a superblock was among them.
+  bool corrupt_disk(SimulatedServer& server, size_t block_count, bool is_client_data_only);
   // Makes up to `block_count` random blocks of client data unreadable. Only one server of a cluster
   // can have such blocks.
   void add_bad_sectors(SimulatedServer& server, size_t block_count);
@@ -76,6 +77,8 @@ class SimulatedCluster : public Deployment {
   // puts its own files back in the same way.
   [[nodiscard]] std::function<void()> displace_disk(SimulatedServer& server,
                                                     const SimulatedDisk::Snapshot& substitute);
+  // Starts a copy of the server's files under the same name on another host, beside the original.
+  SimulatedServer& duplicate_server(const SimulatedServer& original);
 
   // Checks invariants 2 and 5 and the recorded coverage of every volume.
   void check_all_copies();
@@ -100,6 +103,8 @@ class SimulatedCluster : public Deployment {
   void stop_guests();
   void handle_frame(const ObservedFrame& frame);
   void handle_state_change();
+  // Starts and ends the exemptions of `disk`, and requires one if it is recorded as lost.
+  void check_disk_record(const Disk& disk);
   void check_volume(const Volume& volume);
 
   ReplyChecker reply_checker_;

@@ -173,7 +173,11 @@ void Deployment::add_state_observer(std::function<void()> observer) {
 SimulatedServer& Deployment::get_server(DiskId disk) {
   const Disk* record = get_state().disks.find(disk);
   CHECK(record != nullptr);
-  return *std::ranges::find(servers_, record->server->name, &SimulatedServer::get_name);
+  const std::string_view address = record->address;
+  const auto server =
+      std::ranges::find(servers_, address.substr(0, address.find(':')), &SimulatedServer::get_name);
+  CHECK(server != servers_.end());
+  return *server;
 }
 
 SimulatedServer* Deployment::find_server(const SimulatedHost& host) {
@@ -190,9 +194,10 @@ SimulatedController* Deployment::find_leader() {
 
 void Deployment::mark_disks_damaged(const SimulatedServer& server) {
   for (const auto& [id, disk] : get_state().disks) {
-    if (disk.server->name != server.get_name()) continue;
+    if (disk.server->name != server.get_server_name()) continue;
     observations_.damaged_disks.insert(id);
     observations_.removed_disks.erase(id);
+    observations_.rolled_back_disks.erase(id);
   }
   // A registration may still be on its way to the log. A recorded one is another server's disk, of
   // which this server has opened a duplicate.
@@ -202,18 +207,16 @@ void Deployment::mark_disks_damaged(const SimulatedServer& server) {
 }
 
 bool Deployment::has_full_redundancy() const {
-  if (administrator_->has_pending_removal() || observations_.is_disk_displaced ||
-      !observations_.bad_sector_server.empty()) {
+  if (administrator_->has_pending_removal() || !observations_.displaced_server.empty() ||
+      !observations_.duplicated_server.empty() || !observations_.bad_sector_server.empty()) {
     return false;
   }
   const ClusterState& state = get_state();
-  for (const DiskId id : observations_.displaced_disks) {
-    if (!observations_.damaged_disks.contains(id) && state.disks.find(id)->is_lost) return false;
-  }
   for (const DiskId id : observations_.damaged_disks) {
     const Disk* disk = state.disks.find(id);
     if (disk == nullptr || !disk->is_lost) return false;
-    // A lost disk can return until its event loop has opened another.
+    if (observations_.removed_disks.contains(id)) continue;
+    // The damage can return with the disk, until its event loop has opened another.
     const SimulatedServer& server =
         *std::ranges::find(servers_, disk->server->name, &SimulatedServer::get_name);
     const auto latest_disks = server.get_latest_disks();

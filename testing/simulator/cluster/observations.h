@@ -40,16 +40,23 @@ struct Observations {
   std::set<DiskId> damaged_disks;
   // Those of them that were only declared lost. They are checked again once they have returned.
   std::set<DiskId> removed_disks;
-  // Intact disks whose server once started without them. They may be recorded as lost meanwhile.
+  // Those that were only rolled back. They are checked again once each copy has rejoined its pair.
+  std::set<DiskId> rolled_back_disks;
+  // Intact disks whose server has started without them. They may be recorded as lost until they
+  // have been admitted again.
   std::set<DiskId> displaced_disks;
-  bool is_disk_displaced = false;
+  // The server that lacks its own disks now, if any.
+  std::string displaced_server;
+  // The server of which a duplicate may be admitted, if any, and whether that has happened.
+  std::string duplicated_server;
+  bool was_duplicate_admitted = false;
   // The only server with unreadable data blocks, if any. Its disks are checked like all others, and
   // another server must keep each of those blocks intact.
   std::string bad_sector_server;
-  // A fill may then have sent a marker for an intact block.
-  bool has_read_errors = false;
-  // Only then may a damaged block have no intact copy.
-  bool is_block_damaged_everywhere = false;
+  // By server name and block: the volumes for which a fill has sent it a damage marker.
+  std::map<std::pair<std::string, uint64_t>, std::set<VolumeId>> received_markers;
+  // The blocks that a scenario has damaged on every copy.
+  std::set<std::pair<VolumeId, uint64_t>> destroyed_blocks;
   // Errors that an injected fault justifies, besides the retryable ones.
   std::set<ErrorCode> expected_errors;
   // The volumes whose deletion has been requested, with their names.

@@ -38,8 +38,9 @@ void SimulatedProcess::destroy_host() {
   lose_power();
 }
 
-SimulatedServer::SimulatedServer(SimulatedWorld& world, const ServerOptions& options)
-    : SimulatedProcess(world, options.name),
+SimulatedServer::SimulatedServer(SimulatedWorld& world, const ServerOptions& options,
+                                 const std::string& host_suffix)
+    : SimulatedProcess(world, options.name + host_suffix),
       exit_event_(world, nullptr,
                   [this] {
                     const bool is_requested = is_shutting_down_;
@@ -50,9 +51,9 @@ SimulatedServer::SimulatedServer(SimulatedWorld& world, const ServerOptions& opt
   for (uint32_t index = 0; index < options.loop_count; ++index) {
     ServerOptions& loop = loop_options_.emplace_back(options);
     loop.loop_index = index;
-    loop.address = fmt::format("{}:{}", options.name, kFirstDataPort + index);
+    loop.address = fmt::format("{}:{}", get_name(), kFirstDataPort + index);
     loop.listen_address = loop.address;
-    loop.fill_address = fmt::format("{}:{}", options.name, kFirstFillPort + index);
+    loop.fill_address = fmt::format("{}:{}", get_name(), kFirstFillPort + index);
     loop.fill_listen_address = loop.fill_address;
     loop.store_path = fmt::format("store-{}", index);
   }

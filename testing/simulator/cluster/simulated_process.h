@@ -52,9 +52,14 @@ class SimulatedProcess {
 
 class SimulatedServer final : public SimulatedProcess {
  public:
-  // Sets the addresses and the store path of each of options.loop_count event loops.
-  SimulatedServer(SimulatedWorld& world, const ServerOptions& options);
+  // Sets the addresses and the store path of each of options.loop_count event loops. The host has
+  // the server's name, followed by `host_suffix`.
+  SimulatedServer(SimulatedWorld& world, const ServerOptions& options,
+                  const std::string& host_suffix = {});
 
+  // The name under which it registers. A duplicate shares it with its original.
+  const std::string& get_server_name() const { return loop_options_.front().name; }
+  bool is_duplicate() const { return get_server_name() != get_name(); }
   static bool is_fill_port(const std::string& port);
   const std::vector<ServerOptions>& get_loop_options() const { return loop_options_; }
 

@@ -40,7 +40,9 @@ class DamageTest : public ScenarioTest {
     }
   }
 
-  void expect_loss_of_block() { cluster->get_observations().is_block_damaged_everywhere = true; }
+  void expect_loss_of_block() {
+    cluster->get_observations().destroyed_blocks.emplace(volume, kBlock);
+  }
 
   Result<> read_block(uint64_t block) {
     return cluster->execute_io(volume, VolumeHistory::Kind::kRead, block * kSectorsPerBlock,

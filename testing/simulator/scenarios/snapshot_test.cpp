@@ -115,7 +115,9 @@ TEST_F(WaitingRollbackTest, FinishesWhenTheIntactCopyReturns) {
 
 TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
   start_rollback();
-  cluster->get_observations().is_block_damaged_everywhere = true;
+  for (uint64_t block = 0; block < kPrefilledBlocks; ++block) {
+    cluster->get_observations().destroyed_blocks.emplace(volume, block);
+  }
   proto::AdminRequest request = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
   request.mutable_set_server_mode()->set_is_forced(true);
   ASSERT_TRUE(execute_request(request));

@@ -45,7 +45,6 @@ void restart_server(SimulatedCluster& cluster, SimulatedServer& server) {
 
 // A store stays failed after an error, so the repair restarts the server.
 FaultRepair fail_disk(const FaultTarget& target) {
-  target.cluster.get_observations().has_read_errors = true;
   const double probability = target.random.generate_bool(0.5) ? 0.1 : 1.0;
   return [clear_errors = change_condition(target, &DiskConditions::error_probability, probability),
           &cluster = target.cluster, &server = target.server] {
@@ -63,7 +62,7 @@ FaultRepair wipe_disk(const FaultTarget& target) {
 // The fault's duration becomes the age of the snapshot.
 FaultRepair roll_back_disk(const FaultTarget& target) {
   // The snapshot could hold another server's store, which only an operator would remove.
-  if (target.cluster.get_observations().is_disk_displaced) return {};
+  if (target.cluster.get_observations().displaced_server == target.server.get_name()) return {};
   return [snapshot = target.server.get_host().get_disk().take_snapshot(), &cluster = target.cluster,
           &server = target.server, downtime = target.random.generate_between(0s, 1500ms)] {
     if (!cluster.has_full_redundancy() || server.is_destroyed()) return;
@@ -75,11 +74,14 @@ FaultRepair roll_back_disk(const FaultTarget& target) {
 FaultRepair corrupt_disk(const FaultTarget& target) {
   if (!target.cluster.has_full_redundancy()) return {};
   const size_t block_count = target.random.generate_between(1, 12);
-  target.cluster.corrupt_disk(target.server, block_count, target.random.generate_bool(0.6));
+  const bool has_hit_superblock =
+      target.cluster.corrupt_disk(target.server, block_count, target.random.generate_bool(0.6));
   // Without a restart, the server's memory hides most of the damage.
   if (target.random.generate_bool(0.7)) target.server.kill();
-  // A running store fails when it finds its superblocks overwritten.
-  return [&cluster = target.cluster, &server = target.server] { restart_server(cluster, server); };
+  return [has_hit_superblock, &cluster = target.cluster, &server = target.server] {
+    // A running store fails when it finds a superblock overwritten.
+    has_hit_superblock ? restart_server(cluster, server) : server.start();
+  };
 }
 
 FaultRepair add_bad_sectors(const FaultTarget& target) {

@@ -110,6 +110,7 @@ std::vector<uint64_t> FileContent::find_blocks(
 }
 
 void FileContent::corrupt_byte(uint64_t offset_bytes) {
+  record_read_fault();
   const uint64_t block_index = offset_bytes / kBlockBytes;
   auto block = std::make_shared<Block>(get_bytes(get_block(block_index)));
   (*block)[offset_bytes % kBlockBytes] ^= std::byte{0xff};
@@ -117,6 +118,7 @@ void FileContent::corrupt_byte(uint64_t offset_bytes) {
 }
 
 void FileContent::add_bad_sector(uint64_t offset_bytes, bool is_permanent) {
+  record_read_fault();
   bad_blocks_[offset_bytes / kBlockBytes] = is_permanent;
 }
 

@@ -38,6 +38,9 @@ class FileContent {
   // ends that, as on a device that remaps it, unless is_permanent.
   void add_bad_sector(uint64_t offset_bytes, bool is_permanent = false);
   bool has_bad_sector(uint64_t offset_bytes, uint64_t size_bytes) const;
+  // Whether a block was ever corrupted or unreadable, which a store may have recorded as damage.
+  bool has_read_faults() const { return has_read_faults_; }
+  void record_read_fault() { has_read_faults_ = true; }
 
  private:
   // Null stands for a block of zeros.
@@ -56,6 +59,7 @@ class FileContent {
   std::map<uint64_t, bool> bad_blocks_;  // To is_permanent.
   SequenceRanges allocated_bytes_;
   uint64_t change_count_ = 0;
+  bool has_read_faults_ = false;
 };
 
 }  // namespace buddy

@@ -119,6 +119,7 @@ class SimulatedDisk::OpenFile final : public File {
       operation->apply = nullptr;
     } else if (random.generate_bool(conditions.error_probability)) {
       operation->result = make_error(ErrorCode::kIoError, "simulated input/output error");
+      if (is_read) record_->content.record_read_fault();
       if (random.generate_bool(0.5)) operation->apply = nullptr;
     }
     operations_.emplace(operation->number, operation);
