@@ -240,9 +240,8 @@ Result<> check_sent_markers(Deployment& deployment, const ObservedFrame& frame) 
     if (extent.kind != ExtentKind::kDamaged) continue;
     for (uint64_t index = 0; index < extent.block_count; ++index) {
       const uint64_t block = extent.first_block + index;
-      // A clone's markers come from its parent, so the source's may be of another volume.
       if (std::ranges::none_of(source.get_loop_options(), is_faulty) &&
-          markers[{source.get_server_name(), block}].empty()) {
+          !markers[{source.get_server_name(), block}].contains(header->volume)) {
         return make_violation("durability: no fault explains the marker of block {} from {}", block,
                               source.get_name());
       }

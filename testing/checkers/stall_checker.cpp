@@ -175,6 +175,7 @@ bool StallChecker::reaches_parent(const SimulatedServer& server, const Volume& v
 
 // Any controller that can append may be the leader, so all of those must be reachable.
 bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
+  if (deployment_.get_observations().is_control_log_rolled_back) return false;
   SimulatedLog& log = deployment_.get_log();
   const LogConditions& conditions = log.get_conditions();
   if (conditions.error_probability > 0 || conditions.maximum_latency > kMaxLogLatency) {

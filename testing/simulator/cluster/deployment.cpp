@@ -192,6 +192,17 @@ SimulatedController* Deployment::find_leader() {
   return leader != controllers_.end() && leader->is_leader() ? &*leader : nullptr;
 }
 
+bool Deployment::is_registered(const SimulatedServer& server) const {
+  const auto record = get_state().servers.find(server.get_name());
+  if (record == get_state().servers.end()) return false;
+  const std::vector<DiskId>& disks = record->second.disks;
+  const auto is_recorded = [&](const auto& entry) {
+    return std::ranges::count(disks, entry.second) == 1;
+  };
+  return disks.size() == server.get_loop_options().size() &&
+         std::ranges::all_of(server.get_latest_disks(), is_recorded);
+}
+
 void Deployment::mark_disks_damaged(const SimulatedServer& server) {
   for (const auto& [id, disk] : get_state().disks) {
     if (disk.server->name != server.get_server_name()) continue;

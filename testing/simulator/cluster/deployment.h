@@ -84,6 +84,8 @@ class Deployment {
   SimulatedServer* find_server(const SimulatedHost& host);
   // The controller that leads the latest term, or null.
   SimulatedController* find_leader();
+  // Whether the control log records the latest disk of each of the server's event loops.
+  bool is_registered(const SimulatedServer& server) const;
   // Exempts the server's recorded disks from the checks of content.
   void mark_disks_damaged(const SimulatedServer& server);
   // Whether any one server may lose its disks now without loss of data: every earlier loss has been

@@ -65,6 +65,8 @@ struct Observations {
   std::set<VolumeId> handover_volumes;
   // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
   bool was_control_plane_wiped = false;
+  // No controller may lead meanwhile.
+  bool is_control_log_rolled_back = false;
   // When the latest fault began. The stall bound counts from there.
   Duration last_fault_time{};
 

@@ -99,19 +99,10 @@ FaultRepair add_bad_sectors(const FaultTarget& target) {
 // The server runs for a while without its disk: with an empty one, or a duplicate of another's.
 FaultRepair displace_disk(const FaultTarget& target) {
   SimulatedCluster& cluster = target.cluster;
-  const auto is_registered = [&](const SimulatedServer& server) {
-    const auto record = cluster.get_state().servers.find(server.get_name());
-    return record != cluster.get_state().servers.end() &&
-           std::ranges::all_of(server.get_latest_disks(),
-                               [&](const auto& entry) {
-                                 return std::ranges::count(record->second.disks, entry.second) == 1;
-                               }) &&
-           record->second.disks.size() == server.get_loop_options().size();
-  };
   SimulatedServer& other = target.random.select_element(cluster.get_servers());
-  if (!cluster.has_full_redundancy() || !is_registered(target.server)) return {};
+  if (!cluster.has_full_redundancy() || !cluster.is_registered(target.server)) return {};
   const bool is_duplicate =
-      &other != &target.server && is_registered(other) && target.random.generate_bool(0.3);
+      &other != &target.server && cluster.is_registered(other) && target.random.generate_bool(0.3);
   const auto return_disk = cluster.displace_disk(
       target.server,
       is_duplicate ? other.get_host().get_disk().take_snapshot() : SimulatedDisk::Snapshot{});

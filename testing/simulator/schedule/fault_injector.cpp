@@ -24,7 +24,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
       step_fault_probability_(random_.select_element(kStepFaultProbabilities)),
       fault_event_(cluster.get_world(), nullptr, [this] { begin_fault(); }) {
   const double enable_probability = random_.select_element(kEnableProbabilities);
-  std::vector groups{list_infrastructure_faults(), list_disk_faults(), list_operations()};
+  std::vector groups{list_infrastructure_faults(), list_disk_faults(), list_old_image_faults(),
+                     list_operations()};
   if (!cluster.get_gateways().empty()) groups.push_back(list_gateway_faults());
   while (kinds_.empty()) {
     for (const auto kinds : groups) {
@@ -91,7 +92,7 @@ void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& pe
   if (is_stopped_ || is_holding_) return;
   const FaultKind& kind = *random_.select_element(kinds_);
   SimulatedServer& server = select_server(process);
-  const Duration duration = generate_duration();
+  const Duration duration = kind.added_duration + generate_duration();
   const uint64_t number = fault_count_++;
   Duration& last_fault_time = cluster_.get_observations().last_fault_time;
   const Duration previous_fault_time = last_fault_time;
@@ -99,7 +100,9 @@ void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& pe
       kind.name, fmt::format("{} peer={} server={} number={} seconds={:.3f}", process.get_name(),
                              peer.get_name(), server.get_name(), number, to_seconds(duration)));
   if (!kind.restarts_stall_clock) last_fault_time = previous_fault_time;
-  if (FaultRepair repair = kind.inject({cluster_, random_, process, peer, server})) {
+  const auto submit_requests = [this] { workload_.submit_requests(); };
+  if (FaultRepair repair =
+          kind.inject({cluster_, random_, process, peer, server, submit_requests})) {
     repairs_.emplace(number, std::move(repair));
     cluster_.get_world().schedule(duration, [this, number] { repair_fault(number); });
   }

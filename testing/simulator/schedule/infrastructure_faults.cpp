@@ -19,21 +19,6 @@ FaultRepair block_directions(SimulatedNetwork& network, std::vector<Direction> d
   };
 }
 
-// Blocks the directions between different hosts that `is_blocked` selects.
-FaultRepair block_links(
-    const FaultTarget& target,
-    const std::function<bool(const SimulatedHost&, const SimulatedHost&)>& is_blocked) {
-  std::vector<Direction> directions;
-  for (const SimulatedHost& source : target.cluster.get_world().get_hosts()) {
-    for (const SimulatedHost& destination : target.cluster.get_world().get_hosts()) {
-      if (&source != &destination && is_blocked(source, destination)) {
-        directions.emplace_back(&source, &destination);
-      }
-    }
-  }
-  return block_directions(target.cluster.get_network(), std::move(directions));
-}
-
 FaultRepair split_hosts(const FaultTarget& target, const std::set<size_t>& side) {
   return block_links(target, [&](const SimulatedHost& source, const SimulatedHost& destination) {
     return side.contains(source.get_index()) != side.contains(destination.get_index());
@@ -264,6 +249,20 @@ constexpr FaultKind kFaults[] = {
 };
 
 }  // namespace
+
+FaultRepair block_links(
+    const FaultTarget& target,
+    const std::function<bool(const SimulatedHost&, const SimulatedHost&)>& is_blocked) {
+  std::vector<Direction> directions;
+  for (const SimulatedHost& source : target.cluster.get_world().get_hosts()) {
+    for (const SimulatedHost& destination : target.cluster.get_world().get_hosts()) {
+      if (&source != &destination && is_blocked(source, destination)) {
+        directions.emplace_back(&source, &destination);
+      }
+    }
+  }
+  return block_directions(target.cluster.get_network(), std::move(directions));
+}
 
 std::span<const FaultKind> list_infrastructure_faults() {
   return kFaults;

@@ -14,15 +14,11 @@ constexpr std::array<uint64_t, 4> kBudgets = {0, 64 * kKiB, 512 * kKiB, 100 * kM
 
 FaultRepair change_mode(const FaultTarget& target, proto::ServerMode mode) {
   SimulatedAdministrator& administrator = target.cluster.get_administrator();
-  administrator.submit_request(make_mode_request(target.server.get_name(), mode));
+  administrator.submit_request(make_mode_request(target.server.get_server_name(), mode));
   return [&administrator, &server = target.server] {
     if (server.is_destroyed()) return;
-    administrator.submit_request(make_mode_request(server.get_name(), proto::MODE_ACTIVE));
+    administrator.submit_request(make_mode_request(server.get_server_name(), proto::MODE_ACTIVE));
   };
-}
-
-FaultRepair drain_server(const FaultTarget& target) {
-  return change_mode(target, proto::MODE_DRAINING);
 }
 
 FaultRepair begin_maintenance(const FaultTarget& target) {
@@ -142,6 +138,10 @@ constexpr FaultKind kOperations[] = {
 };
 
 }  // namespace
+
+FaultRepair drain_server(const FaultTarget& target) {
+  return change_mode(target, proto::MODE_DRAINING);
+}
 
 const Volume* select_volume(const FaultTarget& target) {
   const auto& volumes = target.cluster.get_state().volumes;

@@ -39,9 +39,11 @@ proto::ClusterSettings generate_settings(Random& random) {
 
 ClusterOptions generate_options(uint64_t seed) {
   Random random(~seed);
-  return {.server_count = select_value(random, {3U, 4U, 4U, 5U, 6U}),
+  // Above 32 disks, a server keeps links only to its partners.
+  const bool is_large = random.generate_bool(0.03);
+  return {.server_count = is_large ? 18U : select_value(random, {3U, 4U, 4U, 5U, 6U}),
           .zone_count = select_value(random, {1U, 2U, 3U, 3U, 3U}),
-          .loop_count = select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
+          .loop_count = is_large ? 2U : select_value(random, {1U, 1U, 1U, 1U, 1U, 2U}),
           .client_count = 2,
           .seed = seed,
           // A small store has small segments, and so checkpoints and cleans often.

@@ -43,7 +43,7 @@ struct JobState {
   uint64_t passed_count;
   uint64_t trace_hash_sum;
   Stall longest_stall;
-  std::array<Counter, 128> counters;
+  std::array<Counter, 256> counters;
 };
 
 struct SharedState {
