@@ -263,7 +263,9 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   const Disk* known_disk = context_.state.disks.find(DiskId{heartbeat.disk()});
   disk_entry.set_is_returning(known_disk != nullptr && known_disk->is_lost);
   const uint64_t log_index = context_.queue.add_entry(std::move(entry));
-  if (known_disk != nullptr) fence_disk(*known_disk, log_index);
+  if (known_disk != nullptr) {
+    fence_disk(*known_disk, log_index, "a later process has registered the disk");
+  }
 
   log_event(LogLevel::kInfo, "server_registered", "server={} loop={} disk={:016x} zone={}",
             description.name(), description.loop_index(), heartbeat.disk(), description.zone());
@@ -297,7 +299,7 @@ void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std
   if (connection != ConnectionId{}) waiting_registrations_[connection].is_queued = true;
   proto::LogEntry entry;
   entry.set_lose_disk(to_integer(disk.id));
-  fence_disk(disk, context_.queue.add_entry(std::move(entry)));
+  fence_disk(disk, context_.queue.add_entry(std::move(entry)), reason);
   context_.queue.call_when_applied([this, connection, reason] {
     waiting_registrations_.erase(connection);
     send_reply(connection, proto::REGISTRATION_DISK_RETIRED, reason);
@@ -316,15 +318,14 @@ void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mo
   hold_server(server.name);
   if (mode != proto::MODE_REMOVED) return;
   for (const DiskId id : server.disks) {
-    const Disk& disk = context_.get_disk(id);
-    context_.queue.call_when_applied([this, connection = sessions_.get_connection(disk)] {
-      send_reply(connection, proto::REGISTRATION_FENCED, "the server has been removed");
-    });
-    fence_disk(disk, log_index);
+    fence_disk(context_.get_disk(id), log_index, "the server has been removed");
   }
 }
 
-void Registrar::fence_disk(const Disk& disk, uint64_t log_index) {
+void Registrar::fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason) {
+  context_.queue.call_when_applied([this, connection = sessions_.get_connection(disk), reason] {
+    send_reply(connection, proto::REGISTRATION_FENCED, reason);
+  });
   DiskActivity& activity = context_.get_activity(disk);
   ++activity.generation;
   activity.pending_index = log_index;

@@ -51,7 +51,8 @@ class Registrar {
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
   void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
-  void fence_disk(const Disk& disk, uint64_t log_index);
+  // The session's process, which may only have been cut off, is then told to reopen its store.
+  void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);
   // Defers the server's registrations until everything queued has been applied.
   void hold_server(const std::string& name);
   void refuse_registration(ConnectionId connection, const std::string& name, const Error& error);

@@ -115,20 +115,32 @@ TEST_F(ReturningDiskTest, OldImageOfLostDiskDoesNotReturn) {
 
 TEST_F(ReturningDiskTest, ClonedServerDoesNotDisplaceTheOriginalDuringItsAbsence) {
   start_cluster();
-  SimulatedHost& clone_host = cluster->get_world().add_host("clone");
-  clone_host.get_disk().restore_snapshot(old_buddy->get_host().get_disk().take_snapshot());
-  ServerOptions options = old_buddy->get_loop_options().front();
-  options.address = options.listen_address = "clone:7100";
-  options.fill_address = options.fill_listen_address = "clone:8100";
-  const auto clone = start_server(clone_host, options, [](const Result<>&) {});
+  SimulatedServer& duplicate = cluster->duplicate_server(*old_buddy);
   ASSERT_TRUE(cluster->write_blocks(volume, 5));
   cluster->run_for(3s);
 
   cluster->crash_server(*old_buddy);
   ASSERT_TRUE(cluster->write_blocks(volume, 3));
   cluster->run_for(10s);
+  old_buddy->start();
+  ASSERT_TRUE(wait_until_synchronized());
+  duplicate.destroy_host();
   expect_convergence();
   EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 16);
+}
+
+TEST_F(ReturningDiskTest, OriginalThatKeptItsConnectionLearnsThatADuplicateReplacedIt) {
+  start_cluster();
+  cluster->run_for(3s);
+  old_buddy->get_host().pause();
+  SimulatedServer& duplicate = cluster->duplicate_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(duplicate) != nullptr; }));
+  // It has not yet changed its store, so the original is still current.
+  duplicate.destroy_host();
+  cluster->run_for(100ms);
+  old_buddy->get_host().resume();
+  EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) != nullptr; }, 5s));
+  expect_convergence();
 }
 
 TEST_F(ReturningDiskTest, DuplicateOnAnotherServerIsRefused) {
