@@ -27,7 +27,7 @@ std::shared_ptr<VolumeHistory::ConcurrentRead> VolumeHistory::begin_concurrent_r
   return read;
 }
 
-Result<> VolumeHistory::check_concurrent_read(const ConcurrentRead& read, const Buffer& data) {
+Result<> VolumeHistory::finish_concurrent_read(const ConcurrentRead& read, const Buffer& data) {
   for (uint64_t index = 0; index < read.possible_writes.size(); ++index) {
     const uint64_t sector = read.first_sector + index;
     const auto write = identify_sector(data.span().subspan(index * kSectorBytes), sector);
@@ -35,7 +35,11 @@ Result<> VolumeHistory::check_concurrent_read(const ConcurrentRead& read, const 
     return make_violation("linearizability: a standby read sector {}, and not write {}", sector,
                           fmt::join(read.possible_writes[index], " or "));
   }
-  return {};
+  entries_.push_back(
+      {.request = {.first_sector = read.first_sector, .sector_count = read.possible_writes.size()},
+       .data = data,
+       .is_concurrent_read = true});
+  return set_outcome(checked_count_ + entries_.size() - 1, Outcome::kSucceeded);
 }
 
 uint64_t VolumeHistory::begin_request(const Request& request) {
@@ -93,7 +97,7 @@ Result<> VolumeHistory::set_outcome(uint64_t number, Outcome outcome) {
 }
 
 Result<> VolumeHistory::check_single_writer(const Entry& entry) {
-  if (entry.outcome != Outcome::kSucceeded) return {};
+  if (entry.outcome != Outcome::kSucceeded || entry.is_concurrent_read) return {};
   const uint64_t attachment = entry.request.attachment;
   if (entry.is_fenced || former_writers_.contains(attachment)) {
     return make_violation("one writer: attachment {} was served after another had replaced it",
@@ -107,6 +111,10 @@ Result<> VolumeHistory::check_single_writer(const Entry& entry) {
 Result<> VolumeHistory::apply_entry(const Entry& entry, SectorMap& sectors) {
   if (entry.request.kind == Kind::kWrite || entry.request.kind == Kind::kZero) {
     if (!entry.is_fenced) apply_write(entry, sectors);
+    return {};
+  }
+  if (entry.is_concurrent_read) {
+    apply_concurrent_read(entry, sectors);
     return {};
   }
   if (entry.outcome != Outcome::kSucceeded) return {};
@@ -125,7 +133,7 @@ void VolumeHistory::apply_write(const Entry& entry, SectorMap& sectors) {
     SectorState& state = iterator->second;
     if (entry.outcome == Outcome::kSucceeded) {
       state = {.possible_writes = {request.write}, .is_acknowledged = true};
-    } else if (!is_possible(state, request.write)) {
+    } else if (state.possible_writes.back() != request.write) {
       state.possible_writes.push_back(request.write);
     }
   }
@@ -152,6 +160,19 @@ Result<> VolumeHistory::apply_read(const Entry& entry, SectorMap& sectors) {
     state.is_acknowledged |= *write != WriteId{};
   }
   return {};
+}
+
+// The write that was read has taken effect, so no earlier one can be seen again.
+void VolumeHistory::apply_concurrent_read(const Entry& entry, SectorMap& sectors) {
+  for (uint64_t index = 0; index < entry.request.sector_count; ++index) {
+    const uint64_t sector = entry.request.first_sector + index;
+    const auto state = sectors.find(sector);
+    if (state == sectors.end()) continue;
+    auto& writes = state->second.possible_writes;
+    const auto write = identify_sector(entry.data.span().subspan(index * kSectorBytes), sector);
+    const auto position = std::ranges::find(writes, write.value_or(WriteId{}));
+    if (position != writes.end()) writes.erase(writes.begin(), position);
+  }
 }
 
 Result<> VolumeHistory::check_block_status(const Entry& entry, const SectorMap& sectors) {

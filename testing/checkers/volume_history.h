@@ -31,7 +31,7 @@ class VolumeHistory {
   };
 
   struct SectorState {
-    // More than one after a write with an unknown outcome.
+    // In the order of submission. More than one after a write with an unknown outcome.
     boost::container::small_vector<WriteId, 2> possible_writes = {WriteId{}};
     // A client has seen a write to this sector succeed, so it must be on two disks.
     bool is_acknowledged = false;
@@ -39,7 +39,7 @@ class VolumeHistory {
   // An absent sector was never written.
   using SectorMap = std::map<uint64_t, SectorState>;
 
-  // A read by a standby, which is not ordered with the holder's requests.
+  // A read by a standby. It overlaps the holder's unfinished requests, and precedes later ones.
   struct ConcurrentRead {
     uint64_t first_sector = 0;
     // Per sector: what it may have held at the read's submission, and every write submitted since.
@@ -49,7 +49,7 @@ class VolumeHistory {
   // The history updates the result for as long as the caller keeps it.
   std::shared_ptr<ConcurrentRead> begin_concurrent_read(uint64_t first_sector,
                                                         uint64_t sector_count);
-  static Result<> check_concurrent_read(const ConcurrentRead& read, const Buffer& data);
+  Result<> finish_concurrent_read(const ConcurrentRead& read, const Buffer& data);
 
   // These two return the number that the matching finish call takes.
   uint64_t begin_attach() { return ++attach_event_count_; }
@@ -80,6 +80,8 @@ class VolumeHistory {
     Outcome outcome = Outcome::kPending;
     Buffer data;
     std::vector<bool> is_zero_by_sector;
+    // Marks the end of a ConcurrentRead, which returned `data`.
+    bool is_concurrent_read = false;
   };
 
   Result<> set_outcome(uint64_t number, Outcome outcome);
@@ -87,6 +89,7 @@ class VolumeHistory {
   static Result<> apply_entry(const Entry& entry, SectorMap& sectors);
   static void apply_write(const Entry& entry, SectorMap& sectors);
   static Result<> apply_read(const Entry& entry, SectorMap& sectors);
+  static void apply_concurrent_read(const Entry& entry, SectorMap& sectors);
   static Result<> check_block_status(const Entry& entry, const SectorMap& sectors);
 
   // The result of the first `checked_count_` requests. `entries_` holds the rest.

@@ -87,5 +87,21 @@ TEST_F(VolumeHistoryTest, RejectsInterleavedWritersAfterConcurrentAttaches) {
   EXPECT_FALSE(history.finish_request(begin_write(3)));
 }
 
+TEST_F(VolumeHistoryTest, RejectsOlderValueAfterStandbyReadNewerOne) {
+  const auto read_as_standby = [&](uint64_t write) {
+    return history.finish_concurrent_read(*history.begin_concurrent_read(5, 1),
+                                          generate_sectors(WriteId{write}, 5, 1));
+  };
+  ASSERT_TRUE(history.finish_request(begin_write(1)));
+  const uint64_t unfinished = begin_write(2);
+  const auto overlapping = history.begin_concurrent_read(5, 1);
+  ASSERT_TRUE(read_as_standby(1));
+  ASSERT_TRUE(read_as_standby(2));
+  EXPECT_TRUE(history.finish_concurrent_read(*overlapping, generate_sectors(WriteId{1}, 5, 1)));
+  EXPECT_FALSE(read_as_standby(1));
+  ASSERT_TRUE(history.fail_request(unfinished));
+  EXPECT_FALSE(read_sector(1));
+}
+
 }  // namespace
 }  // namespace buddy

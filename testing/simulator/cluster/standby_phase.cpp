@@ -37,7 +37,8 @@ void StandbyPhase::read_block() {
   handle_->read(0, kBlockBytes, [this, read](const Result<Buffer>& data) {
     if (!data) return finish_phase(tl::unexpected(data.error()));
     ++observations_.counters["client.standby_read"];
-    observations_.record_result(VolumeHistory::check_concurrent_read(*read, *data));
+    observations_.record_result(
+        observations_.histories[volume_].finish_concurrent_read(*read, *data));
     timer_->start(add_jitter(runtime_, kMaxStepDelay));
   });
 }
