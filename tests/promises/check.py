@@ -30,7 +30,6 @@ IO_TIMEOUT_SECONDS = 5
 TIMEOUT_TOLERANCE_SECONDS = 0.1
 # Applies whatever the recorder's scheduling delay, which the library itself can cause.
 MAX_NATIVE_REPLY_SECONDS = 6
-MAX_QEMU_BACKOFF_SECONDS = 16
 MAX_PRINTED_VIOLATIONS = 8
 
 Verdict = collections.namedtuple("Verdict", "summary violations")
@@ -40,19 +39,9 @@ def overlaps(interval, start, end):
     return interval["start"] <= end and start <= interval["end"]
 
 
-def add_qemu_backoff(fault):
-    """QEMU's delay between attempts to reconnect to a stopped gateway doubles, from 1 s."""
-    if "closed" not in fault.get("errors", []):
-        return fault
-    return fault | {"end": fault["end"] + min(fault["end"] - fault["start"] + 1,
-                                              MAX_QEMU_BACKOFF_SECONDS)}
-
-
 def get_exempt_faults(faults, entry):
     record = entry["header"]["record"]
     volume = entry["volume"].partition("@")[0]
-    if entry["header"].get("is_qemu"):
-        faults = map(add_qemu_backoff, faults)
     return [fault for fault in faults if fault.get("record", record) == record
             and (fault.get("exempt") == "all" or volume in fault.get("exempt", []))]
 

@@ -195,9 +195,9 @@ def test_standby_takes_the_volume_with_its_first_write(write_record, source, sta
 
 
 @pytest.mark.parametrize("entry, expected", [
-    (make_write(3, 11.4, 7), []), (make_write(3, 11.6, 7), ["stall bound"]),
+    (make_write(3, 9.4, 7), []), (make_write(3, 9.6, 7), ["stall bound"]),
     (make_write(3, 4, 7, error="EIO"), ["errors"]), (FAILED_WRITE, ["errors"])])
-def test_guest_resumes_after_its_backoff_and_without_an_error(write_record, entry, expected):
+def test_guest_resumes_within_the_bound_and_without_an_error(write_record, entry, expected):
     paths = [write_record([make_write(1, 2, 7), entry], is_qemu=True),
              write_record([make_read(20, 21, 7)], mode="read-all")]
     assert list_broken_promises(paths, GATEWAY_FAULT) == expected
