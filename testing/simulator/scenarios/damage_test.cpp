@@ -66,6 +66,12 @@ class DamageTest : public ScenarioTest {
     ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy) && is_pair_complete(); }));
   }
 
+  bool remove_by_force(const SimulatedServer& server) {
+    proto::AdminRequest removal = make_mode_request(server.get_name(), proto::MODE_REMOVED);
+    removal.mutable_set_server_mode()->set_is_forced(true);
+    return cluster->execute_request(removal).has_value();
+  }
+
   proto::ClusterStatus get_status() {
     proto::AdminRequest request;
     request.mutable_get_status();
@@ -126,7 +132,7 @@ TEST_F(DamageTest, CloneWithDamagedParentBlockBecomesIndependent) {
   ASSERT_TRUE(cluster->run_until(
       [&] { return cluster->get_state().has_damaged_member(cluster->get_volume(clone)); }, 10min));
   cluster->crash_server(buddy);
-  ASSERT_TRUE(set_mode(buddy, proto::MODE_REMOVED));
+  ASSERT_TRUE(remove_by_force(buddy));
   buddy.destroy_host();
   EXPECT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 10min));
 }
@@ -221,9 +227,7 @@ TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
   old_primary->start();
   cluster->run_for(3s);
   EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
-  proto::AdminRequest removal = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
-  removal.mutable_set_server_mode()->set_is_forced(true);
-  ASSERT_TRUE(cluster->execute_request(removal));
+  ASSERT_TRUE(remove_by_force(*old_buddy));
   ASSERT_TRUE(wait_until_synchronized());
   EXPECT_TRUE(read_block(kBlock + 1));
   EXPECT_TRUE(is_reported_damaged(kBlock));
