@@ -350,7 +350,7 @@ void SimulatedCluster::check_disk_record(const Disk& disk) {
     observations.was_duplicate_admitted |= server.is_duplicate();
     if (observations.was_duplicate_admitted) mark_disks_damaged(server);
   }
-  if (!server.has_incarnation(disk.incarnation)) return;
+  if (!server.has_incarnation(id, disk.incarnation)) return;
   observations.displaced_disks.erase(id);
   const auto has_rejoined = [&](VolumeId volume_id) {
     const Volume& volume = get_volume(volume_id);

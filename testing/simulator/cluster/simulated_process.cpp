@@ -88,7 +88,13 @@ std::map<size_t, DiskId> SimulatedServer::get_latest_disks() const {
 
 void SimulatedServer::record_registration(const proto::ServerMessage& message) {
   latest_disks_ = get_latest_disks();
-  incarnations_.insert(message.heartbeat().incarnation());
+  incarnations_[DiskId{message.heartbeat().disk()}] = message.heartbeat().incarnation();
+}
+
+bool SimulatedServer::has_incarnation(DiskId disk, uint64_t incarnation) const {
+  const auto entry = incarnations_.find(disk);
+  return entry != incarnations_.end() && entry->second == incarnation &&
+         std::ranges::count(list_stores(), disk, &Store::get_disk_id) > 0;
 }
 
 void SimulatedServer::create_program() {

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -73,8 +72,8 @@ class SimulatedServer final : public SimulatedProcess {
   std::map<size_t, DiskId> get_latest_disks() const;
   // `message` is a registration that this server is sending.
   void record_registration(const proto::ServerMessage& message);
-  // Whether the running process has sent a registration with `incarnation`.
-  bool has_incarnation(uint64_t incarnation) const { return incarnations_.contains(incarnation); }
+  // Whether `disk` is open, and was last registered with `incarnation`.
+  bool has_incarnation(DiskId disk, uint64_t incarnation) const;
 
  private:
   void create_program() override;
@@ -84,7 +83,7 @@ class SimulatedServer final : public SimulatedProcess {
   std::vector<ServerOptions> loop_options_;
   std::vector<std::unique_ptr<Server>> loops_;
   std::map<size_t, DiskId> latest_disks_;
-  std::set<uint64_t> incarnations_;
+  std::map<DiskId, uint64_t> incarnations_;
   size_t stopped_loop_count_ = 0;
   bool is_shutting_down_ = false;
   EventQueue::Event exit_event_;

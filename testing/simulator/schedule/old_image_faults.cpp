@@ -124,10 +124,13 @@ void wipe_when_redundant(const CompoundFault& fault, SimulatedServer& server) {
   server.start();
 }
 
-void schedule_start(const CompoundFault& fault, SimulatedServer& server) {
-  const Duration max_downtime = fault.random.select_element(kMaxDowntimes);
-  fault.schedule_step(fault.random.generate_between(0s, max_downtime),
-                      fault.add_repair([&server] { server.start(); }));
+// Returns the downtime.
+Duration schedule_start(const CompoundFault& fault, SimulatedServer& server,
+                        Duration min_downtime) {
+  const Duration downtime =
+      min_downtime + fault.random.generate_between(0s, fault.random.select_element(kMaxDowntimes));
+  fault.schedule_step(downtime, fault.add_repair([&server] { server.start(); }));
+  return downtime;
 }
 
 // Returns the server's disk to its present state a moment from now. Meanwhile its heartbeats and
@@ -140,22 +143,23 @@ void schedule_rollback(const CompoundFault& fault) {
     heals.push_back(partition_hosts(fault, {fault.server.get_host().get_index()},
                                     list_hosts(cluster.get_controllers())));
   }
-  if (fault.random.generate_bool(0.5)) {
+  if (fault.random.generate_bool(0.7)) {
     heals.push_back(partition_hosts(fault, list_hosts(cluster.get_servers()),
                                     list_client_hosts(cluster), /*is_one_way=*/true));
   }
   const auto snapshot = fault.server.get_host().get_disk().take_snapshot();
   fault.submit_requests();
-  fault.schedule_step(fault.random.generate_between(0s, 400ms), [=, &cluster] {
+  const Duration max_age = fault.random.generate_bool(0.5) ? 400ms : 2s;
+  fault.schedule_step(fault.random.generate_between(0s, max_age), [=, &cluster] {
     for (const FaultRepair& heal : heals) heal();
     if (!cluster.has_full_redundancy() || fault.server.is_destroyed()) return;
     cluster.roll_back_server(fault.server, snapshot);
-    schedule_start(fault, fault.server);
+    const Duration downtime = schedule_start(fault, fault.server, 0s);
     SimulatedServer* partner = select_partner(fault);
     if (partner == nullptr) return;
     if (fault.random.generate_bool(0.7)) {
       cluster.crash_server(*partner);
-      schedule_start(fault, *partner);
+      schedule_start(fault, *partner, downtime);
     }
     if (fault.random.generate_bool(0.5)) wipe_when_redundant(fault, *partner);
   });
@@ -251,7 +255,7 @@ constexpr FaultKind kFaults[] = {
     {"split_off_pair", 2, split_off_pair},
     {"duplicate_attempt", 3, duplicate_server, true, 4s},
     {"recent_rollback_attempt", 3, roll_back_recent_writes, true, 4s},
-    {"fill_rollback_attempt", 3, roll_back_during_fill, true, 4s},
+    {"fill_rollback_attempt", 3, roll_back_during_fill, true, 8s},
     {"controller_rollback_attempt", 1, roll_back_controller, false},
     {"log_rollback_attempt", 1, roll_back_log, false, 3s},
 };
