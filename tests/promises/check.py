@@ -71,15 +71,19 @@ def check_linearizability(history):
 
 
 def check_final_reads(history):
-    """Without a complete read after the last write, a lost write could go unnoticed."""
+    """Without a complete read after the last write, a lost write could go unnoticed.
+
+    A volume that is deleted under a paused client is read through a snapshot. That client records
+    the replies in flight only after the deletion, so those writes count from their start.
+    """
     violations = [f"{path} is truncated" for path in history.truncated_paths]
     scan_counts = []
-    deleted_volumes = {operation["volume"] for operation in history.list_operations("delete")}
+    deletion_starts = {operation["volume"]: operation["start"]
+                       for operation in history.list_operations("delete")}
     for volume, requests in history.requests.items():
-        if volume in deleted_volumes:
-            continue
-        write_end = max((write["end"] for write in filter(is_acknowledged_write, requests)),
-                        default=None)
+        deletion_start = deletion_starts.get(volume, math.inf)
+        write_end = max((write["end" if write["end"] < deletion_start else "start"]
+                         for write in filter(is_acknowledged_write, requests)), default=None)
         if write_end is None:
             violations.append(f"{volume} has no acknowledged write")
             continue
@@ -87,7 +91,8 @@ def check_final_reads(history):
         read_counts = collections.Counter(
             sector for request in requests
             if "runs" in request and request["start"] > write_end
-            and request["header"]["mode"] == "read-all"
+            and (request["header"]["mode"] == "read-all"
+                 or volume in deletion_starts and request.get("is_operation"))
             for sector in range(request["sector"], request["sector"] + request["count"]))
         scan_counts.append(min(read_counts[sector] for sector in range(size_bytes // SECTOR_BYTES)))
         if scan_counts[-1] == 0:

@@ -62,6 +62,7 @@ def recreate_volumes(testbed, volumes):
     """Returns the new volumes, and the old ones that were deleted without --force."""
     unforced = []
     for volume in volumes:
+        testbed.snapshots.read_volume(volume)
         with testbed.operations.record("delete", volume):
             if testbed.cluster.run("volume", "delete", volume, check=False).returncode == 0:
                 unforced.append(volume)

@@ -82,6 +82,12 @@ class SnapshotSet:
         if names:
             self.testbed.run_scans("read-all", (self.testbed.nbd_options, names))
 
+    def read_volume(self, volume):
+        """Reads the whole volume without attaching it."""
+        name = self.take_snapshot(volume)
+        self.read_snapshots([name])
+        self.delete_snapshot(name)
+
     def record_changes(self, earlier, later):
         volume, _, short_name = earlier.partition("@")
         extents = json.loads(run_tool("nbdinfo", f"--map=qemu:dirty-bitmap:{short_name}", "--json",

@@ -208,6 +208,7 @@ def test_guest_resumes_within_the_bound_and_without_an_error(write_record, entry
     (make_write(2.1, 2.9, 8, error="EIO"), ["errors"])])
 def test_guest_of_deleted_volume_gets_only_errors(write_record, entry, expected):
     paths = [write_record([make_write(1, 2, 7), entry], is_qemu=True, is_competing=True),
+             write_record([make_read(2.5, 2.6, 7)], mode="read-all", is_standby=True),
              write_operations(write_record, {"kind": "delete", "start": 3, "end": 4})]
     assert list_broken_promises(paths) == expected
 
@@ -233,6 +234,17 @@ def test_snapshot_holds_a_prefix_of_the_writes_and_never_changes(write_record, c
              write_record([make_read(20, 21, 6)], mode="read-all"),
              *(write_snapshot_reads(write_record, make_read(10, 11, *values))
                for values in contents)]
+    assert list_broken_promises(paths) == expected
+
+
+@pytest.mark.parametrize("last_write, snapshot_value, expected", [
+    (make_write(2.1, 2.2, 8), 8, []), (make_write(2.1, 30, 8), 8, []),
+    (make_write(2.1, 2.2, 8), 7, ["linearizability"]), (make_write(8, 9, 8), 7, ["final reads"])])
+def test_deleted_volume_is_read_through_a_snapshot(write_record, last_write, snapshot_value,
+                                                   expected):
+    paths = [write_record([make_write(1, 2, 7), last_write], is_competing=True),
+             write_operations(write_record, SNAPSHOT, {"kind": "delete", "start": 12, "end": 13}),
+             write_snapshot_reads(write_record, make_read(10, 11, snapshot_value))]
     assert list_broken_promises(paths) == expected
 
 
