@@ -27,6 +27,39 @@ old version of the test was run on the new code.
 | `StallChecker` (`9eb774e`): a directive is excused for 300 ms after a member has become complete within its epoch | As strict. The leader cannot know sooner, and a resulting stall still counts against the bound |
 | `SimulatedClient` (`6f7da7b`): a remote guest's attach to a deleted volume's name may be refused for any cause | The reviewer's own change, for seed 2757, which a second reviewer accepted. The gateway documents this refusal. The old rule matched one of its causes, but also excused failed requests; the new one excuses only attaches |
 
+## What the audit of 0.2.0 found weaker
+
+Each item was compared with the code at `939eee5`. Where a row here contradicts an earlier one, this one describes the code.
+
+| item | outcome |
+| --- | --- |
+| `has_discarded_copy` | Removed with the restart proof. It hid a real loss, so the verdict above was wrong |
+| `is_block_damaged_everywhere` | **Restored** for every other block. The flag excused all damaged blocks of all volumes. A scenario now names each block that it destroys on every copy, and random schedules name none |
+| A marker counts as acknowledged data | **Restored.** It counts only if the other member holds that version intact, with the write in it |
+| A marker counts as a holder | Kept. A bad sector is the loss of one disk for that block, after which `939eee5` also required one holder. It exempted the whole disk, whereas the marker must now have the version that another copy holds intact |
+| One injected error excuses damage on every disk | **Restored.** The simulated file records its own read faults. Any other store may have a marker only for a block that a fill has sent it, and the sender needs the same justification |
+| Displaced disks may be lost | Kept and narrowed. The controller cannot tell a start without the disk from a wiped disk, and `939eee5` had no such fault. The excuse used to last for ever, and now ends when the disk is admitted again. Its lost copies are inspected once it is back |
+| The epoch need only be current when the request was sent | Kept. A primary can receive its buddy's answer after that buddy has committed a new epoch, and nothing but a clock could tell it. The reply is then still linearizable, at the buddy's answer. This rule is the one that reports the deposed primary of seed 205532 below. It is now bound to the address that the primary had in that epoch |
+| Standby reads are unordered | **Restored.** Once a standby has read a write, no later read by any client may return an earlier one |
+| No second loss while a disk can return | **Restored** for intact disks, removed or displaced. The wait remains for a disk that a fault has changed, until its server has given it up: at `939eee5` such a disk could never return, and today its return would make two faulty disks |
+| No rollback while displaced | **Restored** for every other server. An image of the displaced server itself may hold another server's store, which is refused until an operator deletes it |
+| Corruption ends with a restart | **Restored**, unless a superblock was hit. The store then fails on purpose, and stays failed until a restart |
+| QEMU gets up to 16 s more | **Restored.** The allowance is gone. QEMU's next attempt comes within 4 s after any gateway downtime under 7 s, and no fault is longer |
+| Deleted volumes skip final reads | **Restored.** The volume is read through a snapshot just before its deletion, which leaves its guest attached |
+| `WireCodecTest` accepts overlaps | **Restored** within one version, in the decoder too. Different versions must overlap, because a fill carries the blocks of snapshots |
+| `DamagedBatchHeaderIsRestored` waits 2 s | **Restored.** It passes without the wait |
+
+The audit's three checker faults:
+
+| seeds | new rule |
+| --- | --- |
+| 800044727 | The simulator records a server's disks whenever it sends a registration, so a substitute that has stopped still counts as destroyed. With only that change, the seed has the same trace and passes. `ReturningDiskTest.SubstituteThatStopsBeforeItsRecordCommitsCountsAsDestroyed` |
+| 935003288, 935024981 | None on main. Only a proof or a false vouch leaves a copy whose watermark exceeds its limit, and the schedules now have neither, so `check_coverage` keeps counting every copy. For the runs on 0.2.0, such a copy was left out of that check. Ignoring only its versions above the limit was not enough, because they have replaced the older ones |
+
+Two rules became stricter than at `939eee5`. A damaged disk used to lower the required copies of every volume, and now
+only of its own. A rolled-back disk used to stay exempt and to prevent every later loss. It is now checked again once
+each of its copies has rejoined, and its partner's disk may then be lost.
+
 ## Tests
 
 | change | verdict |
