@@ -89,7 +89,9 @@ TEST_F(ClientFailoverTest, KeepsWaitingForSlowServerThatAnswersPings) {
   world.run_for(4s);
   EXPECT_EQ(primary.get_accepted_count(), 1);
   EXPECT_TRUE(primary.requests.empty());
-  EXPECT_TRUE(buddy.requests.empty());
+  for (const ReceivedRequest& request : buddy.requests) {
+    EXPECT_EQ(request.operation, Operation::kHandover);
+  }
   first_attempt.reply();
   deliver_messages();
   EXPECT_TRUE(write.has_succeeded());
@@ -118,11 +120,28 @@ TEST_F(ClientFailoverTest, ResendsAfterConnectionReset) {
 
 TEST_F(ClientFailoverTest, ReopensSilentChannel) {
   network.partition_hosts(client_host, primary_host);
-  world.run_for(ChannelMonitor::kReconnectTimeout + 500ms);
+  world.run_for(2s);
   network.heal_partitions();
   const ReceivedRequest retry = take_request(primary, 2s);
   EXPECT_NE(retry.channel, first_attempt.channel);
   EXPECT_GT(retry.connection_number, first_attempt.connection_number);
+}
+
+TEST_F(ClientFailoverTest, RequestsHandoverFromPrimaryThatHoldsTheOldestRequest) {
+  world.run_for(kMaxDetectionTime - 200ms);
+  Outcome<> later_write;
+  write_block(1, later_write);
+  take_request(primary).reply();
+  EXPECT_TRUE(buddy.requests.empty());
+  EXPECT_EQ(take_request(buddy, 210ms).operation, Operation::kHandover);
+}
+
+TEST_F(ClientFailoverTest, OwnPauseIsNoStallOfThePrimary) {
+  client_host.pause();
+  world.run_for(2 * kMaxDetectionTime);
+  client_host.resume();
+  world.run_for(500ms);
+  EXPECT_TRUE(buddy.requests.empty());
 }
 
 TEST_F(ClientFailoverTest, RequestsHandoverAndFollowsBuddyWithoutController) {

@@ -21,6 +21,10 @@ class VolumeRoute {
   // 0 until the volume has started. The links are null until then.
   Epoch get_epoch() const { return epoch_; }
   ServerLink* get_primary() const { return primary_; }
+  bool are_links_healthy() const {
+    return buddy_ != nullptr &&
+           std::max(primary_->get_health(), buddy_->get_health()) == Health::kHealthy;
+  }
 
   // Tells the buddy if its link is better than the primary's, unless it was told recently. A
   // primary that `is_refusing` counts as unreachable.

@@ -5,6 +5,7 @@
 #include "client/client_timing.h"
 #include "client/reply_error.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 namespace {
@@ -111,6 +112,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   }
   start_ready_parts();
 
+  if (!parts_.empty()) ++stalled_tick_count_;
   handle_health_change();
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
@@ -132,6 +134,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   }
   if (is_handover_reply) return;
 
+  if (part == parts_.begin() && !may_buddy_serve(reply.status)) stalled_tick_count_ = 0;
   if (reply.status == ReplyStatus::kOk) {
     flow_control_.handle_success(*part, reply, context_.runtime.get_time());
     handle_success(part, reply, std::move(payload));
@@ -143,15 +146,22 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   start_ready_parts();
 }
 
+// A primary that is cut off from the controllers may not know that it is deposed, that its
+// configuration is committed, or that the volume has grown.
+bool VolumeSession::may_buddy_serve(ReplyStatus refusal) const {
+  return refusal == ReplyStatus::kNotPrimary ||
+         (refusal == ReplyStatus::kUnavailable && attach_.is_attached());
+}
+
 void VolumeSession::handle_health_change() {
   if (!route_ || queue_.is_empty()) return;
-  // A primary that is cut off from the controllers may not know that it is deposed, that its
-  // configuration is committed, or that the volume has grown. The buddy can then take over.
-  const bool is_refused = last_refusal_ == ReplyStatus::kNotPrimary ||
-                          (last_refusal_ == ReplyStatus::kUnavailable && attach_.is_attached());
-  const bool is_refusing = is_refused && retry_delay_ == kMaxRetryDelay &&
+  const bool is_refusing = may_buddy_serve(last_refusal_) && retry_delay_ == kMaxRetryDelay &&
                            !is_bug_seeded("refused_client_asks_for_no_handover");
-  route_->request_handover(is_refusing, attach_.get_generation(), connection_number_);
+  // Refusals can be seconds apart. An impaired link explains a wait, and has its own rules.
+  const bool is_stalled = stalled_tick_count_ * kClientTickInterval >= kMaxDetectionTime &&
+                          route_->are_links_healthy() &&
+                          !is_bug_seeded("stalled_client_asks_for_no_handover");
+  route_->request_handover(is_refusing || is_stalled, attach_.get_generation(), connection_number_);
 }
 
 void VolumeSession::handle_link_change(ServerLink& link) {
@@ -350,6 +360,7 @@ void VolumeSession::abandon_attempt(RequestPart& part) {
 void VolumeSession::abandon_all_attempts() {
   for (RequestPart& part : parts_) abandon_attempt(part);
   retry_timer_->stop();
+  stalled_tick_count_ = 0;
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
 }

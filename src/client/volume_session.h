@@ -75,6 +75,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_refusal(RequestPart& part, const ClientReply& reply);
   void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
+  bool may_buddy_serve(ReplyStatus refusal) const;
 
   void finish_attempt(RequestPart& part);
   void abandon_attempt(RequestPart& part);
@@ -114,6 +115,8 @@ class VolumeSession final : public ServerLink::User,
   // Both are reset by a success or a new epoch.
   Duration retry_delay_{};
   ReplyStatus last_refusal_ = ReplyStatus::kOk;
+  // Since the primary last served the oldest of parts_. Ticks omit a pause of this process.
+  int64_t stalled_tick_count_ = 0;
   // They run only after a refusal and while a rate limit is reached.
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> throttle_timer_;

@@ -46,8 +46,13 @@ void ChannelMonitor::record_echo(MonotonicTime ping_time) {
   unanswered_ping_time_ = ping_time < last_ping_time_ ? std::optional(now) : std::nullopt;
   is_in_grace_period_ = false;
   const bool was_connecting = is_connecting();
-  has_echo_ = true;
-  if (health_ == Health::kUnreachable) recovery_end_time_ = now + HealthEstimator::kRecoveryTime;
+  // The first timeout is short, so that a failover soon tries another peer too. A handshake that
+  // outlasts it is no fault to recover from.
+  const bool is_timely_handshake = !std::exchange(has_echo_, true) &&
+                                   now <= change_time_ + kMaxHandshakeTime &&
+                                   !is_bug_seeded("slow_handshake_counts_as_fault");
+  if (health_ == Health::kUnreachable && !is_timely_handshake)
+    recovery_end_time_ = now + HealthEstimator::kRecoveryTime;
   set_health(estimator_.get_health(Duration::zero()));
   if (was_connecting) owner_.handle_health_change();
   start_timer(now);
@@ -57,10 +62,12 @@ void ChannelMonitor::record_refusal() {
   if (!is_bug_seeded("refused_connection_is_no_evidence")) set_health(Health::kUnreachable);
 }
 
+// A timeout that has grown postpones this too, because resends would add to the congestion.
 bool ChannelMonitor::should_reconnect() const {
   return health_ == Health::kUnreachable &&
          runtime_.get_time() >
-             std::max(owner_.get_last_receive_time(), change_time_) + kReconnectTimeout;
+             std::max(owner_.get_last_receive_time(), change_time_ - kLimits.min_timeout) +
+                 kReconnectTimeout;
 }
 
 // The peer's pings postpone this side's, so an idle link carries one exchange per interval.
@@ -75,15 +82,20 @@ MonotonicTime ChannelMonitor::get_next_ping_time() const {
                    last_ping_time_ + kSampleIntervalFactor * kLimits.min_timeout});
 }
 
+MonotonicTime ChannelMonitor::get_silence_start_time(MonotonicTime ping_time) const {
+  return std::max(std::min(wait_start_time_.value_or(ping_time), ping_time),
+                  owner_.get_last_receive_time());
+}
+
+// After a one-way cut other bytes keep arriving, so the ping has a deadline of its own.
 MonotonicTime ChannelMonitor::get_overdue_time(MonotonicTime ping_time) const {
   const int factor = health_ == Health::kDegraded && !is_bug_seeded("congested_link_times_out")
                          ? kCongestionFactor
                          : 1;
-  const Duration timeout = factor * estimator_.get_timeout();
-  const MonotonicTime silence_start_time = std::max(
-      std::min(wait_start_time_.value_or(ping_time), ping_time), owner_.get_last_receive_time());
-  return std::min(std::max(silence_start_time + timeout, ping_time + timeout * 2 / 3),
-                  ping_time + factor * kReconnectTimeout);
+  const Duration timeout = std::min(factor * estimator_.get_timeout(), kMaxDetectionTime);
+  return std::min(
+      std::max(get_silence_start_time(ping_time) + timeout, ping_time + timeout * 2 / 3),
+      ping_time + kMaxDetectionTime);
 }
 
 // The timer is only ever advanced, so a busy channel does not restart it for each request.
@@ -108,7 +120,10 @@ void ChannelMonitor::handle_timer() {
   } else if (now >= get_overdue_time(*unanswered_ping_time_)) {
     if (was_in_grace_period || is_bug_seeded("own_pause_counts_as_silence")) {
       estimator_.record_timeout();
-      return set_health(Health::kUnreachable);
+      const MonotonicTime ping_time = *unanswered_ping_time_;
+      return set_health(
+          Health::kUnreachable,
+          get_overdue_time(ping_time) - std::min(ping_time, get_silence_start_time(ping_time)));
     }
     is_in_grace_period_ = true;
     timer_deadline_ = now + std::min(pause, kLimits.min_timeout);
@@ -117,9 +132,10 @@ void ChannelMonitor::handle_timer() {
   start_timer(now);
 }
 
-void ChannelMonitor::set_health(Health health) {
+void ChannelMonitor::set_health(Health health, Duration detection_time) {
   if (std::exchange(health_, health) == health) return;
   change_time_ = runtime_.get_time();
+  detection_time_ = detection_time;
   owner_.handle_health_change();
 }
 

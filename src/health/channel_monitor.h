@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "health/health_estimator.h"
+#include "health/stall_bound.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -28,9 +29,9 @@ class ChannelMonitor {
   };
 
   static constexpr HealthEstimator::Limits kLimits{
-      .min_timeout = 150ms, .max_timeout = 1s, .max_latency = 400ms};
+      .min_timeout = 150ms, .max_timeout = kMaxDetectionTime / 2, .max_latency = kMaxRoundTrip};
   // After this silence the owner opens a new connection, because TCP's retransmissions back off for
-  // minutes. A ping that is this old is overdue even if other bytes arrive.
+  // minutes.
   static constexpr Duration kReconnectTimeout = 2s;
   // The first ping of a connection is padded beyond a jumbo frame, so that a path that drops large
   // packets stays unreachable.
@@ -48,6 +49,10 @@ class ChannelMonitor {
 
   Health get_health() const { return health_; }
   MonotonicTime get_change_time() const { return change_time_; }
+  // Of an unreachable peer: how long it had been silent at get_change_time().
+  Duration get_detection_time() const {
+    return health_ == Health::kUnreachable ? detection_time_ : 0s;
+  }
   Duration get_round_trip() const { return round_trip_; }
   bool is_lagging() const { return estimator_.is_lagging(); }
   // No ping has been echoed yet, and none is overdue.
@@ -58,10 +63,11 @@ class ChannelMonitor {
 
  private:
   MonotonicTime get_next_ping_time() const;
+  MonotonicTime get_silence_start_time(MonotonicTime ping_time) const;
   MonotonicTime get_overdue_time(MonotonicTime ping_time) const;
   void start_timer(MonotonicTime now);
   void handle_timer();
-  void set_health(Health health);
+  void set_health(Health health, Duration detection_time = {});
 
   Runtime& runtime_;
   Owner& owner_;
@@ -69,6 +75,7 @@ class ChannelMonitor {
   HealthEstimator estimator_{kLimits};
   Health health_ = Health::kHealthy;
   MonotonicTime change_time_;
+  Duration detection_time_{};
   MonotonicTime recovery_end_time_ = MonotonicTime::min();
   bool has_echo_ = false;
   Duration round_trip_{};

@@ -21,6 +21,7 @@ enum class Health : uint8_t {
 
 // A degraded path is replaced wherever a healthy one exists. Elsewhere the network is congested,
 // and timeouts are this many times longer, because failovers and resends would add to its queues.
+// stall_bound.h has their upper limits.
 inline constexpr int kCongestionFactor = 4;
 
 // A busy path's pings wait behind its own requests, and so would those of the idle path that

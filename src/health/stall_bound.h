@@ -15,8 +15,8 @@ inline constexpr Duration kMaxDiskLatency = 100ms;
 // prepare, the commit and the new route, and two for the repeated write. The prepare and that write
 // also wait for a disk.
 inline constexpr Duration kMaxFailoverTime = 7 * kMaxRoundTrip + 2 * kMaxDiskLatency;
-// All waits that precede a failover end this long after the last progress, however far their
-// timeouts have adapted.
+// A silence counts as a fault after this time, however far the timeouts have adapted. It includes
+// the controller's wait for a second witness.
 inline constexpr Duration kMaxDetectionTime = kStallBound - kMaxFailoverTime;
 
 // From a connect to its first echo: TCP, the channel's handshake, the hello and the ping.

@@ -22,6 +22,8 @@ class PeerLink {
   virtual Health get_health() const = 0;
   // Of the link alone.
   virtual bool is_reachable() const = 0;
+  // See ChannelMonitor::get_detection_time.
+  virtual Duration get_detection_time() const = 0;
   virtual bool is_lagging() const = 0;
   virtual Duration get_round_trip() const = 0;
   // The link is too new for a measurement.

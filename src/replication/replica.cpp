@@ -325,7 +325,8 @@ PairReport Replica::make_report() const {
           .is_directed = now < directive_expiry_,
           .is_restarted = is_unproven(),
           .is_log_refused = is_log_refused_,
-          .age = handover.age};
+          .age = handover.age,
+          .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
 }
 
 void Replica::advance_proposal(Proposal& proposal) {

@@ -16,6 +16,7 @@ struct PairReport {
   bool is_restarted = false;
   bool is_log_refused = false;
   Duration age{};
+  Duration detection_time{};
 
   bool operator==(const PairReport&) const = default;
 
@@ -37,6 +38,7 @@ inline void encode_report(const PairReport& report, proto::PartnerRequest& reque
   request.set_is_restarted(report.is_restarted);
   request.set_is_log_refused(report.is_log_refused);
   request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
+  request.set_detection_milliseconds(static_cast<uint32_t>(report.detection_time / 1ms));
 }
 
 inline PairReport decode_report(const proto::PartnerRequest& request) {
@@ -46,7 +48,8 @@ inline PairReport decode_report(const proto::PartnerRequest& request) {
           .is_directed = request.is_directed(),
           .is_restarted = request.is_restarted(),
           .is_log_refused = request.is_log_refused(),
-          .age = 1ms * request.age_milliseconds()};
+          .age = 1ms * request.age_milliseconds(),
+          .detection_time = 1ms * request.detection_milliseconds()};
 }
 
 }  // namespace buddy

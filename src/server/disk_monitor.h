@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "health/health_estimator.h"
+#include "health/stall_bound.h"
 #include "rpc/control.pb.h"
 
 namespace buddy {
@@ -23,8 +24,12 @@ class DiskMonitor {
   void record_failure() { has_failed_ = true; }
 
  private:
+  // The next observation and its report take the rest.
+  static constexpr Duration kMaxHungIoAge = kMaxDetectionTime * 3 / 4;
+
   bool has_failed_ = false;
-  HealthEstimator estimator_{{.min_timeout = 1s, .max_timeout = 1500ms, .max_latency = 100ms}};
+  HealthEstimator estimator_{
+      {.min_timeout = 1s, .max_timeout = kMaxHungIoAge, .max_latency = kMaxDiskLatency}};
   Duration previous_io_age_{};
 };
 

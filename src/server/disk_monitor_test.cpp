@@ -51,7 +51,9 @@ TEST_F(DiskMonitorTest, ReportsAStoreThatAdmitsNoWritesAsSlow) {
 }
 
 TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
-  EXPECT_EQ(observe_for(1s, 2s), proto::CONDITION_HUNG_DISK);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, 2s), proto::CONDITION_HUNG_DISK);
+  // Only a pause of this process makes such an operation appear in a single observation.
+  observe_for(4 * kHeartbeatInterval, 2s);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 0s), proto::CONDITION_SLOW_DISK);
   EXPECT_EQ(observe_for(kHeartbeatInterval, 11s), proto::CONDITION_FAILED_DISK);
 }

@@ -40,7 +40,11 @@ uint64_t Link::request_echo(VolumeId volume) {
 
 bool Link::is_unused(MonotonicTime now) const {
   // Nobody reconnects a link that is not needed, so its peer would stay listed as unreachable.
-  const bool is_dead = !is_reachable() && !is_bug_seeded("unneeded_dead_link_is_kept");
+  // An open connection may only be slow, and a new link would start with the shortest timeout
+  // again.
+  const bool may_recover = connection_ && !is_bug_seeded("slow_link_is_deleted");
+  const bool is_dead =
+      !is_reachable() && !may_recover && !is_bug_seeded("unneeded_dead_link_is_kept");
   return !is_needed_ && (is_dead || now > last_needed_time_ + kUnusedTimeout);
 }
 
@@ -48,7 +52,7 @@ void Link::adopt_connection(std::unique_ptr<Connection> connection) {
   // When both sides connect at once, both keep the connection of the lower disk.
   if (connection_ && is_outgoing_ && context_.disk < peer_ &&
       connection_->get_channel().is_ready() &&
-      context_.runtime.get_time() < connect_time_ + ChannelMonitor::kReconnectTimeout / 2) {
+      context_.runtime.get_time() < connect_time_ + kMaxHandshakeTime) {
     return;
   }
   close_connection();

@@ -38,6 +38,7 @@ class Link final : public PeerLink,
   uint64_t get_session() const override { return session_; }
   Health get_health() const override;
   bool is_reachable() const override { return monitor_.get_health() != Health::kUnreachable; }
+  Duration get_detection_time() const override { return monitor_.get_detection_time(); }
   bool is_lagging() const override { return monitor_.is_lagging(); }
   Duration get_round_trip() const override { return monitor_.get_round_trip(); }
   bool is_connecting() const override { return monitor_.is_connecting(); }

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -116,8 +117,10 @@ bool must_await_other_member(const Situation& situation, const Option& option) {
   }
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
-  const Duration silence_timeout =
-      get_sender_report(situation).is_network_congested ? kAttemptTimeout : kReportWindow;
+  const Duration remaining_time = kMaxDetectionTime - report.detection_time;
+  const Duration silence_timeout = get_sender_report(situation).is_network_congested
+                                       ? remaining_time
+                                       : std::min(remaining_time, kReportWindow);
   if (has_one_witness && report.age < silence_timeout && !is_bug_seeded("one_witness_suffices"))
     return true;
 

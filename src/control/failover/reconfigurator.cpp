@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/copy_verifier.h"
+#include "health/stall_bound.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -188,7 +189,7 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   situation.other.had_last_grant = reports.last_proposer == &other;
 
   const IssuedGrant* grant = context_.find_valid_grant(volume.id);
-  const Duration timeout = kAttemptTimeout * (report.is_network_congested ? kCongestionFactor : 1);
+  const Duration timeout = report.is_network_congested ? kMaxFailoverTime : kAttemptTimeout;
   if (grant != nullptr && grant->proposer == &other && now < grant->issue_time + timeout) {
     const Member candidate = describe_member(volume, *grant->candidate);
     situation.granted_candidate_health =

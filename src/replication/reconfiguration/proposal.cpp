@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
 #include "rpc/timing.h"
@@ -47,7 +48,8 @@ void Proposal::advance() {
                           !is_bug_seeded("failing_candidate_is_awaited");
     // A repeated prepare would only add its tail to the queue that delays this one.
     const Duration extension =
-        std::max(kCongestionFactor * link_->get_round_trip() - kAttemptTimeout, 0ns);
+        std::clamp(kCongestionFactor * link_->get_round_trip(), kAttemptTimeout, kMaxFailoverTime) -
+        kAttemptTimeout;
     if (is_worse || now >= deadline_ + extension) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {

@@ -1,0 +1,116 @@
+// Faults under which adaptive timeouts, handshakes and retries must still fit the stall bound.
+
+#include "health/stall_bound.h"
+#include "simulator/scenarios/regression_fixture.h"
+
+namespace buddy {
+namespace {
+
+class StallBoundTest : public RegressionTest {
+ protected:
+  void set_round_trip(const SimulatedProcess& first, const SimulatedProcess& second,
+                      Duration round_trip) {
+    cluster->record_fault("delay", first.get_name());
+    const LinkConditions conditions{.minimum_delay = round_trip / 2,
+                                    .maximum_delay = round_trip / 2};
+    get_network().get_link(first.get_host(), second.get_host()).conditions = conditions;
+    get_network().get_link(second.get_host(), first.get_host()).conditions = conditions;
+  }
+
+  void set_round_trip_between_servers(Duration round_trip) {
+    for (const SimulatedServer& first : cluster->get_servers()) {
+      for (const SimulatedServer& second : cluster->get_servers()) {
+        set_round_trip(first, second, round_trip);
+      }
+    }
+  }
+
+  // Leaves every link degraded, with its longest timeout.
+  void congest_network() {
+    for (const Duration round_trip : {120ms, 450ms}) {
+      set_round_trip_between_servers(round_trip);
+      cluster->run_for(4s);
+    }
+    ASSERT_TRUE(is_member(*old_primary) && is_member(*old_buddy));
+  }
+};
+
+TEST_F(StallBoundTest, CutOfDegradedLinkIsDetectedInTime) {
+  for (const bool is_one_way : {false, true}) {
+    start_cluster();
+    congest_network();
+    set_round_trip_between_servers(1ms);
+    isolate_from_controllers(*old_buddy);
+    get_network().block_link(old_primary->get_host(), old_buddy->get_host());
+    if (!is_one_way) get_network().block_link(old_buddy->get_host(), old_primary->get_host());
+    // Packets that were sent during the congestion still arrive.
+    EXPECT_LT(measure_write(3) / 1ms, (kMaxDetectionTime + kMaxRoundTrip) / 1ms);
+  }
+}
+
+// Only a server of the primary's own zone, to which it has no link yet, is not congested.
+TEST_F(StallBoundTest, WaitsOfLinkAndControllerDoNotAddUpUnderCongestion) {
+  start_cluster(make_options(900, /*server_count=*/6));
+  congest_network();
+  const std::string& zone = old_primary->get_loop_options().front().zone;
+  for (const SimulatedServer* spare : list_spare_servers()) {
+    if (spare->get_loop_options().front().zone == zone) set_round_trip(*old_primary, *spare, 1ms);
+  }
+  partition_processes(*old_primary, *old_buddy);
+  EXPECT_LT(measure_write(3) / 1ms, (kMaxDetectionTime + 1s) / 1ms);
+}
+
+TEST_F(StallBoundTest, PairThatReconnectsFromBothSidesAtTheRoundTripLimitResumes) {
+  for (Duration delay = 0ms; delay < 200ms; delay += 50ms) {
+    start_cluster();
+    for (SimulatedController& controller : cluster->get_controllers()) controller.kill();
+    set_round_trip(*old_primary, *old_buddy, kMaxRoundTrip);
+    cluster->run_for(3s + delay);
+    get_network().reset_connections(old_primary->get_host(), &old_buddy->get_host());
+    EXPECT_LT(measure_write(3) / 1ms, (kMaxHandshakeTime + 2 * kMaxRoundTrip) / 1ms);
+  }
+}
+
+TEST_F(StallBoundTest, OnlyCandidateNeedsHandshakeAtTheRoundTripLimit) {
+  start_cluster(make_options(900, /*server_count=*/6));
+  cluster->run_for(15s);
+  const std::string& zone = old_primary->get_loop_options().front().zone;
+  isolate_from_controllers(*old_buddy);
+  for (const SimulatedServer& server : cluster->get_servers()) {
+    if (server.get_loop_options().front().zone == zone) {
+      set_round_trip(*old_primary, server, kMaxRoundTrip);
+    } else {
+      partition_processes(*old_primary, server);
+    }
+  }
+  // The detection, the handshake, the prepare and the write.
+  EXPECT_LT(measure_write(3) / 1ms, (1500ms + kMaxHandshakeTime + 2 * kMaxRoundTrip) / 1ms);
+}
+
+TEST_F(StallBoundTest, DistantClientLeavesPrimaryThatMissedResizeInTime) {
+  start_cluster();
+  for (const Duration round_trip : {120ms, 390ms}) {
+    set_round_trip(get_client(), *old_primary, round_trip);
+    cluster->run_for(2s);
+  }
+  isolate_from_controllers(*old_primary);
+  ASSERT_TRUE(
+      cluster->execute_request(make_resize_request(cluster->get_volume(volume).name, 2 * kGiB)));
+  cluster->run_for(1s);
+  EXPECT_LT(measure_write(kGiB / kBlockBytes) / 1ms, (kMaxDetectionTime + 200ms) / 1ms);
+}
+
+// The server reopens its store without a restart of its process.
+TEST_F(StallBoundTest, ReadmittedMemberWaitsForItsPartnerOutsideTheBound) {
+  start_cluster();
+  cluster->run_for(1s);
+  old_primary->get_host().pause();
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+  EXPECT_FALSE(cluster->write_blocks(volume, 3));
+  old_primary->get_host().resume();
+  expect_convergence();
+}
+
+}  // namespace
+}  // namespace buddy
