@@ -6,6 +6,7 @@
 
 #include "checkers/violation.h"
 #include "control/lineage/lineage_queries.h"
+#include "replication/copy_record.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
@@ -70,8 +71,10 @@ void StallChecker::record_promise(const ObservedFrame& frame) {
   const auto prepare = frame.decode_header<Prepare>();
   const auto reply = frame.decode_header<PrepareReply>();
   if (!prepare && !(reply && reply->outcome == PrepareOutcome::kAccepted)) return;
-  promise_times_[{frame.stream.source.get_index(), prepare ? prepare->epoch : reply->epoch}] =
-      deployment_.get_world().get_time();
+  for (const auto& [id, disk] : deployment_.get_state().disks) {
+    if (&deployment_.get_server(id).get_host() != &frame.stream.source) continue;
+    promises_.emplace(prepare ? prepare->epoch : reply->epoch, disk.incarnation);
+  }
 }
 
 // The recipient of a directive becomes the primary. Only the first directive of an epoch is
@@ -111,37 +114,65 @@ void StallChecker::poll() {
   const std::map<Path, Duration> previous_times = std::exchange(conditions_start_times_, {});
   for (const RequestWait& wait : list_waits()) {
     const Volume* volume = deployment_.get_state().volumes.find(wait.volume);
-    if (volume == nullptr) continue;
+    const SimulatedProcess& origin = wait.guest != nullptr ? *wait.guest : *wait.client;
     for (const Copy& copy : volume->copies) {
       if (!are_conditions_met(*wait.client, *volume, copy)) continue;
-      const Path path{wait.client->get_host().get_index(), volume->id, copy.disk};
+      const Path path{origin.get_host().get_index(), volume->id, copy.disk};
       const auto previous = previous_times.find(path);
-      const Duration start_time = previous == previous_times.end() ? now : previous->second;
+      Duration start_time = previous == previous_times.end() ? now : previous->second;
+      if (wait.is_suspended) start_time = get_stall_start_time(wait, start_time) + kPollInterval;
       conditions_start_times_.emplace(path, start_time);
       deployment_.get_observations().record_result(check_stall(wait, start_time));
     }
   }
 }
 
-std::vector<RequestWait> StallChecker::list_waits() const {
+std::vector<RequestWait> StallChecker::list_waits() {
+  const auto& volumes = deployment_.get_state().volumes;
   std::vector<RequestWait> waits;
-  for (const SimulatedClient& client : deployment_.get_clients()) {
-    if (client.is_guest()) continue;  // It also waits for its gateway and its own reconnects.
+  for (SimulatedClient& client : deployment_.get_clients()) {
     for (const auto& [id, attachment] : client.get_attachments()) {
-      if (const auto time = attachment.get_stall_start_time())
-        waits.push_back({&client, id, *time});
+      const Volume* volume = volumes.find(id);
+      if (volume == nullptr || attachment.submission_times.empty()) continue;
+      if (const auto wait = find_wait(client, *volume)) waits.push_back(*wait);
     }
   }
   for (const auto& [name, wait] : deployment_.get_observations().lineage_waits) {
-    waits.push_back(wait);
+    // A rollback that awaits one block holds every request.
+    const Volume* volume = volumes.find(wait.volume);
+    if (volume != nullptr && !has_awaited_blocks(*volume)) waits.push_back(wait);
   }
   return waits;
 }
 
+std::optional<RequestWait> StallChecker::find_wait(SimulatedClient& client, const Volume& volume) {
+  client.exempt_blocks(volume.id, find_awaited_blocks(volume));
+  const SimulatedClient::Attachment& attachment = client.get_attachments().at(volume.id);
+  const std::optional<Duration> start_time = attachment.get_stall_start_time();
+  if (!start_time) return std::nullopt;
+  if (!client.is_guest()) return RequestWait{&client, volume.id, *start_time};
+  const GuestConnection connection = describe_guest_connection(*attachment.handle);
+  const SimulatedProcess* gateway = find_gateway(client, connection);
+  if (gateway == nullptr) return std::nullopt;
+  ++deployment_.get_observations().counters["check.guest_stall"];
+  return RequestWait{gateway, volume.id, std::max(*start_time, gateway->get_start_time()), &client,
+                     connection.is_closed};
+}
+
+bool StallChecker::has_awaited_blocks(const Volume& volume) {
+  const Volume* parent = find_parent(deployment_.get_state(), volume);
+  return !find_awaited_blocks(volume).empty() || (parent != nullptr && has_awaited_blocks(*parent));
+}
+
+Duration StallChecker::get_stall_start_time(const RequestWait& wait,
+                                            Duration conditions_start_time) const {
+  return std::max(
+      {wait.start_time, conditions_start_time, deployment_.get_observations().last_fault_time});
+}
+
 Result<> StallChecker::check_stall(const RequestWait& wait, Duration conditions_start_time) {
   const Duration now = deployment_.get_world().get_time();
-  const Duration stall = now - std::max({wait.start_time, conditions_start_time,
-                                         deployment_.get_observations().last_fault_time});
+  const Duration stall = now - get_stall_start_time(wait, conditions_start_time);
   longest_stall_ = std::max(longest_stall_, stall);
   if (stall <= kStallBound) return {};
   return make_violation("stall bound: {} has waited {:.1f} s for volume {} under the conditions",
@@ -152,14 +183,6 @@ bool StallChecker::are_conditions_met(const SimulatedProcess& client, const Volu
                                       const Copy& copy) {
   if (!complete_disks_[volume.id].contains(copy.disk) || !is_usable(copy.disk)) return false;
   const SimulatedServer& server = deployment_.get_server(copy.disk);
-  // A request for a damaged block waits for the copies that may hold it.
-  const auto is_absent = [&](const Copy& other) {
-    return !is_usable(other.disk) || !is_connected(server, deployment_.get_server(other.disk));
-  };
-  if (deployment_.get_state().has_damaged_member(volume) &&
-      std::ranges::any_of(volume.copies, is_absent)) {
-    return false;
-  }
   return is_connected(client, server) && reaches_control_plane(client) &&
          reaches_control_plane(server) && reaches_partner(server, volume, copy.disk) &&
          reaches_parent(server, volume);
@@ -199,7 +222,7 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
   };
   const ClusterState& state = deployment_.get_state();
   const auto may_replace_partner = [&](DiskId member) {
-    return !is_restarted(deployment_.get_server(member), volume) ||
+    return !is_restarted(member, volume) ||
            state.disks.find(volume.get_other_member(member))->is_lost;
   };
   if (!volume.is_member(disk)) {
@@ -213,10 +236,43 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
          });
 }
 
-// The commit can follow a restart by any time, so only the promise tells which process made it.
-bool StallChecker::is_restarted(const SimulatedServer& server, const Volume& volume) const {
-  const auto promise = promise_times_.find({server.get_host().get_index(), volume.epoch});
-  return promise == promise_times_.end() || promise->second <= server.get_start_time();
+// The commit can follow a restart by any time, so only the promise tells which incarnation made it.
+bool StallChecker::is_restarted(DiskId disk, const Volume& volume) const {
+  return !promises_.contains({volume.epoch, deployment_.get_state().disks.find(disk)->incarnation});
+}
+
+// Only the guest could replace a connection whose retransmissions have backed off.
+const SimulatedProcess* StallChecker::find_gateway(const SimulatedClient& guest,
+                                                   const GuestConnection& connection) {
+  const SimulatedGateway& gateway =
+      *std::ranges::find_if(deployment_.get_gateways(), [&](const SimulatedGateway& candidate) {
+        return connection.gateway_address.starts_with(candidate.get_name() + ":");
+      });
+  const bool is_reached =
+      !connection.is_refused && !gateway.is_shutting_down() && is_connected(guest, gateway) &&
+      !deployment_.get_network().is_backing_off(guest.get_host(), gateway.get_host());
+  return is_reached ? &gateway : nullptr;
+}
+
+// A copy needs the controller to check its disk after a restart, and to tell it which log to keep.
+SequenceRanges StallChecker::find_awaited_blocks(const Volume& volume) {
+  SequenceRanges awaited_blocks;
+  for (const DiskId member : complete_disks_[volume.id]) {
+    const SimulatedServer& server = deployment_.get_server(member);
+    const auto is_absent = [&](const Copy& copy) {
+      const SimulatedServer& other = deployment_.get_server(copy.disk);
+      return !is_usable(copy.disk) || !is_connected(server, other) || !reaches_control_plane(other);
+    };
+    for (const Store* store : server.list_stores()) {
+      const CopyState* copy =
+          store->get_disk_id() == member ? store->find_copy(volume.id) : nullptr;
+      if (copy == nullptr) continue;
+      const SequenceRanges blocks = load_damaged_blocks(*copy);
+      if (!blocks.empty() && std::ranges::any_of(volume.copies, is_absent))
+        awaited_blocks.add(blocks);
+    }
+  }
+  return awaited_blocks;
 }
 
 bool StallChecker::is_usable(DiskId disk) {

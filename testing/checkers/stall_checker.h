@@ -29,13 +29,22 @@ class StallChecker {
   void record_promise(const ObservedFrame& frame);
   void check_directives(const ObservedFrame& frame);
   void poll();
-  std::vector<RequestWait> list_waits() const;
+  std::vector<RequestWait> list_waits();
+  std::optional<RequestWait> find_wait(SimulatedClient& client, const Volume& volume);
+  // Of the volume or of one that it inherits from.
+  bool has_awaited_blocks(const Volume& volume);
+  Duration get_stall_start_time(const RequestWait& wait, Duration conditions_start_time) const;
   Result<> check_stall(const RequestWait& wait, Duration conditions_start_time);
   bool are_conditions_met(const SimulatedProcess& client, const Volume& volume, const Copy& copy);
   bool reaches_parent(const SimulatedServer& server, const Volume& volume);
   bool reaches_control_plane(const SimulatedProcess& process);
   bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
-  bool is_restarted(const SimulatedServer& server, const Volume& volume) const;
+  bool is_restarted(DiskId disk, const Volume& volume) const;
+  // The gateway that has the guest's requests, or null if the guest cannot deliver them.
+  const SimulatedProcess* find_gateway(const SimulatedClient& guest,
+                                       const GuestConnection& connection);
+  // The members' damaged blocks, while a copy that may hold them cannot answer.
+  SequenceRanges find_awaited_blocks(const Volume& volume);
   bool is_usable(DiskId disk);
   bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second);
 
@@ -45,8 +54,8 @@ class StallChecker {
   // The complete members of the last configuration that had one. No write has been acknowledged
   // since, so they are complete copies even if they have been replaced.
   std::map<VolumeId, std::set<DiskId>> complete_disks_;
-  // When a server, by host index, last sent or accepted the prepare of an epoch.
-  std::map<std::pair<size_t, Epoch>, Duration> promise_times_;
+  // Each epoch, with the recorded incarnations of the servers that sent or accepted its prepare.
+  std::set<std::pair<Epoch, uint64_t>> promises_;
   std::set<std::pair<VolumeId, Epoch>> directed_epochs_;
   std::set<VolumeId> volumes_without_complete_member_;
   // When such a volume last regained a complete member without a reconfiguration.

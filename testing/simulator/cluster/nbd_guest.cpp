@@ -53,6 +53,9 @@ class GuestVolume final : public AttachedVolume {
   }
 
   VolumeInfo get_info() const override { return {.size_bytes = size_bytes_, .is_closed = !state_}; }
+  GuestConnection describe_connection() const {
+    return {address_, connection_ == nullptr, is_refused_};
+  }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
     submit({.command = nbd::kRead, .offset_bytes = offset_bytes, .length_bytes = length_bytes}, {},
@@ -152,6 +155,7 @@ class GuestVolume final : public AttachedVolume {
         handle_close({ErrorCode::kAttachedElsewhere, "read-only"});
       });
     }
+    is_refused_ = false;
     if (on_opened_) {
       size_bytes_ = description.size_bytes;
       callbacks_.push([callback = std::exchange(on_opened_, nullptr)] { callback({}); });
@@ -218,6 +222,7 @@ class GuestVolume final : public AttachedVolume {
         ++refusal_count_ == kMaxRefusalCount) {
       return close({ErrorCode::kFenced, error.message});
     }
+    is_refused_ = error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kNotFound;
     if (requests_.empty()) return;
     if (requests_.front().header.command == nbd::kDisconnect) return close(error);
     for (Request& request : requests_) request.is_sent = false;
@@ -244,6 +249,7 @@ class GuestVolume final : public AttachedVolume {
   std::list<Request> requests_;
   uint64_t last_cookie_ = 0;
   int refusal_count_ = 0;
+  bool is_refused_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;
@@ -288,6 +294,10 @@ class NbdGuest final : public Client {
 
 std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options) {
   return std::make_unique<NbdGuest>(host, std::move(options));
+}
+
+GuestConnection describe_guest_connection(const AttachedVolume& volume) {
+  return dynamic_cast<const GuestVolume&>(volume).describe_connection();
 }
 
 }  // namespace buddy

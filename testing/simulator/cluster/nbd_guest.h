@@ -24,4 +24,15 @@ struct GuestOptions {
 // `is_forced`, and an export that is read-only counts as attached elsewhere.
 std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options);
 
+struct GuestConnection {
+  std::string gateway_address;
+  // The guest waits before it reconnects.
+  bool is_closed = false;
+  // The gateway has answered the latest handshake with a final error.
+  bool is_refused = false;
+};
+
+// `volume` was attached by a guest.
+GuestConnection describe_guest_connection(const AttachedVolume& volume);
+
 }  // namespace buddy

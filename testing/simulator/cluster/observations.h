@@ -18,6 +18,10 @@ struct RequestWait {
   const SimulatedProcess* client = nullptr;
   VolumeId volume{};
   Duration start_time{};
+  // Set if `client` is a gateway that serves the request of this guest.
+  const SimulatedProcess* guest = nullptr;
+  // The guest waits before it reconnects. That time does not count, but the time before it does.
+  bool is_suspended = false;
 };
 
 // What a simulation has seen so far, shared by the clients and the checkers.

@@ -18,12 +18,50 @@ std::vector<bool> expand_block_status(const std::vector<BlockStatus>& runs) {
   return is_zero_by_sector;
 }
 
+// Of those that are not exempt.
+std::optional<uint64_t> find_oldest_request(const SimulatedClient::Attachment& attachment) {
+  std::optional<uint64_t> oldest;
+  Duration oldest_time = Duration::max();
+  for (const auto& [number, time] : attachment.submission_times) {
+    if (time >= oldest_time || attachment.exempt_requests.contains(number)) continue;
+    oldest = number;
+    oldest_time = time;
+  }
+  return oldest;
+}
+
 }  // namespace
 
 std::optional<Duration> SimulatedClient::Attachment::get_stall_start_time() const {
-  if (submission_times.empty()) return {};
-  const Duration oldest_time = std::max(submission_times.begin()->second, progress_time);
+  const std::optional<uint64_t> oldest = find_oldest_request(*this);
+  if (!oldest) return {};
+  const Duration oldest_time = std::max(submission_times.at(*oldest), progress_time);
   return std::min(oldest_time, first_timeout_submission_time.value_or(oldest_time));
+}
+
+void SimulatedClient::Attachment::exempt_blocks(SequenceRanges blocks, Duration now) {
+  exempt_requests.clear();
+  if (blocks.empty()) return;
+  for (const auto& [request_number, range] : request_blocks) {
+    if (blocks.subtract({range}) == blocks) continue;
+    blocks.add(range);
+    exempt_requests.insert(request_number);
+    submission_times[request_number] = now;
+  }
+}
+
+void SimulatedClient::Attachment::remove_request(uint64_t request_number, const Result<>& result,
+                                                 Duration now) {
+  if (result && request_number == find_oldest_request(*this)) progress_time = now;
+  const Duration submission_time =
+      std::max(submission_times.extract(request_number).mapped(), progress_time);
+  request_blocks.erase(request_number);
+  const bool is_exempt = exempt_requests.erase(request_number) > 0;
+  if (result || !is_retryable(result.error().code)) {
+    first_timeout_submission_time.reset();
+  } else if (!first_timeout_submission_time && !is_exempt) {
+    first_timeout_submission_time = submission_time;
+  }
 }
 
 const SimulatedClient::Attachment* SimulatedClient::find_usable_attachment(VolumeId volume) const {
@@ -88,6 +126,9 @@ void SimulatedClient::submit_request(VolumeId volume, Kind kind, uint64_t first_
       .write = WriteId{kind == Kind::kWrite ? ++observations_.write_count : 0}};
   const uint64_t number = observations_.histories[volume].begin_request(request);
   attachment.submission_times[number] = world_.get_time();
+  attachment.request_blocks[number] = {
+      first_sector / kSectorsPerBlock,
+      divide_rounding_up(first_sector + sector_count, kSectorsPerBlock)};
   log_event(LogLevel::kDebug, "request_begun",
             "client={} volume={} request={} kind={} first_sector={} sector_count={} write={}",
             get_name(), volume, number, to_integer(kind), first_sector, sector_count,
@@ -161,15 +202,7 @@ void SimulatedClient::finish_request(const PendingRequest& pending, const Result
             result ? "" : result.error().message);
   ++observations_.counters[result ? "client.success" : "client.error"];
   Attachment& attachment = attachments_.at(volume);
-  if (result && number == attachment.submission_times.begin()->first)
-    attachment.progress_time = world_.get_time();
-  const Duration submission_time =
-      std::max(attachment.submission_times.extract(number).mapped(), attachment.progress_time);
-  if (result || !is_retryable(result.error().code)) {
-    attachment.first_timeout_submission_time.reset();
-  } else if (!attachment.first_timeout_submission_time) {
-    attachment.first_timeout_submission_time = submission_time;
-  }
+  attachment.remove_request(number, result, world_.get_time());
   if (!result) {
     record_check(volume, check_error(volume, result.error()));
     const ErrorCode code = result.error().code;

@@ -4,9 +4,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <variant>
 
 #include "client/client.h"
+#include "common/sequence_ranges.h"
 #include "simulator/cluster/nbd_guest.h"
 #include "simulator/cluster/observations.h"
 #include "simulator/cluster/simulated_process.h"
@@ -25,12 +27,18 @@ class SimulatedClient final : public SimulatedProcess {
   struct Attachment {
     // The true time since which some request has been waiting for service, if any has.
     std::optional<Duration> get_stall_start_time() const;
+    // Until the next call, the requests that overlap `blocks` are not stalled, nor are later ones
+    // that overlap those. `blocks` is as in copy_record.h.
+    void exempt_blocks(SequenceRanges blocks, Duration now);
+    void remove_request(uint64_t request_number, const Result<>& result, Duration now);
 
     uint64_t number = 0;                     // In the volume's history.
     std::shared_ptr<AttachedVolume> handle;  // Null until the attach succeeds.
     std::unique_ptr<StandbyPhase> standby_phase;
     bool is_detaching = false;
     std::map<uint64_t, Duration> submission_times;  // Of the unfinished requests, by number.
+    std::map<uint64_t, SequenceRange> request_blocks;
+    std::set<uint64_t> exempt_requests;
     // When the oldest request last succeeded. Later ones may have been queued behind it.
     Duration progress_time{};
     // The submission of the first request that has timed out since the latest success.
@@ -56,6 +64,10 @@ class SimulatedClient final : public SimulatedProcess {
   void detach_volume(VolumeId volume);
   void submit_request(VolumeId volume, VolumeHistory::Kind kind, uint64_t first_sector,
                       uint64_t sector_count, Callback callback = {});
+  // See Attachment::exempt_blocks.
+  void exempt_blocks(VolumeId volume, const SequenceRanges& blocks) {
+    attachments_.at(volume).exempt_blocks(blocks, world_.get_time());
+  }
   // Destroys the handle, and leaves its unfinished requests with unknown outcomes.
   void drop_attachment(VolumeId volume);
 

@@ -126,10 +126,13 @@ void SimulatedController::create_program() {
 }
 
 void SimulatedGateway::shut_down() {
-  if (is_responsive()) gateway_->shut_down([this] { kill(); });
+  if (!is_responsive()) return;
+  is_shutting_down_ = true;
+  gateway_->shut_down([this] { kill(); });
 }
 
 void SimulatedGateway::create_program() {
+  is_shutting_down_ = false;
   auto gateway = start_gateway(host_, options_);
   if (!gateway) fail_check(__FILE__, __LINE__, gateway.error().message);
   gateway_ = std::move(*gateway);

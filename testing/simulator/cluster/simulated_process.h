@@ -116,6 +116,7 @@ class SimulatedGateway final : public SimulatedProcess {
 
   // SIGTERM.
   void shut_down();
+  bool is_shutting_down() const { return is_shutting_down_; }
 
  private:
   void create_program() override;
@@ -123,6 +124,7 @@ class SimulatedGateway final : public SimulatedProcess {
 
   GatewayOptions options_;
   std::unique_ptr<Gateway> gateway_;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace buddy

@@ -170,6 +170,32 @@ TEST_F(DamageTest, ReadWaitsForAwaitedCopyWithoutDelayingWrites) {
   EXPECT_TRUE(read && *read);
 }
 
+TEST_F(DamageTest, ReadWaitsUntilAControllerHasCheckedTheRestartedCopy) {
+  start_without_scrub(/*wait_seconds=*/900);
+  damage_block(*old_primary, kBlock);
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  isolate_from_controllers(*old_buddy);
+  old_buddy->start();
+  submit_request(VolumeHistory::Kind::kRead, kBlock);
+  cluster->run_for(8s);
+  EXPECT_EQ(get_client().get_attachments().at(volume).submission_times.size(), 1U);
+  get_network().heal_partitions();
+  EXPECT_TRUE(read_block(kBlock));
+}
+
+TEST_F(DamageTest, StallCheckerTimesOtherBlocksWhileARepairIsAwaited) {
+  start_without_scrub(/*wait_seconds=*/900);
+  damage_block(*old_primary, kBlock);
+  const SimulatedServer& replacement = replace_buddy();
+  submit_request(VolumeHistory::Kind::kRead, kBlock);
+  cluster->run_for(8s);
+  EXPECT_LT(cluster->get_longest_stall(), 500ms);
+  set_disk_conditions(replacement, {.is_hung = true});
+  ASSERT_TRUE(cluster->write_blocks(volume, 100));
+  EXPECT_GT(cluster->get_longest_stall(), 500ms);
+}
+
 TEST_F(DamageTest, BlockThatNoCopyHoldsDoesNotStopADrain) {
   start_without_scrub();
   expect_loss_of_block();

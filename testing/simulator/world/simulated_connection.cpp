@@ -97,6 +97,12 @@ bool SimulatedConnection::is_between(const SimulatedHost& first,
   return matches(client_) || matches(server_);
 }
 
+bool SimulatedConnection::is_backing_off() const {
+  const bool is_half_open = is_established_ && !server_.is_open && server_.segments.empty();
+  return client_.is_open && (is_half_open || std::max(client_.retransmission_timeout,
+                                                      server_.retransmission_timeout) > 0s);
+}
+
 void SimulatedConnection::reset() {
   handshake_event_.stop();
   for (End* end : {&client_, &server_}) {

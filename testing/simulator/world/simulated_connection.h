@@ -20,6 +20,8 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   std::unique_ptr<Stream> open();
 
   bool is_between(const SimulatedHost& first, const SimulatedHost* second) const;
+  // See SimulatedNetwork::is_backing_off.
+  bool is_backing_off() const;
   void reset();
   void drop_ends_on(const SimulatedHost& host);
 

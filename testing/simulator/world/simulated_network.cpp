@@ -89,6 +89,13 @@ bool SimulatedNetwork::is_reachable(const SimulatedHost& source, const Simulated
          get_link(source, destination).block_count == 0;
 }
 
+bool SimulatedNetwork::is_backing_off(const SimulatedHost& first,
+                                      const SimulatedHost& second) const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) {
+    return entry.second->is_between(first, &second) && entry.second->is_backing_off();
+  });
+}
+
 void SimulatedNetwork::reset_connections(const SimulatedHost& first, const SimulatedHost* second) {
   for (const auto& connection : list_connections()) {
     if (connection->is_between(first, second)) connection->reset();

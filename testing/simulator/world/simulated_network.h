@@ -107,6 +107,8 @@ class SimulatedNetwork {
   void heal_partitions();
   // Whether a packet from `source` reaches `destination` now.
   bool is_reachable(const SimulatedHost& source, const SimulatedHost& destination);
+  // Whether a connection between the two still waits for a retransmission, as after a heal.
+  bool is_backing_off(const SimulatedHost& first, const SimulatedHost& second) const;
 
   // Both ends get on_closed, and bytes in flight are lost. A null `second` matches every host.
   void reset_connections(const SimulatedHost& first, const SimulatedHost* second = nullptr);
