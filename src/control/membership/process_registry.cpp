@@ -84,6 +84,7 @@ void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");
   entry.process.set_name(process.name());
+  entry.process.set_state("up");
   entry.process.set_version(process.version());
   gateway_names_[connection] = process.name();
 }
@@ -105,7 +106,7 @@ proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
   proto::ProcessStatus process = entry.process;
   const Duration silence = runtime_.get_time() - entry.report_time;
   const bool is_up = entry.connection != ConnectionId{} && silence < kSilenceTimeout;
-  process.set_state(is_up ? "up" : "down");
+  if (!is_up) process.set_state("down");
   if (!is_up && process.has_version()) process.set_absent_seconds(to_seconds(silence));
   return process;
 }
