@@ -145,7 +145,7 @@ Task<> load_table_pages(Engine& engine) {
 Task<bool> write_checkpoint(Engine& engine, MergePolicy policy) {
   engine.progress.start_work(1);
   // Reclaiming the dropped runs may empty segments without moving anything.
-  if ((engine.dropped_runs.empty() || engine.cleaner.is_short_of_space()) &&
+  if (policy.may_clean && (engine.dropped_runs.empty() || engine.cleaner.is_short_of_space()) &&
       engine.cleaner.needs_pass(engine.log.get_position())) {
     co_await engine.cleaner.start_pass(engine.log.get_position(), engine.log.get_appended_blocks(),
                                        engine.copies.count_index_pages());

@@ -36,6 +36,8 @@ struct MergePolicy {
   bool is_eager = false;
   // Also defragments shards that no read has asked for.
   bool defragments_all = false;
+  // Without cleaning, a checkpoint moves no data and appends nothing to the log.
+  bool may_clean = true;
 };
 
 // Whether plan_merges would merge runs of one of the shards, even without changes.

@@ -119,7 +119,8 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   engine.run_output.next_checksum_seed =
       compute_checksum(encode_struct(superblock.session), superblock.log_secret);
   superblock.session_first_batch = log.end.batch_number;
-  co_await engine.write_superblocks();
+  const bool needs_migration = !manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty();
+  if (!needs_migration) co_await engine.write_superblocks();
 
   restore_segments(engine, log.segments);
   engine.log.start(superblock, log.end, std::move(log.segments), log.last_header);
@@ -127,14 +128,12 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   co_await engine.device.allocate(log.end.location,
                                   engine.geometry.get_remaining_blocks(log.end.location));
   engine.update_space_limits();
-  co_await engine.pool.start();
-  if (!manifest.tree_roots.empty() || !manifest.dropped_subtrees.empty()) {
+  if (needs_migration) {
     log_event(LogLevel::kInfo, "store_migrating", "path=\"{}\" format_version={}", options.path,
               kFormatVersion);
     co_await migrate_trees(engine, manifest);
-    const MergePolicy policy;
-    co_await write_checkpoint(engine, policy);
   }
+  co_await engine.pool.start();
   engine.device.enable_write_retries();
   if (!log.last_header.empty()) engine.confirm_log();
 }

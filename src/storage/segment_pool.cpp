@@ -47,6 +47,17 @@ void SegmentPool::add_used_segment(SegmentIndex segment) {
   ++used_count_;
 }
 
+Task<uint64_t> SegmentPool::reserve_blocks(uint64_t block_count) {
+  demand_blocks_ = block_count;
+  while (!is_retry_pending_ && get_missing_count() > 0) co_await allocate_run();
+  demand_blocks_ = 0;
+  if (!is_retry_pending_ || get_ready_blocks() >= block_count) co_return 0;
+  const uint64_t missing_blocks = block_count - get_ready_blocks();
+  footprint_limit_blocks_ = 0;
+  while (get_excess_count() > 0) co_await deallocate_run();
+  co_return missing_blocks;
+}
+
 Task<> SegmentPool::start() {
   // The previous process may have allocated segments beyond the last used one.
   const uint64_t capacity_count = geometry_.get_capacity_blocks() / geometry_.get_segment_blocks();

@@ -16,6 +16,9 @@ class SegmentPool {
 
   // Recovery: declares, in ascending order, each segment that is in use.
   void add_used_segment(SegmentIndex segment);
+  // Before `start`: makes `block_count` blocks ready, as far as the capacity allows. Returns how
+  // many the file system lacks, and then keeps only the usual number ready.
+  Task<uint64_t> reserve_blocks(uint64_t block_count);
   // Allocates the first segments, or finds the file system full, and then continues by itself.
   Task<> start();
 

@@ -1,5 +1,8 @@
 #include "storage/tree_migration.h"
 
+#include "common/quantities.h"
+#include "storage/checkpoint.h"
+
 namespace buddy::storage {
 namespace {
 
@@ -70,9 +73,43 @@ Task<> read_tree(Engine& engine, Subtree root, std::function<void(const Record&)
   co_await reader.read_nodes(std::move(nodes), root.level, 0);
 }
 
+// Reads only the interior pages.
+Task<uint64_t> count_tree_pages(Engine& engine, Subtree root) {
+  if (root.node.page.is_null()) co_return 0;
+  if (root.level == 0) co_return 1;
+  const Buffer page = co_await engine.cache.read_page(root.node.page, IoPriority::kForeground);
+  uint64_t page_count = 1;
+  for (size_t slot = 0; slot < kInteriorSlots; ++slot) {
+    const Subtree child{get_slot<NodePointer>(page, slot), root.level - 1};
+    page_count += co_await count_tree_pages(engine, child);
+  }
+  co_return page_count;
+}
+
+// Runs pack their records, so they are smaller than the trees.
+Task<> reserve_space(Engine& engine, const Manifest& manifest) {
+  uint64_t page_count = engine.table.get_page_count();
+  for (const TreeRoot& tree : manifest.tree_roots) {
+    page_count += co_await count_tree_pages(engine, tree.root);
+  }
+  const uint64_t needed_blocks = page_count * kMetadataCopies +
+                                 engine.geometry.get_pool_blocks(engine.table.get_live_blocks());
+  const uint64_t missing_blocks = co_await engine.pool.reserve_blocks(needed_blocks);
+  if (missing_blocks == 0) co_return;
+  const uint64_t segment_blocks = engine.geometry.get_segment_blocks();
+  co_await engine.device.fail(
+      ErrorCode::kNoSpace,
+      fmt::format("the conversion to format {} needs {} more free space on the file system. The "
+                  "store is unchanged, and the previous release can still open it",
+                  kFormatVersion,
+                  format_size(divide_rounding_up(missing_blocks, segment_blocks) * segment_blocks *
+                              kBlockBytes)));
+}
+
 }  // namespace
 
 Task<> migrate_trees(Engine& engine, const Manifest& manifest) {
+  co_await reserve_space(engine, manifest);
   const uint64_t shard_records = engine.geometry.get_shard_records(engine.table.get_live_blocks());
   std::map<VolumeId, Shards> indexes;
   for (const TreeRoot& tree : manifest.tree_roots) {
@@ -91,6 +128,8 @@ Task<> migrate_trees(Engine& engine, const Manifest& manifest) {
   }
   co_await engine.page_writer.flush();
   engine.copies.install_indexes(std::move(indexes));
+  const MergePolicy policy{.may_clean = false};
+  co_await write_checkpoint(engine, policy);
 }
 
 }  // namespace buddy::storage

@@ -4,9 +4,9 @@
 
 namespace buddy::storage {
 
-// Converts the radix trees of a manifest of version 1 or 2 to sorted runs, and installs them. It
-// overwrites nothing that the manifest refers to, so it starts again after a crash, until a
-// checkpoint has followed it.
+// Converts the radix trees of a manifest of version 1 or 2 to sorted runs, and writes a
+// checkpoint. Before that checkpoint's superblock it changes only free segments, so a failure
+// leaves a store of the old version. The pool has not started.
 Task<> migrate_trees(Engine& engine, const Manifest& manifest);
 
 }  // namespace buddy::storage

@@ -44,7 +44,25 @@ class TreeMigrationTest : public testing::Test, public StoreFixture {
                            .log_start = {kSegmentBlocks},
                            .manifest = write_blocks(manifest, kMetadataCopies)});
     write_envelope(superblock, "BDSB");
-    get_file().write(0, {superblock}, /*is_durable=*/true);
+    for (const Location location : kSuperblockLocations) {
+      get_file().write(location * kBlockBytes, {superblock}, /*is_durable=*/true);
+    }
+  }
+
+  // The superblocks, the log and every block that they refer to.
+  std::vector<std::byte> read_old_store() {
+    std::vector<std::byte> bytes(next_location_ * kBlockBytes);
+    get_file().read(0, bytes);
+    return bytes;
+  }
+
+  bool has_new_superblock() {
+    const std::vector<std::byte> bytes = read_old_store();
+    return std::ranges::any_of(kSuperblockLocations, [&](Location location) {
+      const auto superblock =
+          decode_superblock(ByteSpan(bytes).subspan(location * kBlockBytes, kBlockBytes));
+      return superblock && superblock->generation > 1;
+    });
   }
 
   void expect_content() {
@@ -104,10 +122,26 @@ TEST_F(TreeMigrationTest, OpensWholeAfterPowerLossAtAnyMoment) {
     start_opening();
     world.run_for(delay);
     lose_power();
+    // A store that the previous release cannot open must not need space for a conversion.
+    get_disk().set_conditions({.is_full = has_new_superblock()});
     ASSERT_TRUE(open_store());
     EXPECT_EQ(store->get_disk_id(), DiskId{5});
     expect_content();
+    get_disk().set_conditions({});
   }
+}
+
+TEST_F(TreeMigrationTest, FullFileSystemLeavesOldStoreUnchanged) {
+  const std::vector<std::byte> old_store = read_old_store();
+  get_disk().set_conditions({.is_full = true});
+  const Result<> result = open_store();
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("needs 384 KiB more free space"));
+  EXPECT_TRUE(read_old_store() == old_store);
+
+  get_disk().set_conditions({});
+  ASSERT_TRUE(open_store());
+  expect_content();
 }
 
 TEST_F(TreeMigrationTest, LeavesNoReferenceToTrees) {
