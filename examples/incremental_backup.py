@@ -1,13 +1,21 @@
 #!/usr/bin/python3
-"""Writes the blocks that changed between two snapshots to a qcow2 file.
+"""Writes a snapshot to a qcow2 file: all of it, or the blocks that changed since an earlier one.
+
+Each file gets a label that identifies its snapshot. Unless the backing file has the label of the
+earlier snapshot and is unmodified, the result is compared with the whole snapshot.
 
 Needs qemu-img, qemu-nbd and Python's libnbd binding.
 """
 
 import argparse
+import contextlib
+import hashlib
+import json
 import os
 import subprocess
+import sys
 from collections.abc import Iterator
+from typing import Any
 
 import nbd  # type: ignore[import]
 
@@ -15,44 +23,93 @@ MAX_STATUS_BYTES = 2**30
 MAX_READ_BYTES = 2**22
 
 
-def list_changes(source: nbd.NBD) -> Iterator[tuple[int, int]]:
+class BackupError(Exception):
+    pass
+
+
+def run_qemu_img(*arguments: str) -> bytes:
+    return subprocess.check_output(["qemu-img", *arguments])
+
+
+def open_image(path: str, bitmap: str | None = None) -> nbd.NBD:
+    """Opens a qcow2 file for writing or, with `bitmap`, for list_changes.
+
+    The file stays locked until the last reference to the handle is dropped.
+    """
+    handle = nbd.NBD()
+    if bitmap:
+        handle.add_meta_context(f"qemu:dirty-bitmap:{bitmap}")
+    options = ["--read-only", "--bitmap", bitmap] if bitmap else []
+    handle.connect_systemd_socket_activation(["qemu-nbd", "-f", "qcow2", *options, path])
+    return handle
+
+
+def open_snapshot(uri: str, earlier: str | None) -> tuple[nbd.NBD, str, str | None]:
+    """Returns a connection, and the identifiers of its snapshot and of the snapshot `earlier`."""
+    source = nbd.NBD()
+    source.set_opt_mode(True)
+    source.connect_uri(uri)
+    contexts: list[str] = []
+    source.opt_list_meta_context(contexts.append)
+    identifiers = dict(context.rpartition(":")[::2] for context in contexts)
+    if "buddy:snapshot" not in identifiers:
+        raise BackupError(f"{uri} is not a snapshot")
+    prefix = "buddy:snapshot" if earlier is None else f"buddy:changes:{earlier}"
+    if prefix not in identifiers:
+        raise BackupError(f"{uri} has no earlier snapshot '{earlier}'")
+    selected = [f"{name}:{identifiers[name]}" for name in {prefix, "buddy:snapshot"}]
+    for context in selected:
+        source.add_meta_context(context)
+    source.opt_go()
+    if not all(map(source.can_meta_context, selected)):
+        raise BackupError(f"a snapshot of {uri} has just been replaced")
+    return source, identifiers["buddy:snapshot"], earlier and identifiers[prefix]
+
+
+def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int]]:
     """Yields the offset and the length of each changed range."""
-    offset, size = 0, source.get_size()
+    offset, size = 0, handle.get_size()
     while offset < size:
-        entries: list[int] = []
-        source.block_status(min(MAX_STATUS_BYTES, size - offset), offset,
-                            lambda _context, _offset, more, _error: entries.extend(more))
+        replies: dict[str, list[int]] = {}
+        handle.block_status(min(MAX_STATUS_BYTES, size - offset), offset,
+                            lambda name, _offset, entries, _error: replies.update({name: entries}))
+        entries, = (replies[name] for name in replies if not name.startswith("buddy:snapshot:"))
         for length, is_changed in zip(entries[::2], entries[1::2]):
             if is_changed:
                 yield offset, min(length, size - offset)
             offset += length
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("uri", help="NBD URI of VOLUME@LATER")
-    parser.add_argument("earlier", help="name of the earlier snapshot")
-    parser.add_argument("backing_file", help="qcow2 backup of the earlier snapshot")
-    parser.add_argument("output_file", help="qcow2 file to create")
-    arguments = parser.parse_args()
+def read_chain(path: str) -> Any:
+    return json.loads(run_qemu_img("info", "-f", "qcow2", "--backing-chain", "--output=json", path))
 
-    context = f"qemu:dirty-bitmap:{arguments.earlier}"
-    source = nbd.NBD()
-    source.add_meta_context(context)
-    source.connect_uri(arguments.uri)
-    if not source.can_meta_context(context):
-        parser.error(f"{arguments.uri} has no earlier snapshot '{arguments.earlier}'")
-    if os.path.lexists(arguments.output_file):
-        parser.error(f"{arguments.output_file} already exists")
 
-    # An interrupted backup must not look like a complete one.
-    partial_file = os.path.abspath(arguments.output_file + ".partial")
-    backing_path = os.path.relpath(arguments.backing_file, os.path.dirname(partial_file))
-    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-F", "qcow2", "-b",
-                    os.path.join(".", backing_path), partial_file, str(source.get_size())],
-                   check=True)
-    target = nbd.NBD()
-    target.connect_systemd_socket_activation(["qemu-nbd", "-f", "qcow2", partial_file])
+def make_label(path: str, snapshot_id: str) -> str:
+    """Returns the name of the dirty bitmap that labels the file, and records later writes to it.
+
+    It also depends on the files further down the chain, so that replacing one voids the label.
+    """
+    statuses = [os.stat(image["filename"]) for image in read_chain(path)[1:]]
+    versions = [(status.st_size, status.st_mtime_ns) for status in statuses]
+    return f"buddy-{snapshot_id}-{hashlib.sha256(repr(versions).encode()).hexdigest()[:16]}"
+
+
+def is_unmodified_backup(path: str, snapshot_id: str) -> bool:
+    label = make_label(path, snapshot_id)
+    bitmaps = read_chain(path)[0]["format-specific"]["data"].get("bitmaps", [])
+    if not any(bitmap["name"] == label and bitmap["flags"] == ["auto"] for bitmap in bitmaps):
+        return False
+    image = open_image(path, label)
+    is_modified = any(list_changes(image))
+    image.shutdown()
+    return not is_modified
+
+
+def write_changes(source: nbd.NBD, backing_file: str, path: str) -> None:
+    backing_path = os.path.join(".", os.path.relpath(backing_file, os.path.dirname(path)))
+    run_qemu_img("create", "-f", "qcow2", "-F", "qcow2", "-b", backing_path, path,
+                 str(source.get_size()))
+    target = open_image(path)
     for offset, length in list_changes(source):
         for start in range(offset, offset + length, MAX_READ_BYTES):
             data = source.pread(min(MAX_READ_BYTES, offset + length - start), start)
@@ -62,8 +119,49 @@ def main() -> None:
                 target.pwrite(data, start)
     target.flush()
     target.shutdown()
+
+
+def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) -> None:
+    source, snapshot_id, earlier_id = open_snapshot(uri, earlier)
+    if earlier_id is None:
+        run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writeback", uri, path)
+    else:
+        write_changes(source, backing_file, path)
+        if not is_unmodified_backup(read_chain(path)[1]["filename"], earlier_id):
+            comparison = subprocess.run(
+                ["qemu-img", "compare", "-f", "qcow2", "-F", "raw", path, uri],
+                stdout=subprocess.PIPE, text=True, check=False)
+            if comparison.returncode == 1:
+                raise BackupError(f"{backing_file} is not a backup of the snapshot '{earlier}': "
+                                  f"{comparison.stdout.strip()}")
+            comparison.check_returncode()
+    # qemu-img has opened the snapshot by its name. This read fails if the name was reused.
+    source.pread(512, 0)
     source.shutdown()
-    os.rename(partial_file, arguments.output_file)
+    run_qemu_img("bitmap", "-f", "qcow2", "--add", path, make_label(path, snapshot_id))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("uri", help="NBD URI of VOLUME@SNAPSHOT")
+    parser.add_argument("earlier", nargs="?", help="name of the earlier snapshot")
+    parser.add_argument("backing_file", nargs="?", help="qcow2 backup of the earlier snapshot")
+    parser.add_argument("output_file", help="qcow2 file to create")
+    arguments = parser.parse_args()
+    if arguments.earlier is not None and arguments.backing_file is None:
+        parser.error(f"the earlier snapshot '{arguments.earlier}' needs a backing_file")
+    if os.path.lexists(arguments.output_file):
+        parser.error(f"{arguments.output_file} already exists")
+
+    # An interrupted backup must not look like a complete one.
+    partial_file = os.path.abspath(arguments.output_file + ".partial")
+    try:
+        write_backup(arguments.uri, arguments.earlier, arguments.backing_file, partial_file)
+        os.rename(partial_file, arguments.output_file)
+    except (BackupError, nbd.Error, subprocess.CalledProcessError, OSError) as error:
+        with contextlib.suppress(OSError):
+            os.unlink(partial_file)
+        sys.exit(f"{parser.prog}: {error}")
 
 
 if __name__ == "__main__":

@@ -104,6 +104,7 @@ Result<SnapshotInfo> decode_route(const std::string& path, const Result<proto::R
   SnapshotInfo info{VolumeId{snapshot.volume()}, snapshot.sequence(), snapshot.size_bytes()};
   for (const proto::VolumeSnapshot& earlier : snapshot.earlier_snapshots()) {
     info.earlier_snapshots[earlier.name()] = earlier.sequence();
+    info.snapshot_ids[earlier.name()] = earlier.request_id();
   }
   return info;
 }

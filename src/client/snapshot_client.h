@@ -15,6 +15,8 @@ struct SnapshotInfo {
   uint64_t size_bytes = 0;
   // From look_up_snapshot: the sequences of the volume's snapshots up to this one, by name.
   std::map<std::string, Sequence> earlier_snapshots;
+  // Of the same snapshots. Random, so they differ between clusters and between uses of a name.
+  std::map<std::string, uint64_t> snapshot_ids;
 };
 
 // Requests that would change it fail with kInvalidArgument, and all requests fail with kNotFound

@@ -12,6 +12,10 @@ std::map<std::string, MetaContext> list_contexts(const SnapshotInfo* snapshot) {
   if (snapshot == nullptr) return contexts;
   for (const auto& [name, sequence] : snapshot->earlier_snapshots) {
     contexts["qemu:dirty-bitmap:" + name] = sequence;
+    const uint64_t id = snapshot->snapshot_ids.at(name);
+    contexts[fmt::format("buddy:changes:{}:{:016x}", name, id)] = sequence;
+    if (sequence == snapshot->sequence)
+      contexts[fmt::format("buddy:snapshot:{:016x}", id)] = sequence;
   }
   return contexts;
 }

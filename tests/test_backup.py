@@ -1,0 +1,94 @@
+"""examples/incremental_backup.py writes a right image or none."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import MIB
+from nbd_tools import run_tool
+
+SCRIPT = Path(__file__).parent.parent / "examples/incremental_backup.py"
+
+
+class Backups:
+    """The volume `disk` has three snapshots, and another MiB is written before each."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory = cluster, directory
+        cluster.create_volume("disk", "8M")
+        for index, name in enumerate(("monday", "tuesday", "wednesday")):
+            self.take_snapshot(f"disk@{name}", index * MIB)
+        # Records the subcommands that the script runs.
+        wrapper = directory / "qemu-img"
+        wrapper.write_text('#!/bin/sh\necho "$1" >> commands\nexec /usr/bin/qemu-img "$@"\n')
+        wrapper.chmod(0o755)
+
+    def take_snapshot(self, export, offset):
+        self.cluster.write_volume(export.split("@")[0], os.urandom(MIB), offset)
+        self.cluster.run("snapshot", "create", export)
+
+    def run_script(self, export, *arguments):
+        (self.directory / "commands").write_text("")
+        return subprocess.run(
+            ["/usr/bin/python3", SCRIPT, self.cluster.get_uri(export), *arguments],
+            cwd=self.directory, capture_output=True, text=True,
+            env={**os.environ, "PATH": f"{self.directory}:{os.environ['PATH']}"})
+
+    def assert_written(self, export, *arguments, is_compared=False):
+        result = self.run_script(export, *arguments)
+        assert (result.returncode, result.stderr) == (0, "")
+        assert ("compare" in (self.directory / "commands").read_text()) == is_compared
+        run_tool("qemu-img", "compare", "-F", "raw", self.directory / arguments[-1],
+                 self.cluster.get_uri(export))
+
+    def assert_refused(self, export, earlier, backing_file, message="is not a backup of"):
+        result = self.run_script(export, earlier, backing_file, "refused")
+        assert result.returncode != 0 and message in result.stderr
+        assert list(self.directory.glob("refused*")) == []
+
+
+@pytest.fixture
+def backups(create_cluster, tmp_path):
+    return Backups(create_cluster("--servers", 2), tmp_path)
+
+
+def test_refuses_every_backing_file_but_that_of_the_earlier_snapshot(backups):
+    (backups.directory / "tuesday.partial").write_text("left by an interrupted backup")
+    backups.assert_written("disk@monday", "monday")
+    backups.assert_written("disk@tuesday", "monday", "monday", "tuesday")
+    backups.assert_written("disk@wednesday", "tuesday", "tuesday", "wednesday")
+    backups.assert_refused("disk@wednesday", "tuesday", "monday")
+    backups.assert_refused("disk@tuesday", "monday", "wednesday")
+    backups.assert_refused("disk@monday", "tuesday", "tuesday", "no earlier snapshot")
+    backups.assert_refused("disk", "monday", "monday", "not a snapshot")
+
+    backups.cluster.create_volume("other", "8M")
+    backups.take_snapshot("other@monday", 0)
+    backups.take_snapshot("other@tuesday", MIB)
+    backups.assert_refused("other@tuesday", "monday", "monday")
+
+    backups.cluster.run("snapshot", "delete", "disk@monday")
+    backups.take_snapshot("disk@monday", 3 * MIB)
+    backups.take_snapshot("disk@thursday", 4 * MIB)
+    backups.assert_refused("disk@thursday", "monday", "monday")
+
+    run_tool("qemu-io", "-c", "write 6M 4k", backups.directory / "wednesday")
+    backups.assert_refused("disk@thursday", "wednesday", "wednesday")
+
+    (backups.directory / "monday").unlink()
+    backups.assert_written("disk@monday", "monday")
+    backups.assert_refused("disk@wednesday", "tuesday", "tuesday")
+
+
+def test_compares_a_chain_without_labels_once(backups):
+    run_tool("qemu-img", "create", "-f", "qcow2", backups.directory / "interrupted", "8M")
+    backups.assert_refused("disk@tuesday", "monday", "interrupted")
+
+    run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2",
+             backups.cluster.get_uri("disk@monday"), backups.directory / "monday")
+    backups.assert_written("disk@tuesday", "monday", "monday", "tuesday", is_compared=True)
+    backups.cluster.run("volume", "resize", "disk", "--size", "16M")
+    backups.take_snapshot("disk@larger", 12 * MIB)
+    backups.assert_written("disk@larger", "tuesday", "tuesday", "larger")
