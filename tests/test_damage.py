@@ -31,6 +31,16 @@ def get_damage(cluster):
             if copy["damaged_block_count"]}
 
 
+def wait_for_damaged_exports(cluster, expected):
+    """`expected` maps export names to the first offset and a part of the remedy."""
+    def is_reported():
+        exports = {entry["name"]: entry for entry in cluster.get_volume("disk")["damaged_exports"]}
+        return exports.keys() == expected.keys() and all(
+            exports[name]["first_offset_bytes"] == offset and remedy in exports[name]["remedy"]
+            for name, (offset, remedy) in expected.items())
+    wait_until(is_reported, f"the damaged exports are {expected}")
+
+
 def test_rebuild_passes_a_damaged_block_and_keeps_its_intact_copy(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.run("settings", "set", "scrub_bytes_per_second=0", "server_wait_seconds=1")
@@ -53,12 +63,48 @@ def test_rebuild_passes_a_damaged_block_and_keeps_its_intact_copy(create_cluster
     with cluster.connect("disk") as handle, pytest.raises(nbd.Error) as error:
         handle.pread(BLOCK_BYTES, DAMAGED_OFFSET)
     assert error.value.errno == "EIO"
+    wait_for_damaged_exports(cluster, {"disk": (DAMAGED_OFFSET, f"server {original['buddy']}")})
     assert "disk" in cluster.run_failing("server-admin", "remove", original["buddy"])
 
     cluster.start(original["buddy"])
     cluster.wait_until_healthy()
     cluster.destroy(original["primary"])
     assert cluster.read_volume("disk", len(data)) == data
+
+
+def test_remedy_depends_on_the_exports_that_hold_the_damaged_version(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    volume = cluster.create_volume("disk")
+    old_block, live_block = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
+    cluster.run("snapshot", "create", "disk@empty")
+    cluster.write_volume("disk", old_block, DAMAGED_OFFSET)
+    cluster.run("snapshot", "create", "disk@first")
+    cluster.run("snapshot", "create", "disk@second")
+    cluster.write_volume("disk", live_block, DAMAGED_OFFSET)
+    cluster.run("snapshot", "create", "disk@third")
+
+    def damage_both_copies(export, block):
+        for member in ("primary", "buddy"):
+            corrupt_block(get_store(cluster, volume[member]), block)
+        with cluster.connect(export) as handle, pytest.raises(nbd.Error):
+            handle.pread(BLOCK_BYTES, DAMAGED_OFFSET)
+
+    damage_both_copies("disk@first", old_block)
+    deletion = (DAMAGED_OFFSET, "delete it")
+    wait_for_damaged_exports(cluster, {"disk@first": deletion, "disk@second": deletion})
+    output = cluster.run("volume", "show", "disk").stdout
+    assert "of the snapshot disk@first" in output and "live volume" not in output
+    assert "disk@second" in cluster.run("status").stdout
+    cluster.run("snapshot", "delete", "disk@first")
+    cluster.run("snapshot", "delete", "disk@second")
+    cluster.wait_until_healthy()
+    assert cluster.read_volume("disk", BLOCK_BYTES, DAMAGED_OFFSET) == live_block
+
+    damage_both_copies("disk", live_block)
+    wait_for_damaged_exports(cluster, {"disk@third": deletion,
+                                       "disk": (DAMAGED_OFFSET, "overwrite")})
+    cluster.write_volume("disk", old_block, DAMAGED_OFFSET)
+    wait_for_damaged_exports(cluster, {"disk@third": deletion})
 
 
 def test_damaged_tail_block_costs_one_repair(create_cluster):

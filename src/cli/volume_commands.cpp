@@ -113,6 +113,13 @@ void print_volume(const proto::VolumeDescription& volume,
                                             copy.damaged_block_count(), copy.server(),
                                             copy.first_damaged_offset_bytes())});
   }
+  for (const proto::DamagedExport& damaged : volume.damaged_exports()) {
+    rows.push_back(
+        {"Unreadable:",
+         fmt::format("{} block(s) of the {} {}, the first at offset {}: {}", damaged.block_count(),
+                     damaged.name() == volume.name() ? "live volume" : "snapshot", damaged.name(),
+                     damaged.first_offset_bytes(), damaged.remedy())});
+  }
   if (volume.fill_estimated_bytes() > 0) {
     rows.push_back(
         {"Re-copied:", fmt::format("{} of about {}", format_size(volume.fill_sent_bytes()),

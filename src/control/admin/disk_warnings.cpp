@@ -18,7 +18,38 @@ void add_warnings(const char* code, const std::vector<std::string>& warnings,
               fmt::format("and {} more like the last", warnings.size() - kMaxWarningCount));
 }
 
+std::string choose_remedy(const ClusterState& state, const Volume& volume, bool is_snapshot) {
+  for (const Copy& copy : volume.copies) {
+    if (copy.disk != volume.primary && state.awaits_repair(volume, volume.primary, copy.disk)) {
+      return fmt::format("make server {} reachable, which may have the blocks intact",
+                         state.disks.find(copy.disk)->server->name);
+    }
+  }
+  return is_snapshot ? "copy what is needed from the snapshot and delete it; no write repairs it"
+                     : "if a read of these 4 KiB still fails, overwrite them";
+}
+
 }  // namespace
+
+void describe_damaged_exports(const ClusterState& state, const Volume& volume,
+                              proto::VolumeDescription& description) {
+  const proto::CopyDamage* damage = state.disks.find(volume.primary)->find_damage(volume.id);
+  if (damage == nullptr || !volume.is_complete(volume.primary)) return;
+  for (const proto::VisibleDamage& visible : damage->visible_damage()) {
+    const auto add_export = [&](const std::string& name) {
+      proto::DamagedExport& damaged = *description.add_damaged_exports();
+      damaged.set_name(name);
+      damaged.set_block_count(visible.block_count());
+      damaged.set_first_offset_bytes(visible.first_block() * kBlockBytes);
+      damaged.set_remedy(choose_remedy(state, volume, name != volume.name));
+    };
+    if (visible.snapshot_sequence() == kMaxSequence) add_export(volume.name);
+    for (const proto::VolumeSnapshot& snapshot : volume.get_lineage().snapshots()) {
+      if (snapshot.sequence() != visible.snapshot_sequence()) continue;
+      add_export(volume.name + "@" + snapshot.name());
+    }
+  }
+}
 
 void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
   std::vector<std::string> warnings;
@@ -33,9 +64,15 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
     }
     if (volumes.empty()) continue;
     total_count += block_count;
-    warnings.push_back(fmt::format("server {} has {} damaged block(s) in {} volume(s), such as {}",
-                                   disk->server->name, block_count, volumes.size(),
-                                   state.volumes.find(volumes.front())->name));
+    const Volume& volume = *state.volumes.find(volumes.front());
+    proto::VolumeDescription description;
+    describe_damaged_exports(state, volume, description);
+    const auto& exports = description.damaged_exports();
+    warnings.push_back(
+        fmt::format("server {} has {} damaged block(s) in {} volume(s), such as {}; `buddy volume "
+                    "show` has the remedy",
+                    disk->server->name, block_count, volumes.size(),
+                    exports.empty() ? volume.name : exports.rbegin()->name()));
   }
   status.mutable_traffic()->set_damaged_block_count(total_count);
   add_warnings("blocks_damaged", warnings, status);

@@ -8,6 +8,9 @@ namespace buddy {
 
 // Sets the count of damaged blocks, and adds a warning for each of the first few disks with any.
 void describe_damage(const ClusterState& state, proto::ClusterStatus& status);
+// Says whether the blocks that no repair has restored are in the live volume or in snapshots.
+void describe_damaged_exports(const ClusterState& state, const Volume& volume,
+                              proto::VolumeDescription& description);
 // Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status);
 

@@ -204,6 +204,7 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
     }
   };
   describe_lineage(state_, volume, description);
+  describe_damaged_exports(state_, volume, description);
   add_copy(volume.primary, "primary");
   add_copy(volume.buddy, "buddy");
   for (const Copy& copy : volume.copies) {

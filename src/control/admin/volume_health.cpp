@@ -88,7 +88,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   if (volume.is_complete(volume.buddy)) {
     if (state.has_damaged_member(volume)) {
       return make_degraded("a member has damaged blocks",
-                           "a copy that holds those blocks, or a write that replaces them");
+                           "a repair from another copy, or the remedy of each damaged export");
     }
     if (volume.copies.size() == 2) return {};
     return make_degraded(kThirdCopyReason, "the release of the third copy");

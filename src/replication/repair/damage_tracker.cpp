@@ -67,6 +67,26 @@ bool DamageTracker::Damage::add_blocks(const std::vector<DamagedBlock>& damaged)
   return previous != std::pair(block_count, highest_version);
 }
 
+void DamageTracker::Damage::add_visible_block(const DamagedBlock& damaged,
+                                              const std::vector<Extent>& extents,
+                                              std::vector<Sequence> snapshots) {
+  snapshots.push_back(kMaxSequence);
+  for (const Sequence snapshot : snapshots) {
+    const auto is_overwrite = [&](const Extent& extent) {
+      return extent.version > damaged.version && extent.version <= snapshot &&
+             damaged.block >= extent.first_block &&
+             damaged.block < extent.first_block + extent.block_count;
+    };
+    if (snapshot < damaged.version || std::ranges::any_of(extents, is_overwrite)) continue;
+    proto::VisibleDamage& visible = visible_damage[snapshot];
+    visible.set_snapshot_sequence(snapshot);
+    if (visible.block_count() == 0 || damaged.block < visible.first_block()) {
+      visible.set_first_block(damaged.block);
+    }
+    visible.set_block_count(visible.block_count() + 1);
+  }
+}
+
 DamageTracker::DamageTracker(ReplicaHost& host, SourceLister list_sources)
     : host_(host),
       list_sources_(std::move(list_sources)),
@@ -122,6 +142,9 @@ void DamageTracker::add_report(proto::ServerMessage& batch) {
     message.set_first_block(copy.damage.blocks.get_ranges().front().after);
     for (const DiskId source : copy.damage.exhausted_sources) {
       message.add_exhausted_sources(to_integer(source));
+    }
+    for (const auto& [snapshot, visible] : copy.damage.visible_damage) {
+      *message.add_visible_damage() = visible;
     }
   }
   std::string bytes = report.SerializeAsString();
@@ -194,8 +217,12 @@ void DamageTracker::handle_scan(const ScanResult& result) {
   if (damaged.empty()) return check_timer_->start(delay);
   host_.get_repairer().repair_blocks(
       check_->volume, damaged, check_->sources,
-      check_->lifetime.guard([this, delay](const RepairResult& repair) {
+      check_->lifetime.guard([this, delay, extents = result.extents](const RepairResult& repair) {
         check_->remaining.add_blocks(repair.unrepaired_blocks);
+        for (const DamagedBlock& block : repair.unrepaired_blocks) {
+          check_->remaining.add_visible_block(
+              block, extents, host_.get_store().find_copy(check_->volume)->snapshots);
+        }
         for (const DiskId source : repair.unanswered_sources) {
           check_->remaining.exhausted_sources.erase(source);
           std::erase(check_->sources, source);

@@ -39,6 +39,9 @@ class DamageTracker {
   struct Damage {
     // Returns false if all of them were known.
     bool add_blocks(const std::vector<DamagedBlock>& damaged);
+    // `extents` has every kept version of the block.
+    void add_visible_block(const DamagedBlock& damaged, const std::vector<Extent>& extents,
+                           std::vector<Sequence> snapshots);
 
     // As in copy_record.h. May include intact blocks.
     SequenceRanges blocks;
@@ -46,6 +49,7 @@ class DamageTracker {
     Sequence highest_version = 0;
     // See proto::CopyDamage.
     std::set<DiskId> exhausted_sources;
+    std::map<Sequence, proto::VisibleDamage> visible_damage;
   };
 
   struct DamagedCopy {
