@@ -78,3 +78,20 @@ def test_volume_with_lost_member_needs_forced_confirmation(cluster, scratch_dire
     cluster.run("volume", "confirm", "disk", "--force")
     cluster.wait_until_healthy()
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_deleted_volume_with_snapshots_can_be_deleted_again(cluster, scratch_directory):
+    backup = scratch_directory / "control.backup"
+    volume = cluster.create_volume("disk")
+    cluster.run("snapshot", "create", "disk@monday")
+    cluster.run("control", "backup", backup)
+    cluster.run("snapshot", "delete", "disk@monday")
+    cluster.run("volume", "delete", "disk")
+    cluster.kill(volume["buddy"])
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+
+    assert cluster.get_volume("disk")["state"] == "unavailable"
+    assert "--force" in cluster.run_failing("volume", "delete", "disk")
+    cluster.run("volume", "delete", "disk", "--force")
+    assert cluster.run_json("volume", "list") == []

@@ -36,6 +36,7 @@ void CopyReporter::send_reports_if_due() {
   if (now >= next_full_report_time_) {
     next_full_report_time_ = now + kFullReportInterval;
     reported_bytes_.clear();
+    host_.get_control_batch().set_has_all_copy_reports(true);
   }
 
   const Store& store = host_.get_store();

@@ -17,16 +17,20 @@ Result<> VolumeSetChecker::check_changes() {
     return was_wiped ? state.is_deleted(entry.first) : state.volumes.find(entry.first) == nullptr;
   };
   for (const auto& entry : volume_names_) {
-    if (is_deleted(entry) && !administrator.claim_deletion(entry.second)) {
+    if (!is_deleted(entry)) continue;
+    if (!was_wiped) deleted_volumes_.insert(entry.first);
+    if (!administrator.claim_deletion(entry.second)) {
       return make_violation("requested once: no request justifies the deletion of {}",
                             entry.second);
     }
   }
   std::erase_if(volume_names_, is_deleted);
   for (const auto& [id, volume] : state.volumes) {
-    if (volume.is_unconfirmed) {
-      // A backup may list a volume that has been deleted since.
-      if (was_wiped) continue;
+    // A restore may rename a volume, and undoes a deletion that no server has executed.
+    if (was_wiped &&
+        (volume.is_unconfirmed || volume_names_.contains(id) || deleted_volumes_.erase(id) > 0)) {
+      volume_names_[id] = volume.name;
+    } else if (volume.is_unconfirmed) {
       return make_violation("requested once: {} is unconfirmed without a restore", volume.name);
     }
     if (volume_names_.emplace(id, volume.name).second &&

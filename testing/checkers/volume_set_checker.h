@@ -18,6 +18,8 @@ class VolumeSetChecker {
 
   Deployment& deployment_;
   std::map<VolumeId, std::string> volume_names_;
+  // Before the control plane was wiped.
+  std::set<VolumeId> deleted_volumes_;
 };
 
 }  // namespace buddy

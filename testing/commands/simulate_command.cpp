@@ -13,6 +13,8 @@ class SimulateCommand : public Command {
                      "Print every fault, log record and message");
     options.add_flag("--hold-faults", range_.options.holds_faults,
                      "Keep combinations of faults for longer than the stall bound");
+    options.add_flag("--restore", range_.options.always_restores,
+                     "End every schedule with a restore of the control plane");
     options.add_flag("--fail-fast", range_.stops_at_failure, "Stop after the first failure");
   }
 

@@ -93,7 +93,7 @@ Result<> ChangeWriter::set_volume_limits(const Request& request) {
 Result<> ChangeWriter::delete_volume(const Request& request) {
   return find_volume(context_.state, request.delete_volume().name())
       .and_then([&](const Volume* volume) -> Result<> {
-        RETURN_IF_ERROR(LineageService::check_no_snapshots(*volume));
+        RETURN_IF_ERROR(lineages_.check_deletable(*volume));
         log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
         proto::LogEntry entry = make_entry(request);
         entry.set_delete_volume(to_integer(volume->id));

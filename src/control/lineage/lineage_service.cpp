@@ -27,6 +27,18 @@ Result<> check_changeable(const Volume& volume) {
   return {};
 }
 
+Result<> check_no_clones(const ClusterState& state, const Volume& volume,
+                         const Snapshot& snapshot) {
+  const auto clones = list_clones(state, volume.id, snapshot.sequence());
+  if (!clones.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "snapshot '{}@{}' has clones that still read from it: {}; wait until they "
+                      "have copied it, or delete them",
+                      volume.name, snapshot.name(), format_names(clones, kMaxListedNames));
+  }
+  return {};
+}
+
 // Snapshots keep no more than their sizes, nor more than the primary stored after the last of them.
 // A clone has yet to store its parent's blocks.
 uint64_t bound_snapshot_bytes(const proto::Lineage& lineage, uint64_t stored_bytes) {
@@ -124,13 +136,7 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
                       quote_text(volume.name + "@" + name));
   }
-  const auto clones = list_clones(context_.state, volume.id, snapshot->sequence());
-  if (!clones.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "snapshot '{}@{}' has clones that still read from it: {}; wait until they "
-                      "have copied it, or delete them",
-                      volume.name, name, format_names(clones, kMaxListedNames));
-  }
+  RETURN_IF_ERROR(check_no_clones(context_.state, volume, *snapshot));
   if (is_pending(*snapshot)) {
     context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
   }
@@ -160,10 +166,14 @@ Result<> LineageService::start_rollback(const Volume& volume, const std::string&
   return {};
 }
 
-Result<> LineageService::check_no_snapshots(const Volume& volume) {
+Result<> LineageService::check_deletable(const Volume& volume) const {
   std::vector<std::string> names;
   for (const Snapshot& snapshot : volume.get_lineage().snapshots()) {
-    names.push_back(snapshot.name());
+    if (volume.is_unconfirmed) {
+      RETURN_IF_ERROR(check_no_clones(context_.state, volume, snapshot));
+    } else {
+      names.push_back(snapshot.name());
+    }
   }
   if (names.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,

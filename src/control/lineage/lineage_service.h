@@ -33,8 +33,9 @@ class LineageService {
                            proto::LogEntry entry);
   Result<> delete_snapshot(const Volume& volume, const std::string& name, proto::LogEntry entry);
   Result<> start_rollback(const Volume& volume, const std::string& name, proto::LogEntry entry);
-  // Fails, naming the snapshots, if deleting `volume` would destroy any.
-  static Result<> check_no_snapshots(const Volume& volume);
+  // Fails, naming the snapshots, if deleting `volume` would destroy any. Those of an unconfirmed
+  // volume cannot be deleted first, so they count only while a clone reads from them.
+  Result<> check_deletable(const Volume& volume) const;
 
   // `callback` runs with the outcome of the recorded request once it is no longer pending.
   void call_when_finished(const std::string& volume_name, uint64_t request_id, Callback callback);

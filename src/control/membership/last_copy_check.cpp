@@ -23,6 +23,8 @@ Result<> check_no_last_copy(LeaderContext& context, const ServerRecord& server,
     };
     for (const VolumeId id : context.get_disk(disk_id).volumes) {
       const Volume& volume = *context.state.volumes.find(id);
+      // Its record may be outdated, and a lost disk can return until the confirmation.
+      if (volume.is_unconfirmed) continue;
       const bool is_intact = is_history_covered(volume, [](const Copy&) { return true; });
       // A commit in flight is about to cut the coverage of the member that it replaces.
       const IssuedGrant* grant = context.find_valid_grant(id);

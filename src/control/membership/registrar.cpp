@@ -29,10 +29,12 @@ bool is_unmounted(const Disk& disk, const std::string& mount_point) {
          disk.mount_point.starts_with(mount_point == "/" ? mount_point : mount_point + "/");
 }
 
-// Such a disk cannot return, because every member that is not lost has a recorded copy.
+// Such a disk cannot return, because every member that is not lost has a recorded copy. An
+// unconfirmed volume gets its copies from the reports.
 bool is_unrecorded_member(const ClusterState& state, const Disk& disk) {
   return std::ranges::any_of(state.volumes, [&](const auto& entry) {
-    return entry.second.is_member(disk.id) && !disk.lost_volumes.contains(entry.first);
+    return entry.second.is_member(disk.id) && !entry.second.is_unconfirmed &&
+           !disk.lost_volumes.contains(entry.first);
   });
 }
 
@@ -157,7 +159,9 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
   }
   RETURN_IF_ERROR(close_if_outdated(connection, disk));
   const bool is_foreign = message.registration().description().name() != disk.server->name;
-  const bool is_needed = !disk.lost_volumes.empty();
+  // A disk that a backup lists as lost may have returned and received copies since.
+  const bool is_needed = !disk.lost_volumes.empty() ||
+                         (disk.incarnation == 0 && !is_bug_seeded("restore_trusts_lost_disks"));
   if (is_foreign && is_needed) return make_foreign_disk_error(disk);
   const Result<> is_current = check_store_is_current(message, disk);
   if (!is_current && !is_bug_seeded("old_lost_disk_returns")) {

@@ -30,6 +30,8 @@ class Registrar {
 
   // Queues a change of mode. MODE_REMOVED retires the server's disks. `entry` has no change yet.
   void set_server_mode(const ServerRecord& server, proto::ServerMode mode, proto::LogEntry entry);
+  // Records the disk as lost, and then tells the server on `connection`, if any, to quarantine it.
+  void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
   bool has_pending_change(const std::string& server_name) const {
     return pending_counts_.contains(server_name);
   }
@@ -49,7 +51,6 @@ class Registrar {
   Result<> check_server(const proto::ServerDescription& description, bool is_replacement);
   void record_process(ConnectionId connection, const proto::ServerMessage& message);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
-  void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
   // The session's process, which may only have been cut off, is then told to reopen its store.
   void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);

@@ -5,6 +5,14 @@
 #include "rpc/lineage.h"
 
 namespace buddy {
+namespace {
+
+// No controller has compared such a disk with the positions that were recorded after the backup.
+bool is_restarted(const ClusterState& state, const Disk& disk) {
+  return get_term(disk.start_epoch) > state.restored_term;
+}
+
+}  // namespace
 
 std::string describe_disk(const ClusterState& state, DiskId disk) {
   const Disk* record = state.disks.find(disk);
@@ -24,12 +32,21 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
 
+std::string ReportedVolume::get_name() const {
+  const Volume* latest = nullptr;
+  for (const auto& [reporter, report] : reports_) {
+    if (report.view && (latest == nullptr || report.view->epoch > latest->epoch)) {
+      latest = &*report.view;
+    }
+  }
+  return latest != nullptr ? latest->name : "";
+}
+
 Volume ReportedVolume::merge_views(Volume volume) const {
   for (const auto& [reporter, report] : reports_) {
     if (!report.view) continue;
     const Volume& view = *report.view;
     volume.size_bytes = std::max(volume.size_bytes, view.size_bytes);
-    if (volume.name.empty()) volume.name = view.name;
     if (view.get_lineage().revision() > volume.get_lineage().revision())
       volume.lineage = view.lineage;
     if (view.epoch <= volume.epoch) continue;
@@ -79,8 +96,57 @@ std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) co
 
 bool ReportedVolume::is_copy_intact(const Volume& volume, DiskId disk) const {
   const auto report = reports_.find(disk);
-  return report != reports_.end() && report->second.is_unreleased_since(volume.epoch) &&
-         (!volume.is_member(disk) || report->second.promise >= volume.epoch);
+  if (report == reports_.end()) return false;
+  if (!volume.is_member(disk)) return report->second.is_unreleased_since(volume.epoch);
+  // No member was released before the last proposal was granted.
+  const auto proposal = find_last_proposal(volume);
+  const bool is_candidate = proposal && proposal->candidate == disk;
+  return report->second.promise >= volume.epoch &&
+         report->second.is_unreleased_since(is_candidate ? proposal->epoch : volume.epoch);
+}
+
+bool ReportedVolume::is_member_old(const Volume& volume, DiskId member) const {
+  return has_report(member) && reports_.at(member).promise < volume.epoch &&
+         !is_bug_seeded("restore_keeps_old_member");
+}
+
+std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterState& state,
+                                                                  const Volume& volume) const {
+  std::set<DiskId> proposers{volume.primary, volume.buddy};
+  if (const auto proposal = find_last_proposal(volume)) proposers.insert(proposal->candidate);
+  std::vector<const Disk*> disks;
+  for (const DiskId id : proposers) {
+    const Disk* disk = state.disks.find(id);
+    if (disk != nullptr && is_restarted(state, *disk)) disks.push_back(disk);
+  }
+  return disks;
+}
+
+// A buddy acknowledges writes before its view arrives. Without them, a candidate's log ends where
+// its proposer's does.
+Result<> ReportedVolume::check_no_later_writes(const ClusterState& state,
+                                               const Volume& volume) const {
+  const Proposal proposal = find_last_proposal(volume).value_or(Proposal{});
+  std::set<DiskId> outdated_disks;
+  for (const Disk* disk : list_restarted_proposers(state, volume)) outdated_disks.insert(disk->id);
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_report(member)) outdated_disks.insert(volume.get_other_member(member));
+  }
+  for (const DiskId disk : outdated_disks) {
+    for (const auto& [reporter, report] : reports_) {
+      const bool may_be_candidate = report.promise > std::max(volume.epoch, proposal.epoch) ||
+                                    (report.promise == proposal.epoch && disk == proposal.proposer);
+      if (!has_report(disk) || volume.is_member(reporter) || !may_be_candidate ||
+          report.last_sequence <= reports_.at(disk).last_sequence) {
+        continue;
+      }
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has writes of epoch {} that {} lacks, and only an old or lost disk can "
+                        "have had that epoch's view; to give up those writes, pass --force",
+                        describe_disk(state, reporter), report.promise, describe_disk(state, disk));
+    }
+  }
+  return {};
 }
 
 Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Volume& volume) const {
@@ -91,17 +157,20 @@ Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Vol
                       describe_disk(state, proposal->proposer), proposal->epoch,
                       describe_disk(state, proposal->candidate), cause);
   };
-  if (!has_report(proposal->candidate)) return make_proposal_error("which has not reported");
+  if (!has_report(proposal->candidate))
+    return make_proposal_error(
+        "which has not reported; start it, or if it is permanently lost, pass --force");
   const Report& candidate = reports_.at(proposal->candidate);
   if (candidate.promise < proposal->epoch) return {};
   if (!candidate.is_unreleased_since(proposal->epoch)) {
-    return make_proposal_error("whose copy has been replaced or released since");
+    return make_proposal_error(
+        "whose copy has been replaced or released since; start every server, then pass --force");
   }
   // The proposer may have served reads of its tail before its view was durable. Only a restarted
   // member never drops the other's longer log.
   const DiskId other = volume.get_other_member(proposal->proposer);
   if (reports_.at(other).last_sequence < reports_.at(proposal->proposer).last_sequence &&
-      get_term(state.disks.find(other)->start_epoch) <= state.restored_term) {
+      !is_restarted(state, *state.disks.find(other))) {
     return make_proposal_error(fmt::format("and {} needs a restart", describe_disk(state, other)));
   }
   return {};

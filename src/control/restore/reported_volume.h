@@ -7,6 +7,9 @@
 // configuration holds every acknowledged write if both members have kept their copies, and the
 // candidate of their last proposal, if there is one, has stored no later view. An earlier proposal
 // was not committed, or the last one would not have been granted.
+//
+// A disk that has restarted since the log was lost may be old, and then hides its later proposals
+// and views. Only the reports of all other disks can rule out a successor in that case.
 
 #include <map>
 #include <optional>
@@ -25,6 +28,8 @@ class ReportedVolume {
   // There is a report.
   DiskId get_first_reporter() const { return reports_.begin()->first; }
 
+  // The name in the latest view. Empty if no reported copy has a view.
+  std::string get_name() const;
   // Applies every reported view to `volume`, which is the restored record or has only an id.
   Volume merge_views(Volume volume) const;
 
@@ -34,8 +39,15 @@ class ReportedVolume {
   std::vector<DiskId> list_involved_disks(const Volume& volume) const;
   // The copy on `disk` still has the coverage that `volume` records for it.
   bool is_copy_intact(const Volume& volume, DiskId disk) const;
-  // Fails, naming the missing evidence, unless no successor can have served a request. Both
-  // members' copies are intact.
+  // The member lacks its promise of the committed epoch, so its disk has been rolled back.
+  bool is_member_old(const Volume& volume, DiskId member) const;
+  // The disks that could have proposed a successor, and that may be old.
+  std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
+                                                    const Volume& volume) const;
+  // Fails if a copy may have writes of a successor whose view was on an old or lost disk.
+  Result<> check_no_later_writes(const ClusterState& state, const Volume& volume) const;
+  // Fails, naming the missing evidence, unless the reports so far show that no successor has served
+  // a request. Both members have reported.
   Result<> check_no_successor(const ClusterState& state, const Volume& volume) const;
 
  private:

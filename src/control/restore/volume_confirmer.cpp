@@ -3,6 +3,7 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/log.h"
+#include "common/seeded_bug.h"
 #include "control/lineage/lineage_service.h"
 
 namespace buddy {
@@ -10,17 +11,23 @@ namespace {
 
 constexpr Duration kReviewInterval = 500ms;
 
+std::string make_substitute_name(VolumeId id) {
+  return fmt::format("recovered-{}", id);
+}
+
 }  // namespace
 
 VolumeConfirmer::VolumeConfirmer(LeaderContext& context, ServerSessions& sessions,
-                                 VolumeCreator& creator)
+                                 Registrar& registrar, VolumeCreator& creator)
     : context_(context),
       sessions_(sessions),
+      registrar_(registrar),
       creator_(creator),
       review_timer_(context.runtime.create_timer([this] { review_volumes(); })) {}
 
 void VolumeConfirmer::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   if (context_.state.restored_term == 0) return;
+  if (message.has_all_copy_reports()) reported_disks_.insert(sender.id);
   for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
   for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
 }
@@ -42,6 +49,7 @@ bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
 void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport& report) {
   const VolumeId id{report.volume()};
   if (!needs_confirmation(id)) return;
+  if (awaited_disk_ == nullptr && !reports_[id].has_report(sender.id)) awaited_disk_ = &sender;
   reports_[id].add_report(sender.id, report);
   if (!review_timer_->is_started()) review_timer_->start(kReviewInterval);
   if (context_.has_pending_change(id)) return;
@@ -50,7 +58,8 @@ void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport&
 
 Volume VolumeConfirmer::get_latest_volume(VolumeId id) const {
   const Volume* restored = context_.state.volumes.find(id);
-  const Volume volume = restored != nullptr ? *restored : Volume{.id = id};
+  const Volume volume =
+      restored != nullptr ? *restored : Volume{.id = id, .name = make_substitute_name(id)};
   return reports_.contains(id) ? reports_.at(id).merge_views(volume) : volume;
 }
 
@@ -63,20 +72,21 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   }
   const ReportedVolume& reports = reports_.at(volume.id);
   for (const DiskId member : {volume.primary, volume.buddy}) {
-    RETURN_IF_ERROR(check_member(volume, member, is_forced));
+    RETURN_IF_ERROR(check_member(volume, member, /*is_forced=*/true));
   }
   if (!is_forced) {
-    RETURN_IF_ERROR(reports.check_no_successor(state, volume));
-    // Dropping a retained copy would replace a replay with a full copy.
-    for (const Copy& copy : volume.copies) {
-      const Disk* disk = state.disks.find(copy.disk);
-      if (disk == nullptr || reports.has_report(copy.disk)) continue;
-      if (!context_.monitor.is_alive(*disk)) continue;
-      return make_error(ErrorCode::kFailedPrecondition, "{} has not reported its retained copy yet",
-                        describe_disk(state, copy.disk));
+    // Before any other advice to use force.
+    if (!is_bug_seeded("restore_ignores_later_writes")) {
+      RETURN_IF_ERROR(reports.check_no_later_writes(state, volume));
     }
+    for (const DiskId member : {volume.primary, volume.buddy}) {
+      RETURN_IF_ERROR(check_member(volume, member, /*is_forced=*/false));
+    }
+    RETURN_IF_ERROR(reports.check_no_successor(state, volume));
+    RETURN_IF_ERROR(check_required_reports(volume));
   }
 
+  retire_old_members(volume);
   boost::remove_erase_if(volume.copies,
                          [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
   if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
@@ -108,11 +118,15 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
 }
 
 bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
-  return reports_.at(volume.id).is_copy_intact(volume, disk) && !context_.get_disk(disk).is_lost;
+  return reports_.at(volume.id).is_copy_intact(volume, disk) && !context_.get_disk(disk).is_lost &&
+         !old_disks_.contains(disk);
 }
 
 Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool is_forced) const {
-  if (is_copy_usable(volume, member)) return {};
+  // An old member has restarted, so check_required_reports replaces its evidence.
+  if (is_copy_usable(volume, member) || reports_.at(volume.id).is_member_old(volume, member) ||
+      (old_disks_.contains(member) && reports_.at(volume.id).is_copy_intact(volume, member)))
+    return {};
   const Disk* disk = context_.state.disks.find(member);
   std::string_view cause =
       "has not reported; start it, or if it is permanently lost, remove it and pass --force";
@@ -130,34 +144,87 @@ Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool
                     describe_disk(context_.state, member), volume.epoch, cause);
 }
 
+Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
+  const ClusterState& state = context_.state;
+  const ReportedVolume& reports = reports_.at(volume.id);
+  if (const auto restarted = reports.list_restarted_proposers(state, volume);
+      !restarted.empty() && awaited_disk_ != nullptr &&
+      !is_bug_seeded("restore_trusts_restarted_members")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has restarted, so its disk may be old, and {} has not reported whether "
+                      "it has a later configuration; start that server, or remove it if it is "
+                      "permanently lost",
+                      describe_disk(state, restarted.front()->id),
+                      describe_disk(state, awaited_disk_->id));
+  }
+  // Dropping a retained copy would replace a replay with a full copy.
+  for (const Copy& copy : volume.copies) {
+    const Disk* disk = state.disks.find(copy.disk);
+    if (disk == nullptr || reports.has_report(copy.disk)) continue;
+    if (!context_.monitor.is_alive(*disk)) continue;
+    return make_error(ErrorCode::kFailedPrecondition, "{} has not reported its retained copy yet",
+                      describe_disk(state, copy.disk));
+  }
+  return {};
+}
+
 void VolumeConfirmer::review_volumes() {
   std::erase_if(reports_, [this](const auto& entry) { return !needs_confirmation(entry.first); });
+  awaited_disk_ = query_missing_reports();
+  // First, so that no volume is confirmed with a disk that another volume shows to be old.
+  if (awaited_disk_ == nullptr) {
+    for (const auto& [id, reports] : reports_) retire_old_members(get_latest_volume(id));
+  }
   for (const auto& [id, reports] : reports_) {
     if (context_.has_pending_change(id)) continue;
     const Volume volume = get_latest_volume(id);
-    if (try_confirmation(volume, /*is_forced=*/false)) continue;
-    for (const DiskId involved : reports.list_involved_disks(volume)) {
+    if (!try_confirmation(volume, /*is_forced=*/false)) record_unconfirmed_volume(volume);
+  }
+  if (!reports_.empty()) review_timer_->start(kReviewInterval);
+}
+
+const Disk* VolumeConfirmer::query_missing_reports() {
+  const Disk* queried_disk = nullptr;
+  for (const auto& [id, reports] : reports_) {
+    for (const DiskId involved : reports.list_involved_disks(get_latest_volume(id))) {
       const Disk* disk = context_.state.disks.find(involved);
       if (disk == nullptr || reports.has_report(involved) || !sessions_.has_session(*disk))
         continue;
       sessions_.get_outbox(*disk).add_copy_queries(to_integer(id));
+      queried_disk = disk;
     }
-    record_unconfirmed_volume(volume);
   }
-  if (!reports_.empty()) review_timer_->start(kReviewInterval);
+  for (const Disk* disk : context_.state.disks_by_index) {
+    if (!disk->is_lost && !reported_disks_.contains(disk->id)) return disk;
+  }
+  return queried_disk;
+}
+
+void VolumeConfirmer::retire_old_members(const Volume& volume) {
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!reports_.at(volume.id).is_member_old(volume, member)) continue;
+    const Disk& disk = context_.get_disk(member);
+    if (!old_disks_.insert(member).second) continue;
+    registrar_.retire_disk(
+        disk, sessions_.get_connection(disk),
+        fmt::format("the disk is old: it lacks epoch {} of volume {}", volume.epoch, volume.id));
+  }
 }
 
 void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
   const ClusterState& state = context_.state;
   const Volume* recorded = state.volumes.find(volume.id);
   const auto is_unknown = [&](DiskId disk) { return state.disks.find(disk) == nullptr; };
-  if (is_unknown(volume.primary) || is_unknown(volume.buddy)) {
-    if (recorded != nullptr) return;
+  if (recorded != nullptr && (is_unknown(volume.primary) || is_unknown(volume.buddy))) {
+    volume = *recorded;
+  } else if (is_unknown(volume.primary) || is_unknown(volume.buddy)) {
     // The record only lists the volume, and claims no configuration.
     volume.epoch = {};
     volume.primary = volume.buddy = reports_.at(volume.id).get_first_reporter();
     volume.copies.clear();
-  } else if (recorded != nullptr && recorded->epoch == volume.epoch) {
+  }
+  if (recorded != nullptr && recorded->epoch == volume.epoch &&
+      choose_name(volume) == volume.name) {
     return;
   }
   boost::remove_erase_if(volume.copies, [&](const Copy& copy) { return is_unknown(copy.disk); });
@@ -175,13 +242,8 @@ void VolumeConfirmer::record_lost_disk(DiskId id, const Disk& sibling) {
 }
 
 bool VolumeConfirmer::record_volume(Volume& volume) {
-  if (context_.state.volumes.find(volume.id) == nullptr && !choose_name(volume)) return false;
-  queue_volume(volume);
-  return true;
-}
-
-bool VolumeConfirmer::choose_name(Volume& volume) {
   const ClusterState& state = context_.state;
+  volume.name = choose_name(volume);
   const auto holder = state.volume_ids.find(volume.name);
   if (holder != state.volume_ids.end() && holder->second < volume.id) {
     // The holder was deleted before `volume` was created. Its record is kept under another name.
@@ -191,10 +253,22 @@ bool VolumeConfirmer::choose_name(Volume& volume) {
     if (creator_.reserve_name(superseded.name)) queue_volume(superseded);
     return false;
   }
-  if (holder != state.volume_ids.end() || volume.name.empty()) {
-    volume.name = fmt::format("recovered-{}", volume.id);
+  const bool is_holder = holder != state.volume_ids.end() && holder->second == volume.id;
+  if (!is_holder && !creator_.reserve_name(volume.name)) return false;
+  queue_volume(volume);
+  return true;
+}
+
+std::string VolumeConfirmer::choose_name(const Volume& volume) const {
+  const ClusterState& state = context_.state;
+  if (volume.name != make_substitute_name(volume.id) ||
+      (is_bug_seeded("restored_name_is_final") && state.volumes.find(volume.id) != nullptr)) {
+    return volume.name;
   }
-  return creator_.reserve_name(volume.name);
+  const std::string name = reports_.at(volume.id).get_name();
+  const auto holder = state.volume_ids.find(name);
+  const bool is_reused = holder != state.volume_ids.end() && holder->second > volume.id;
+  return name.empty() || is_reused ? volume.name : name;
 }
 
 void VolumeConfirmer::queue_volume(const Volume& volume) {

@@ -5,7 +5,9 @@
 // current or an operator forces it.
 
 #include <map>
+#include <set>
 
+#include "control/membership/registrar.h"
 #include "control/membership/server_sessions.h"
 #include "control/placement/volume_creator.h"
 #include "control/restore/reported_volume.h"
@@ -14,7 +16,8 @@ namespace buddy {
 
 class VolumeConfirmer {
  public:
-  VolumeConfirmer(LeaderContext& context, ServerSessions& sessions, VolumeCreator& creator);
+  VolumeConfirmer(LeaderContext& context, ServerSessions& sessions, Registrar& registrar,
+                  VolumeCreator& creator);
 
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   // Queues the confirmation, or fails with the reason. `volume` has no pending change.
@@ -27,21 +30,34 @@ class VolumeConfirmer {
   Result<> try_confirmation(Volume volume, bool is_forced);
   bool is_copy_usable(const Volume& volume, DiskId disk) const;
   Result<> check_member(const Volume& volume, DiskId member, bool is_forced) const;
-  // Queries the missing reports, and records what is known of the volumes that remain unconfirmed.
+  Result<> check_required_reports(const Volume& volume) const;
+  // Confirms what it can, and records what is known of the volumes that remain unconfirmed.
   void review_volumes();
+  // Returns a disk whose report is missing, or null.
+  const Disk* query_missing_reports();
+  void retire_old_members(const Volume& volume);
   void record_unconfirmed_volume(Volume volume);
   // A record names only known disks, so an unknown member becomes a lost disk of `sibling`'s
   // server.
   void record_lost_disk(DiskId id, const Disk& sibling);
-  // Both are false while the name of a volume that the backup lacks is not yet free.
+  // False while the name that the volume needs is not yet free.
   bool record_volume(Volume& volume);
-  bool choose_name(Volume& volume);
+  // A volume that the backup lacks has a substitute name until a view gives one that no later
+  // volume has.
+  std::string choose_name(const Volume& volume) const;
   void queue_volume(const Volume& volume);
 
   LeaderContext& context_;
   ServerSessions& sessions_;
+  Registrar& registrar_;
   VolumeCreator& creator_;
   std::map<VolumeId, ReportedVolume> reports_;
+  // Those that have listed all their copies.
+  std::set<DiskId> reported_disks_;
+  // Null only if the last review has found no report missing, and none has been added since.
+  const Disk* awaited_disk_ = nullptr;
+  // Those that this leader has retired because a report showed them to be rolled back.
+  std::set<DiskId> old_disks_;
   std::unique_ptr<Timer> review_timer_;
 };
 

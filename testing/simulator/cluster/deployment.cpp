@@ -140,7 +140,7 @@ SimulatedServer& Deployment::add_server() {
   return server;
 }
 
-void Deployment::wipe_control_plane() {
+void Deployment::wipe_control_plane(const std::function<void()>& on_log_final) {
   get_observations().was_control_plane_wiped = true;
   for (SimulatedController& controller : controllers_) {
     controller.lose_power();
@@ -149,6 +149,7 @@ void Deployment::wipe_control_plane() {
   }
   // Lets the appends in flight reach the old log.
   world_.run_for(log_.get_conditions().max_late_delay);
+  if (on_log_final) on_log_final();
   log_.restore_state({});
   *state_machine_ = {};
   // The old one would ignore leaders with lower terms.

@@ -71,7 +71,8 @@ class Deployment {
   // Starts it.
   SimulatedServer& add_server();
   // Empties the control log and the controllers' disks, and restarts them in restore mode.
-  void wipe_control_plane();
+  // `on_log_final` sees the last state of the old log.
+  void wipe_control_plane(const std::function<void()>& on_log_final = {});
 
   // The result of the whole control log, which no controller may have learned yet.
   const ClusterState& get_state() const;

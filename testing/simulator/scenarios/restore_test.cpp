@@ -14,6 +14,10 @@ class RestoreScenarioTest : public ScenarioTest {
  protected:
   void start_with_backup(ClusterOptions options = make_options(900, 6)) {
     start_cluster(std::move(options));
+    take_backup();
+  }
+
+  void take_backup() {
     proto::AdminRequest request;
     request.mutable_read_backup();
     *restore_request_.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
@@ -99,6 +103,8 @@ TEST_F(RestoreScenarioTest, VolumeWithoutCompleteMemberRecovers) {
   lose_all_power();
   cluster->mark_disks_damaged(*old_primary);
   restore_backup(old_primary);
+  remove_server(*old_primary);
+  cluster->run_for(1s);
   EXPECT_TRUE(is_confirmed());
   get_client().start();
   EXPECT_TRUE(cluster->read_written_blocks(volume));
@@ -185,6 +191,68 @@ TEST_F(RestoreScenarioTest, VolumeOnLostServerThatBackupLacksIsListedAndCanBeFor
   EXPECT_TRUE(cluster->read_written_blocks(volume));
 }
 
+TEST_F(RestoreScenarioTest, OldMemberIsQuarantinedAndItsVolumesRecover) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  move_off(*old_buddy);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup();
+  EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, ForcedConfirmationContinuesWithoutOldMember) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  move_off(*old_buddy);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(old_buddy);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(old_buddy->get_name()));
+  EXPECT_EQ(confirm_volume(true), "");
+  get_client().start();
+  EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+// The old disk and the replaced member agree on the configuration of the backup.
+TEST_F(RestoreScenarioTest, RestartedMembersWaitForEveryOtherServer) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  replace_buddy();
+  SimulatedServer& new_buddy = get_buddy();
+  cluster->run_for(1s);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&new_buddy);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(new_buddy.get_name()));
+  new_buddy.start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, VolumeKeepsItsNameWhenCopyWithoutViewReportsFirst) {
+  start_with_backup();
+  volume = cluster->create_volume();
+  ASSERT_TRUE(cluster->write_blocks(volume, 0, 256));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(64 * kKiB)));
+  ASSERT_TRUE(set_mode(get_buddy(), proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->run_until([&] {
+    const auto& copies = cluster->get_volume(volume).copies;
+    return copies.size() == 3 &&
+           cluster->get_server(copies.back().disk).list_stores().at(0)->find_copy(volume);
+  }));
+  const ServerPair members = cluster->get_pair(volume);
+  stop_clients();
+  for (SimulatedServer* member : {&members.primary, &members.buddy}) member->get_host().pause();
+  restore_backup();
+  EXPECT_EQ(cluster->get_volume(volume).name, "recovered-2");
+  for (SimulatedServer* member : {&members.primary, &members.buddy}) member->get_host().resume();
+  cluster->run_for(10s);
+  EXPECT_EQ(cluster->get_volume(volume).name, "volume-2");
+  EXPECT_TRUE(is_confirmed());
+}
+
 TEST_F(RestoreScenarioTest, RecreatedVolumeKeepsItsNameAndSize) {
   start_with_backup();
   const VolumeId deleted = volume;
@@ -201,6 +269,20 @@ TEST_F(RestoreScenarioTest, RecreatedVolumeKeepsItsNameAndSize) {
   EXPECT_EQ(cluster->get_volume(volume).size_bytes, 2 * kGiB);
   EXPECT_TRUE(cluster->get_volume(deleted).is_unconfirmed);
   ASSERT_TRUE(cluster->execute_request(make_delete_request("superseded-1")));
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, DiskThatBackupListsAsLostKeepsItsLaterCopies) {
+  start_cluster(make_options(900, 2));
+  cluster->crash_server(*old_buddy);
+  cluster->run_for(2s);
+  remove_server(*old_buddy);
+  take_backup();
+  old_buddy->start();
+  expect_convergence();
+  lose_all_power();
+  restore_backup();
+  EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
   expect_convergence();
 }
 

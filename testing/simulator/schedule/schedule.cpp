@@ -4,6 +4,7 @@
 #include "control/placement/placement.h"
 #include "simulator/schedule/fault_injector.h"
 #include "simulator/schedule/lineage_workload.h"
+#include "simulator/schedule/restore_faults.h"
 #include "simulator/schedule/workload.h"
 
 namespace buddy {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr uint64_t kConvergenceBudget = kMiB;
 constexpr Duration kRemovalTimeout = 30s;
+constexpr double kRestoreProbability = 0.15;
 
 template <typename Value>
 Value select_value(Random& random, std::initializer_list<Value> values) {
@@ -173,6 +175,10 @@ ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_optio
   SimulatedCluster cluster(std::move(options));
   Observations& observations = cluster.get_observations();
   observations.record_result(run_phases(cluster, schedule_options.holds_faults));
+  const bool is_restore_drawn = cluster.get_world().get_random().generate_bool(kRestoreProbability);
+  if (observations.verdict && (is_restore_drawn || schedule_options.always_restores)) {
+    observations.record_result(run_control_plane_restore(cluster));
+  }
 
   const SimulatedWorld& world = cluster.get_world();
   observations.counters["world.event"] = world.get_event_count();

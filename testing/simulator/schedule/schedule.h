@@ -26,6 +26,8 @@ struct ScheduleOptions {
   // finds long stalls far sooner, but has fewer faults per CPU second, so use it after a change to
   // the failover. See journal/simulator.md.
   bool holds_faults = false;
+  // Ends every schedule with a restore of the control plane, instead of only some.
+  bool always_restores = false;
 };
 
 // What an operator does after an incident: finishes the pending commands, makes sure that re-copy

@@ -55,8 +55,9 @@ struct SharedState {
 void report_failure(const ScheduleRange& range, SharedState& shared, uint64_t seed,
                     std::string_view reason) {
   ++shared.failed_count;
-  fmt::print("seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose{}\n", seed,
-             reason, seed, range.options.holds_faults ? " --hold-faults" : "");
+  fmt::print("seed {} failed: {}\n  reproduce with: buddy simulate --seed {} --verbose{}{}\n", seed,
+             reason, seed, range.options.holds_faults ? " --hold-faults" : "",
+             range.options.always_restores ? " --restore" : "");
   std::fflush(stdout);
 }
 

@@ -1,0 +1,252 @@
+#include "simulator/schedule/restore_faults.h"
+
+#include "checkers/violation.h"
+#include "common/check.h"
+#include "control/state/snapshot.h"
+#include "simulator/schedule/fault_injector.h"
+#include "simulator/schedule/schedule.h"
+
+namespace buddy {
+namespace {
+
+// Covers a server's next registration, its first report and the leader's queries.
+constexpr Duration kReportDelay = 10s;
+constexpr std::array kCrashProbabilities = {0.0, 0.5, 1.0};
+
+class ControlPlaneRestore {
+ public:
+  explicit ControlPlaneRestore(SimulatedCluster& cluster)
+      : cluster_(cluster),
+        observations_(cluster.get_observations()),
+        random_(cluster.get_world().get_random()),
+        workload_(cluster),
+        injector_(cluster, workload_) {}
+
+  Result<> run_steps() {
+    RETURN_IF_ERROR(take_backup_under_faults());
+    destroy_control_plane();
+    RETURN_IF_ERROR(restore_backup());
+    RETURN_IF_ERROR(correct_server_modes());
+    for (const auto& [id, name] : expected_names_) RETURN_IF_ERROR(confirm_volume(id, name));
+    RETURN_IF_ERROR(delete_other_volumes());
+    RETURN_IF_ERROR(restore_service(cluster_));
+    RETURN_IF_ERROR(repeat_resizes());
+    workload_.start();
+    cluster_.run_for(StallChecker::kStallBound + 1s);
+    workload_.stop();
+    return cluster_.verify_convergence();
+  }
+
+ private:
+  void run_for_up_to(Duration duration) {
+    cluster_.run_for(random_.generate_between(0s, duration));
+  }
+
+  Result<> take_backup_under_faults() {
+    for (SimulatedProcess* process : cluster_.list_processes()) process->start();
+    workload_.start();
+    injector_.start();
+    run_for_up_to(3s);
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    cluster_.get_administrator().submit_request(request, [this](Result<proto::AdminReply> reply) {
+      if (reply) *restore_request_.mutable_restore_backup() = reply->backup_chunk();
+    });
+    run_for_up_to(10s);
+    old_server_ = &random_.select_element(cluster_.get_servers());
+    if (observations_.displaced_server.empty() && random_.generate_bool(0.6)) {
+      old_files_ = old_server_->get_host().get_disk().take_snapshot();
+    }
+    run_for_up_to(10s);
+    injector_.stop();
+    if (cluster_.run_until([this] { return cluster_.get_administrator().is_idle(); })) return {};
+    return make_violation("restore: an administrative request is never answered");
+  }
+
+  void destroy_control_plane() {
+    // The pairs keep serving, so the servers' state goes beyond the last view.
+    cluster_.record_fault("control_plane_loss", "all");
+    for (SimulatedController& controller : cluster_.get_controllers()) controller.lose_power();
+    run_for_up_to(2s);
+    workload_.stop();
+    for (SimulatedClient& client : cluster_.get_clients()) client.lose_power();
+    for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.lose_power();
+    const double crash_probability = random_.select_element(kCrashProbabilities);
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (random_.generate_bool(crash_probability)) cluster_.crash_server(server);
+    }
+    cluster_.wipe_control_plane([this] {
+      const bool is_disk_old =
+          old_files_ && !old_server_->is_destroyed() && cluster_.has_full_redundancy();
+      if (is_disk_old) cluster_.roll_back_server(*old_server_, old_files_.value());
+      observations_.counters["restore.old_disk"] += is_disk_old ? 1 : 0;
+      record_final_state();
+      record_outdated_records();
+    });
+  }
+
+  void record_final_state() {
+    const auto is_acknowledged = [](const auto& entry) { return entry.second.is_acknowledged; };
+    for (const auto& [id, volume] : cluster_.get_state().volumes) {
+      // A volume that nobody has written to may be unknown to every server.
+      if (std::ranges::any_of(observations_.histories[id].get_sectors(), is_acknowledged)) {
+        expected_names_[id] = volume.name;
+      }
+      sizes_[id] = volume.size_bytes;
+      for (const Copy& copy : volume.copies) {
+        if (copy.keep_through != 0) retaining_servers_.insert(&cluster_.get_server(copy.disk));
+      }
+    }
+  }
+
+  // Tells the checkers how the backup may differ from the disks.
+  void record_outdated_records() {
+    // A removed disk may have been quarantined since.
+    std::erase_if(observations_.removed_disks, [this](DiskId id) {
+      return std::ranges::none_of(cluster_.get_server(id).get_latest_disks(),
+                                  [id](const auto& entry) { return entry.second == id; });
+    });
+    // The records cannot show that every copy of an old disk has rejoined its pair.
+    observations_.rolled_back_disks.clear();
+    // A lost disk may have returned since, and must then be admitted again.
+    const Result<StateMachine> backup = load_snapshot(restore_request_.restore_backup().data());
+    CHECK(backup);
+    for (const auto& [id, disk] : backup->get_state().disks) {
+      if (disk.is_lost && !observations_.damaged_disks.contains(id)) {
+        observations_.displaced_disks.insert(id);
+      }
+    }
+    // A deleted volume may return with only some of its copies.
+    for (const auto& [id, name] : observations_.deleted_volumes) {
+      if (cluster_.get_state().is_deleted(id)) observations_.histories[id] = {};
+    }
+  }
+
+  // The servers return, and so report, in any order around the restore.
+  Result<> restore_backup() {
+    const Duration absence = random_.generate_between(1s, 8s);
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      // A confirmation drops a retained copy that is absent.
+      if (retaining_servers_.contains(&server) || random_.generate_bool(0.5)) {
+        server.start();
+        continue;
+      }
+      server.get_host().pause();
+      cluster_.get_world().schedule(random_.generate_between(0s, absence), [&server] {
+        server.get_host().resume();
+        server.start();
+      });
+    }
+    cluster_.run_for(1s);
+    RETURN_IF_ERROR(cluster_.execute_request(restore_request_));
+    const Duration failure_delay = random_.generate_between(0s, absence);
+    cluster_.run_for(failure_delay);
+    if (SimulatedController* leader = cluster_.find_leader();
+        leader != nullptr && random_.generate_bool(0.3)) {
+      leader->kill();
+      leader->start();
+    }
+    cluster_.run_for(absence - failure_delay);
+    return {};
+  }
+
+  // The backup has outdated modes.
+  Result<> correct_server_modes() {
+    for (const SimulatedServer& server : cluster_.get_servers()) {
+      if (!cluster_.get_state().servers.contains(server.get_name())) continue;
+      RETURN_IF_ERROR(cluster_.execute_request(make_mode_request(
+          server.get_name(), server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE)));
+    }
+    cluster_.run_for(kReportDelay);
+    return {};
+  }
+
+  bool is_confirmed(VolumeId id) const {
+    const Volume* volume = cluster_.get_state().volumes.find(id);
+    return volume != nullptr && !volume->is_unconfirmed;
+  }
+
+  // Uses force only on the controller's advice, and must lose no write even then.
+  Result<> confirm_volume(VolumeId id, const std::string& name) {
+    const Volume* volume = cluster_.get_state().volumes.find(id);
+    if (volume == nullptr || volume->name != name) {
+      return make_violation("restore: {} returns as {}", name,
+                            volume == nullptr ? "nothing" : volume->name);
+    }
+    ++observations_.counters["restore.volume"];
+    if (!volume->is_unconfirmed) return {};
+    proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_name(name);
+    auto reply = cluster_.execute_request(request);
+    const auto has_message = [&](std::string_view text) {
+      return !reply && reply.error().message.find(text) != std::string::npos;
+    };
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (!has_message(server.get_name() + " needs a restart")) continue;
+      server.kill();
+      server.start();
+      cluster_.run_for(kReportDelay);
+      reply = cluster_.execute_request(request);
+    }
+    if (!observations_.damaged_disks.empty() && has_message("give up those writes")) {
+      // Only an old or lost disk had the latest view. The refusal is the right answer.
+      ++observations_.counters["restore.lost_view"];
+      observations_.deleted_volumes.emplace(id, name);
+      return {};
+    }
+    if (has_message("pass --force")) {
+      ++observations_.counters["restore.forced_confirmation"];
+      request.mutable_confirm_volume()->set_is_forced(true);
+      reply = cluster_.execute_request(request);
+    }
+    if (!reply) return make_violation("restore: {}", reply.error().message);
+    if (cluster_.run_until([&] { return is_confirmed(id); })) return {};
+    return make_violation("restore: {} stays unconfirmed", name);
+  }
+
+  // Clones precede their parents.
+  Result<> delete_other_volumes() {
+    std::map<VolumeId, std::string, std::greater<>> names;
+    for (const auto& [id, volume] : cluster_.get_state().volumes) {
+      if (volume.is_unconfirmed || observations_.deleted_volumes.contains(id))
+        names[id] = volume.name;
+    }
+    for (const auto& [id, name] : names) {
+      if (!observations_.deleted_volumes.contains(id) && confirm_volume(id, name)) continue;
+      observations_.deleted_volumes.emplace(id, name);
+      RETURN_IF_ERROR(cluster_.execute_request(make_delete_request(cluster_.get_volume(id).name)));
+    }
+    return {};
+  }
+
+  // A resize is lost if it has reached no server.
+  Result<> repeat_resizes() {
+    for (const auto& [id, size_bytes] : sizes_) {
+      const Volume* volume = cluster_.get_state().volumes.find(id);
+      if (volume == nullptr || volume->size_bytes == size_bytes) continue;
+      ++observations_.counters["restore.repeated_resize"];
+      RETURN_IF_ERROR(cluster_.execute_request(make_resize_request(volume->name, size_bytes)));
+    }
+    return {};
+  }
+
+  SimulatedCluster& cluster_;
+  Observations& observations_;
+  Random& random_;
+  Workload workload_;
+  FaultInjector injector_;
+  proto::AdminRequest restore_request_;
+  SimulatedServer* old_server_ = nullptr;
+  std::optional<SimulatedDisk::Snapshot> old_files_;
+  std::map<VolumeId, std::string> expected_names_;
+  std::map<VolumeId, uint64_t> sizes_;
+  std::set<const SimulatedServer*> retaining_servers_;
+};
+
+}  // namespace
+
+Result<> run_control_plane_restore(SimulatedCluster& cluster) {
+  return ControlPlaneRestore(cluster).run_steps();
+}
+
+}  // namespace buddy
