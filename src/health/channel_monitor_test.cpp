@@ -94,6 +94,35 @@ TEST_F(ChannelMonitorTest, LatePeerIsDegradedUntilItRecovers) {
   EXPECT_EQ(monitor.get_health(), Health::kHealthy);
 }
 
+TEST_F(ChannelMonitorTest, SilenceOfDegradedPeerIsDetectedInTime) {
+  round_trip = 500ms;
+  world.run_for(3s);
+  // The last echo is still on its way.
+  EXPECT_LE(measure_detection(), round_trip + kMaxDetectionTime);
+  EXPECT_EQ(monitor.get_detection_time(), kMaxDetectionTime);
+}
+
+TEST_F(ChannelMonitorTest, DegradedPeerThatSendsButDoesNotEchoIsDetectedInTime) {
+  round_trip = 500ms;
+  world.run_for(3s);
+  is_silent = true;
+  for (Duration time = 0s; time <= round_trip + kMaxDetectionTime; time += 100ms) {
+    receive_time = host.get_time();
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(monitor.get_health(), Health::kUnreachable);
+}
+
+TEST_F(ChannelMonitorTest, HandshakeAtTheRoundTripLimitIsNoRecovery) {
+  is_silent = true;
+  for (const Duration delay : {kMaxHandshakeTime, 2 * kMaxHandshakeTime}) {
+    ChannelMonitor connecting(host, *this, 200ms);
+    world.run_for(delay);
+    connecting.record_echo(host.get_time() - kMaxRoundTrip);
+    EXPECT_EQ(connecting.has_just_recovered(), delay > kMaxHandshakeTime);
+  }
+}
+
 TEST_F(ChannelMonitorTest, OwnPauseIsNoFailure) {
   for (int count = 0; count < 20; ++count) {
     send_ping();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kSteadyPeriod = 5s;
 // After the timeout, this many quick reads must find no record. A log that is slow, or has just
 // elected its own leader, thus has time for the leader's append.
 constexpr uint32_t kConfirmationReadCount = 7;
+// The stall bound holds up to this latency of the log, where that many reads would take too long.
+// Consecutive reads within it suffice once they span kMaxConfirmationTime.
+constexpr Duration kMaxLogLatency = 300ms;
+constexpr Duration kMaxConfirmationTime = kMaxDetectionTime / 4;
 
 }  // namespace
 
@@ -49,10 +54,15 @@ void TakeoverPolicy::restart_timeout(MonotonicTime now) {
 
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
+  const bool is_log_slow = read_start_time - read_time_ > kMaxLogLatency + kLogPollInterval;
   read_time_ = std::max(read_time_, read_start_time);
   const bool is_late = get_silence() >= get_timeout(heartbeats.is_server_waiting);
   late_read_count_ = is_late ? late_read_count_ + 1 : 0;
-  if (late_read_count_ >= kConfirmationReadCount) return true;
+  if (late_read_count_ <= 2 || is_log_slow) confirmation_start_time_ = read_time_;
+  if (late_read_count_ >= kConfirmationReadCount ||
+      read_time_ >= confirmation_start_time_ + kMaxConfirmationTime) {
+    return true;
+  }
 
   if (uint64_t{heartbeats.own_disk_count} * 4 <= uint64_t{heartbeats.leader_disk_count} * 5) {
     isolation_start_time_.reset();

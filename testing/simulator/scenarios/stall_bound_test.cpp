@@ -35,16 +35,32 @@ class StallBoundTest : public RegressionTest {
   }
 };
 
-TEST_F(StallBoundTest, CutOfDegradedLinkIsDetectedInTime) {
-  for (const bool is_one_way : {false, true}) {
+TEST_F(StallBoundTest, FailoverFitsWithEveryLatencyNearItsLimit) {
+  const std::map<std::string, std::function<void()>> faults = {
+      {"silent primary", [&] { cluster->isolate_process(*old_primary); }},
+      {"silent buddy", [&] { cluster->isolate_process(*old_buddy); }},
+      {"cut pair", [&] { partition_processes(*old_primary, *old_buddy); }},
+      {"cut client", [&] { partition_processes(get_client(), *old_primary); }},
+      {"hung primary", [&] { set_disk_conditions(*old_primary, {.is_hung = true}); }},
+      {"silent primary and leader", [&] {
+         cluster->isolate_process(*old_primary);
+         cluster->find_leader()->lose_power();
+       }}};
+  for (const auto& [name, inject_fault] : faults) {
+    SCOPED_TRACE(name);
     start_cluster();
-    congest_network();
-    set_round_trip_between_servers(1ms);
-    isolate_from_controllers(*old_buddy);
-    get_network().block_link(old_primary->get_host(), old_buddy->get_host());
-    if (!is_one_way) get_network().block_link(old_buddy->get_host(), old_primary->get_host());
-    // Packets that were sent during the congestion still arrive.
-    EXPECT_LT(measure_write(3) / 1ms, (kMaxDetectionTime + kMaxRoundTrip) / 1ms);
+    const Epoch epoch = get_epoch();
+    cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      set_disk_conditions(server, {.minimum_latency = 95ms, .maximum_latency = 95ms});
+    }
+    for (const Duration delay : {40ms, 120ms, 195ms}) {
+      get_network().set_conditions({.minimum_delay = delay, .maximum_delay = delay});
+      cluster->run_for(3s);
+    }
+    ASSERT_EQ(get_epoch(), epoch);
+    inject_fault();
+    EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
   }
 }
 
