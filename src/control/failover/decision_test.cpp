@@ -227,5 +227,18 @@ TEST(DecisionTest, OnlyHealthierPairInterruptsAttempt) {
   }
 }
 
+TEST(ComplaintTest, PrimaryReplacesFaultyBuddyThatStallsItsClient) {
+  for (const Health health : {Health::kDegraded, Health::kBlocked}) {
+    const Situation situation{
+        .sender = {.is_primary = true,
+                   .report = MemberReport{.pair = {.partner_health = health},
+                                          .replacement = Candidate{}}},
+        .other = {.health = health,
+                  .is_complete = false,
+                  .report = MemberReport{.pair = {.client_health = Health::kUnreachable}}}};
+    EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+  }
+}
+
 }  // namespace
 }  // namespace buddy
