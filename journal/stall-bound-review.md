@@ -28,6 +28,15 @@ The first four seeds also needed the restart proof, which has since been removed
 `KeepsWaitingForSlowServerThatAnswersPings` required that a client tells the buddy nothing for 4 s, which was the
 defect. It now requires only that nothing is resent.
 
+### Found afterwards
+
+| found by | cause | rule |
+| --- | --- | --- |
+| Reading `Link`; a directed test stalled for all its 8 s | At a round trip of 400 ms, two servers that connected at once each adopted the other's connection and closed their own, again and again | The tie-break lasts a whole handshake |
+| A directed test with links at 390 ms, disks at 95 ms and etcd at 290 ms | Single faults took 3.2 to 4.6 s, but a primary that failed with the leader took 5.5 s. The standby spent 2 s on seven confirmation reads | Timely reads suffice once they span 0.5 s. Applying that to slower reads too raised `SlowLogTest`'s terms to 169, against a limit of 100 |
+| A fresh held schedule | **Exposed by the client's new rule:** a full buddy stalled the client, whose complaint then made every pair of the primary look no better | A primary may also improve its pair as rated without the complaint |
+| A fresh held schedule | Two incomplete members declined the complete copy, because its link still lagged after a heal, and then avoided it for 5 s | Only a pair that serves may decline a candidate |
+
 ## The frozen source
 
 A source that was frozen with its clock sent about 200 KB after resuming, at a budget of 128 KiB/s. Three of them

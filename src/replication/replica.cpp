@@ -191,7 +191,11 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
     return requester_.finish_attempt(kHeartbeatInterval);
   }
   // The controller may know less about the candidate than the link does.
-  const bool is_optional = !report.is_stalled() && report.partner_health <= Health::kDegraded &&
+  const bool is_serving =
+      (!report.is_primary_incomplete && report.client_health <= Health::kDegraded) ||
+      is_bug_seeded("unavailable_pair_declines_lagging_candidate");
+  const bool is_optional = is_serving && !report.is_stalled() &&
+                           report.partner_health <= Health::kDegraded &&
                            !grant.message.is_other_member();
   const bool is_no_gain =
       is_optional && (grant.link->is_lagging() || (partner_link_->is_lagging() &&

@@ -116,6 +116,23 @@ TEST_F(StallBoundTest, DistantClientLeavesPrimaryThatMissedResizeInTime) {
   EXPECT_LT(measure_write(kGiB / kBlockBytes) / 1ms, (kMaxDetectionTime + 200ms) / 1ms);
 }
 
+TEST_F(StallBoundTest, IncompletePairAcceptsCompleteCopyOverLaggingLink) {
+  start_cluster();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  replace_buddy();
+  get_network().heal_partitions();
+  cluster->isolate_process(*old_primary);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }));
+  get_network().heal_partitions();
+  isolate_from_controllers(*old_primary);
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_round_trip(*old_primary, server, 450ms);
+  cluster->run_for(8s);
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  EXPECT_LT(measure_write(4) / 1ms, kMaxFailoverTime / 1ms);
+}
+
 // The server reopens its store without a restart of its process.
 TEST_F(StallBoundTest, ReadmittedMemberWaitsForItsPartnerOutsideTheBound) {
   start_cluster();
