@@ -21,7 +21,7 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       sessions_(context_),
       placement_(context_),
       registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
-      reconfigurator_(context_, sessions_, placement_),
+      reconfigurator_(context_, sessions_, placement_, verifier_),
       routes_(context_),
       copies_(context_, sessions_, placement_, reconfigurator_, routes_, volume_statistics_),
       creator_(context_, placement_),
@@ -102,8 +102,8 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
   for (const DiskId disk : change.former_disks) {
     if (volume != nullptr && volume->is_member(disk)) continue;
     sessions_.send_view(context_.get_disk(disk), change.id, volume);
-    verifier_.query_copy(context_.get_disk(disk), change.id);
   }
+  verifier_.handle_volume_change(change);
   if (volume != nullptr) {
     sessions_.send_view(context_.get_disk(volume->primary), change.id, volume);
     // Each proposer has several new buddies, so their views would be most of a failover's packets.

@@ -44,7 +44,7 @@ class Leader {
   Placement placement_;
   Registrar registrar_;
   DamageRecorder damage_{context_, sessions_};
-  CopyVerifier verifier_{context_, sessions_};
+  CopyVerifier verifier_{context_, sessions_, copies_};
   Reconfigurator reconfigurator_;
   RouteService routes_;
   VolumeStatistics volume_statistics_{context_.state};

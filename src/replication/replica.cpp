@@ -301,11 +301,6 @@ void Replica::record_role_epoch(Epoch epoch) {
   unconfirmed_epochs_.push_back(epoch);
 }
 
-// A new volume has no data that a rollback could have lost.
-bool Replica::is_unproven() const {
-  return is_restarted_ && view_.epoch != Epoch{};
-}
-
 PairReport Replica::make_report() const {
   // A hung disk cannot record a promise. A new volume is started by its primary.
   const bool is_hung = to_health(host_.get_condition()) == Health::kUnreachable;
@@ -322,12 +317,16 @@ PairReport Replica::make_report() const {
     partner_health =
         std::max(partner_link_->get_health(), is_lagging ? Health::kDegraded : Health::kHealthy);
   }
+  // A new volume has no data that a rollback could have lost.
+  const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
   return {.has_epoch_ended = has_epoch_ended,
           .partner_health = partner_health,
           .client_health = handover.health,
           .is_primary_incomplete = !view_.is_primary_complete,
           .is_directed = now < directive_expiry_,
-          .is_restarted = is_unproven(),
+          .is_restarted = is_restarted,
+          .has_damaged_tail = is_restarted && find_last_damaged_sequence(
+                                                  *host_.get_store().find_copy(volume_)) != 0,
           .is_log_refused = is_log_refused_,
           .age = handover.age,
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};

@@ -96,8 +96,6 @@ class Replica {
   Epoch get_role_epoch() const;
   void record_role_epoch(Epoch epoch);
 
-  // The disk may be an old one, so this member may pair only with the other.
-  bool is_unproven() const;
   // Needs nothing unless this is a member that could propose.
   PairReport make_report() const;
   void start_proposal(const ReceivedGrant& grant);

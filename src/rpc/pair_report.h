@@ -14,6 +14,7 @@ struct PairReport {
   bool is_primary_incomplete = false;
   bool is_directed = false;
   bool is_restarted = false;
+  bool has_damaged_tail = false;
   bool is_log_refused = false;
   Duration age{};
   Duration detection_time{};
@@ -36,6 +37,7 @@ inline void encode_report(const PairReport& report, proto::PartnerRequest& reque
   request.set_client_health(encode_health(report.client_health));
   request.set_is_directed(report.is_directed);
   request.set_is_restarted(report.is_restarted);
+  request.set_has_damaged_tail(report.has_damaged_tail);
   request.set_is_log_refused(report.is_log_refused);
   request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
   request.set_detection_milliseconds(static_cast<uint32_t>(report.detection_time / 1ms));
@@ -47,6 +49,7 @@ inline PairReport decode_report(const proto::PartnerRequest& request) {
           .client_health = decode_health(request.client_health()),
           .is_directed = request.is_directed(),
           .is_restarted = request.is_restarted(),
+          .has_damaged_tail = request.has_damaged_tail(),
           .is_log_refused = request.is_log_refused(),
           .age = 1ms * request.age_milliseconds(),
           .detection_time = 1ms * request.detection_milliseconds()};

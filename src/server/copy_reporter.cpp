@@ -14,7 +14,6 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
   report.set_stored_bytes(copy->stored_bytes);
   report.set_promise(to_integer(copy->promise));
   report.set_last_sequence(copy->get_last_sequence());
-  report.set_watermark(copy->watermark);
   report.set_stored_view(load_view(*copy));
   report.set_has_parent_blocks(has_parent_blocks(*copy));
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));

@@ -201,6 +201,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     }
   }
   for (const auto& log : message.kept_logs()) repairer_.apply_kept_log(log);
+  for (const auto& check : message.copy_checks()) copy_checker_.check_copy(check);
   for (const uint64_t id : message.copy_queries()) copy_reporter_.answer_query(VolumeId{id});
   for (const auto& order : message.fill_orders()) fill_sender_.add_order(order);
   if (message.has_rate_lease() && fill_sender_.apply_lease(message.rate_lease())) {
@@ -217,6 +218,7 @@ void DiskService::run_periodic_work() {
   control_.send_heartbeat();
   clients_.expire_sessions();
   copy_reporter_.send_reports_if_due();
+  copy_checker_.send_durable_results();
   if (control_.is_accepted()) damage_.check_damage_if_due();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
   // Otherwise a failover would discover each faulty idle disk by a prepare that times out.

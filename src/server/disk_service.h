@@ -10,6 +10,7 @@
 #include "replication/replica_table.h"
 #include "server/client_sessions.h"
 #include "server/control_session.h"
+#include "server/copy_checker.h"
 #include "server/copy_reporter.h"
 #include "server/disk_monitor.h"
 #include "server/fill_receiver.h"
@@ -98,6 +99,7 @@ class DiskService final : private ReplicaHost {
   FillSender fill_sender_;
   FillReceiver fill_receiver_;
   Scrubber scrubber_;
+  CopyChecker copy_checker_{*this};
   CopyReporter copy_reporter_;
   Acceptor acceptor_;
   Acceptor fill_acceptor_;

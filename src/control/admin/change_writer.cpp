@@ -4,6 +4,7 @@
 #include "common/quantities.h"
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
+#include "control/admin/waiting_disks.h"
 #include "control/membership/last_copy_check.h"
 #include "control/state/settings.h"
 #include "rpc/validation.h"
@@ -32,12 +33,8 @@ Result<> ChangeWriter::queue_change(const Request& request) {
       request.has_roll_back_volume()) {
     return change_lineage(request);
   }
-  if (request.has_confirm_volume()) {
-    return find_volume(context_.state, request.confirm_volume().name())
-        .and_then([&](const Volume* volume) {
-          return confirmer_.confirm_volume(*volume, request.confirm_volume().is_forced());
-        });
-  }
+  if (request.has_confirm_volume()) return confirm_volume(request);
+  if (request.has_vouch_for_disks()) return vouch_for_disks(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
   return update_settings(request);
 }
@@ -114,6 +111,38 @@ Result<> ChangeWriter::change_lineage(const Request& request) {
     return lineages_.delete_snapshot(volume, request.delete_snapshot().name(), make_entry(request));
   }
   return lineages_.start_rollback(volume, request.roll_back_volume().name(), make_entry(request));
+}
+
+Result<> ChangeWriter::confirm_volume(const Request& request) {
+  const Result<const Volume*> found = find_volume(context_.state, request.confirm_volume().name());
+  RETURN_IF_ERROR(found);
+  const Volume& volume = **found;
+  if (volume.is_unconfirmed || !context_.state.diverged_volumes.contains(volume.id)) {
+    return confirmer_.confirm_volume(volume, request.confirm_volume().is_forced());
+  }
+  if (!context_.state.has_intact_pair(volume)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' keeps its diverged copy until both members are complete",
+                      volume.name);
+  }
+  proto::LogEntry entry = make_entry(request);
+  entry.set_clear_divergence(to_integer(volume.id));
+  context_.add_volume_entry(volume.id, std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::vouch_for_disks(const Request& request) {
+  Result<proto::VouchEntry> vouch = make_vouch_entry(context_, request.vouch_for_disks());
+  RETURN_IF_ERROR(vouch);
+  for (const uint32_t index : vouch->disks()) {
+    const Disk& disk = *context_.state.disks_by_index[index];
+    log_event(LogLevel::kInfo, "disk_vouched", "server={} loop={} incarnation={:016x}",
+              disk.server->name, disk.loop_index, disk.incarnation);
+  }
+  proto::LogEntry entry = make_entry(request);
+  *entry.mutable_vouch() = std::move(*vouch);
+  context_.queue.add_entry(std::move(entry));
+  return {};
 }
 
 Result<> ChangeWriter::set_server_mode(const Request& request) {

@@ -27,6 +27,8 @@ class ChangeWriter {
   Result<> set_volume_limits(const proto::AdminRequest& request);
   Result<> delete_volume(const proto::AdminRequest& request);
   Result<> change_lineage(const proto::AdminRequest& request);
+  Result<> confirm_volume(const proto::AdminRequest& request);
+  Result<> vouch_for_disks(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);
   Result<> update_settings(const proto::AdminRequest& request);
 

@@ -1,6 +1,8 @@
 #include "control/admin/disk_warnings.h"
 
+#include "common/name_list.h"
 #include "control/admin/verdict.h"
+#include "control/admin/volume_health.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -76,6 +78,25 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
   }
   status.mutable_traffic()->set_damaged_block_count(total_count);
   add_warnings("blocks_damaged", warnings, status);
+}
+
+void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) {
+  for (const proto::ReasonCount& reason : status.reasons()) {
+    if (reason.reason() != kWaitingMemberReason) continue;
+    add_finding(status, proto::VERDICT_CRITICAL, "restarted_servers_wait",
+                fmt::format("restarted servers wait for the absent partners of {} volume(s): start "
+                            "those, or run `buddy vouch` if no restarted disk is an old copy",
+                            reason.volume_count()));
+  }
+  std::vector<std::string> names;
+  for (const VolumeId id : state.diverged_volumes) {
+    if (const Volume* volume = state.volumes.find(id)) names.push_back(volume->name);
+  }
+  if (names.empty()) return;
+  add_finding(status, proto::VERDICT_CRITICAL, "volumes_diverged",
+              fmt::format("volumes continued from an old disk and lost writes: {}; check each "
+                          "one's data, then run `buddy volume confirm`",
+                          format_names(names, kMaxWarningCount)));
 }
 
 void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status) {

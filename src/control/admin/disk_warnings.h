@@ -11,6 +11,9 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status);
 // Says whether the blocks that no repair has restored are in the live volume or in snapshots.
 void describe_damaged_exports(const ClusterState& state, const Volume& volume,
                               proto::VolumeDescription& description);
+// Adds the findings about volumes that wait for a vouch, from `status.reasons`, and about those
+// that have diverged after one.
+void describe_restarts(const ClusterState& state, proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.
 void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status);
 

@@ -2,6 +2,7 @@
 
 #include "common/suggestion.h"
 #include "control/admin/disk_warnings.h"
+#include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/placement/placement.h"
 #include "rpc/validation.h"
@@ -137,6 +138,9 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
       return {};
     case proto::AdminRequest::kListServers:
       return list_servers(request.list_servers(), *reply.mutable_server_list());
+    case proto::AdminRequest::kListWaitingDisks:
+      *reply.mutable_waiting_disks() = list_waiting_disks(state_, presence_);
+      return {};
     case proto::AdminRequest::kGetBudget:
       *reply.mutable_budget() = describe_budget();
       return {};
@@ -213,7 +217,7 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
   for (const Copy& copy : volume.lost_copies) {
     if (!volume.is_member(copy.disk)) add_copy(copy.disk, "former");
   }
-  if (health.state != proto::VOLUME_HEALTHY && leader_ != nullptr) {
+  if (health.state != proto::VOLUME_HEALTHY && !health.is_recovery_blocked && leader_ != nullptr) {
     leader_->planner.describe_volume(volume, description);
   }
   if (description.waiting_for().empty()) description.set_waiting_for(std::string(health.remedy));
@@ -320,6 +324,7 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_recopy()->set_full_copy_bytes(state_.full_copy_bytes);
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
+  describe_restarts(state_, status);
 
   if (leader_ != nullptr) {
     *status.mutable_control() = leader_->context.counts;

@@ -1,5 +1,7 @@
 #include "control/admin/volume_health.h"
 
+#include "control/admin/waiting_disks.h"
+
 namespace buddy {
 namespace {
 
@@ -25,6 +27,10 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
       return make_unavailable("data lost: part of the history is only on a lost disk",
                               "the start of that disk's server with its store");
     }
+    if (state.diverged_volumes.contains(volume.id)) {
+      return make_unavailable("data lost: only a diverged copy may hold part of the history",
+                              "deletion of the volume, which also deletes that copy");
+    }
     return make_unavailable("data lost: no remaining copy covers part of the history",
                             "deletion of the volume");
   }
@@ -37,12 +43,14 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
     return make_unavailable("the reachable copies do not cover the whole history",
                             "the return of an absent copy");
   }
+  const Disk* waiting_member = find_waiting_member(state, disks, volume);
+  if (waiting_member != nullptr && !waiting_member->is_vouched) {
+    return {proto::VOLUME_UNAVAILABLE, kWaitingMemberReason,
+            "the return of the absent member, or `buddy vouch` if the restarted disk is current",
+            /*is_recovery_blocked=*/true};
+  }
   const Disk& survivor = disks.is_running(primary) ? primary : buddy;
   const Disk& other = disks.is_running(primary) ? buddy : primary;
-  if (volume.epoch < survivor.start_epoch && !disks.is_running(other) && !other.is_lost) {
-    return make_unavailable("a member restarted while its partner is absent",
-                            "the return or the removal of the absent member");
-  }
   if (!volume.is_complete(survivor.id) &&
       !(volume.is_complete(other.id) && disks.is_running(other))) {
     return make_unavailable("no reachable member is complete", "a fill from a retained copy");
@@ -50,6 +58,12 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   if (lacks_candidate) {
     return make_unavailable("no reachable server has space for a new buddy",
                             "a server with free space");
+  }
+  if (waiting_member != nullptr) {
+    return {proto::VOLUME_UNAVAILABLE, "a member that was vouched for has no new partner yet",
+            "a new configuration or, if that member's log has a damaged entry, the return or the "
+            "removal of the absent member",
+            /*is_recovery_blocked=*/true};
   }
   return make_unavailable("reconfiguring", "the commit of a new configuration");
 }

@@ -10,11 +10,17 @@ namespace buddy {
 inline constexpr std::string_view kThirdCopyReason =
     "both members are complete; a third copy is being moved or released";
 
+// The reason of an unavailable volume that `buddy vouch` would let serve.
+inline constexpr std::string_view kWaitingMemberReason =
+    "a member restarted while its partner is absent, so its disk could be an old copy";
+
 struct VolumeHealth {
   proto::VolumeState state = proto::VOLUME_HEALTHY;
   // Fixed phrases: why the volume is not healthy, and what ends that.
   std::string_view reason;
   std::string_view remedy;
+  // The recovery plan cannot proceed, so it does not replace `remedy`.
+  bool is_recovery_blocked = false;
 };
 
 // Evaluates the volume's record and the presence of its disks. `lacks_candidate` says that the last

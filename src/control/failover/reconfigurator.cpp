@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
-#include "control/membership/copy_verifier.h"
 #include "health/stall_bound.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -23,10 +22,11 @@ constexpr Duration kDirectiveLifetime = 5s;
 }  // namespace
 
 Reconfigurator::Reconfigurator(LeaderContext& context, ServerSessions& sessions,
-                               Placement& placement)
+                               Placement& placement, CopyVerifier& verifier)
     : context_(context),
       sessions_(sessions),
       placement_(placement),
+      verifier_(verifier),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {}
 
 void Reconfigurator::handle_message(const Disk& sender, const proto::ServerMessage& message) {
@@ -68,9 +68,9 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   const Disk& candidate = *grant->candidate;
   context_.add_position(sender, request.primary_position());
   context_.add_position(candidate, request.buddy_position());
-  if (request.has_watermark_limit() && volume->has_started() && !volume->is_member(candidate.id)) {
-    const Disk& replaced = context_.get_disk(volume->get_other_member(sender.id));
-    context_.queue.add_entry(make_watermark_limit_entry(id, replaced, request.watermark_limit()));
+  if (request.has_watermark_limit() && volume->has_started() && !volume->is_member(candidate.id) &&
+      !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
+    return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
   const uint64_t log_index = grant->commit_index =
       context_.queue.add_commit(id, epoch, sender, candidate, request.start_sequence());
@@ -110,6 +110,10 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     const Volume& volume, const Disk& sender, const proto::PartnerRequest& request,
     const proto::ServerMessage& message) {
   MemberReport report{.pair = decode_report(request)};
+  // Only the partner's log tells whether a damaged entry was committed.
+  if (sender.is_vouched &&
+      (!report.pair.has_damaged_tail || is_bug_seeded("vouch_covers_damaged_tail")))
+    report.pair.is_restarted = false;
   const Duration load_delay = kWaitRetryDelayPerVolume * static_cast<int64_t>(reports_.size());
   const Duration wait_delay = std::clamp(std::max(report.pair.age / kWaitRetryDivisor, load_delay),
                                          kMinWaitRetryDelay, kMaxWaitRetryDelay);

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "control/failover/replacement_finder.h"
+#include "control/membership/copy_verifier.h"
 #include "control/membership/server_sessions.h"
 #include "control/placement/placement.h"
 
@@ -18,7 +19,8 @@ namespace buddy {
 
 class Reconfigurator {
  public:
-  Reconfigurator(LeaderContext& context, ServerSessions& sessions, Placement& placement);
+  Reconfigurator(LeaderContext& context, ServerSessions& sessions, Placement& placement,
+                 CopyVerifier& verifier);
 
   // Handles the abandoned grants, the commit requests and the partner requests of `message`.
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
@@ -73,6 +75,7 @@ class Reconfigurator {
   LeaderContext& context_;
   ServerSessions& sessions_;
   Placement& placement_;
+  CopyVerifier& verifier_;
   std::map<VolumeId, Directive> directives_;
   boost::unordered_flat_map<VolumeId, ReportPair> reports_;
   std::unique_ptr<Timer> timer_;

@@ -1,68 +1,115 @@
 #include "control/membership/copy_verifier.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/recovery/copy_operations.h"
 
 namespace buddy {
 
-proto::LogEntry make_watermark_limit_entry(VolumeId volume, const Disk& disk,
-                                           std::optional<Sequence> limit) {
+// The target of a move lacks each block that was overwritten before its fill read it, and an old
+// log may lack that write too. Such a copy is redundant, so it is deleted with its fill progress.
+bool CopyVerifier::prepare_replacement(const Volume& volume, const Disk& proposer,
+                                       Sequence last_sequence) {
+  for (const Copy& copy : std::views::reverse(volume.copies)) {
+    const Disk& disk = context_.get_disk(copy.disk);
+    if (!context_.state.is_releasable(volume, disk.id) ||
+        !volume.find_copy(proposer.id)->coverage.contains(copy.coverage) ||
+        is_bug_seeded("restarted_member_keeps_pre_copy")) {
+      continue;
+    }
+    context_.get_activity(volume.id).grant.reset();
+    if (!disk.is_unverified(volume)) set_limit(volume.id, disk, kMaxSequence);
+    copies_.release_copy(volume.id, disk.id);
+    check_copy_when_applied(disk, volume.id);
+    return false;
+  }
+  set_limit(volume.id, context_.get_disk(volume.get_other_member(proposer.id)), last_sequence);
+  return true;
+}
+
+void CopyVerifier::handle_session_change(const Disk& disk) {
+  for (const auto& [volume, limit] : disk.watermark_limits) check_copy(disk, volume);
+}
+
+void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& change) {
+  for (const DiskId disk : change.former_disks) check_copy(context_.get_disk(disk), change.id);
+  auto entry = waiting_copies_.lower_bound({change.id, DiskId{}});
+  while (entry != waiting_copies_.end() && entry->first == change.id) {
+    check_copy(context_.get_disk(entry->second), change.id);
+    entry = waiting_copies_.erase(entry);
+  }
+}
+
+void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  for (const proto::CopyCheck& result : message.checked_copies()) {
+    const auto limit = sender.watermark_limits.find(VolumeId{result.volume()});
+    if (limit != sender.watermark_limits.end() && limit->second == result.limit())
+      handle_result(sender, result);
+  }
+}
+
+// The view ends the copy's role, so the answer is final.
+void CopyVerifier::check_copy(const Disk& disk, VolumeId volume) {
+  if (!disk.watermark_limits.contains(volume) || !sessions_.has_session(disk)) return;
+  const Volume* record = context_.state.volumes.find(volume);
+  if (record != nullptr && record->is_member(disk.id)) return;
+  sessions_.send_view(disk, volume, record);
+  proto::CopyCheck& check = *sessions_.get_outbox(disk).add_copy_checks();
+  check.set_volume(to_integer(volume));
+  check.set_limit(disk.watermark_limits.at(volume));
+}
+
+void CopyVerifier::check_copy_when_applied(const Disk& disk, VolumeId volume) {
+  context_.queue.call_when_applied([this, &disk, volume] { check_copy(disk, volume); });
+}
+
+void CopyVerifier::handle_result(const Disk& disk, const proto::CopyCheck& result) {
+  const VolumeId id{result.volume()};
+  const Volume* volume = context_.state.volumes.find(id);
+  if (volume != nullptr && volume->is_member(disk.id)) return;
+  if (context_.has_pending_change(id)) return check_copy_when_applied(disk, id);
+  if (volume == nullptr ? !context_.state.is_deleted(id) : volume->is_unconfirmed) {
+    waiting_copies_.emplace(id, disk.id);
+    return;
+  }
+  const Copy* record = volume == nullptr ? nullptr : volume->find_copy(disk.id);
+  // A limit from a backup is outdated if the copy has been a member since.
+  const bool has_diverged = result.has_diverged() &&
+                            (record == nullptr || record->keep_through <= result.limit()) &&
+                            !is_bug_seeded("diverged_copy_is_used");
+  if (result.is_missing() || (record != nullptr && !has_diverged))
+    return set_limit(id, disk, std::nullopt);
+
+  if (has_diverged && volume != nullptr) {
+    if (record != nullptr || !context_.state.diverged_volumes.contains(id)) {
+      log_event(LogLevel::kError, "copy_diverged", "volume={} server={} limit={}", volume->name,
+                disk.server->name, result.limit());
+      proto::LogEntry entry;
+      entry.mutable_record_divergence()->set_volume(to_integer(id));
+      entry.mutable_record_divergence()->set_disk(disk.index);
+      context_.add_volume_entry(id, std::move(entry));
+      return check_copy_when_applied(disk, id);
+    }
+    if (!context_.state.has_intact_pair(*volume) && !is_bug_seeded("diverged_copy_is_not_kept")) {
+      waiting_copies_.emplace(id, disk.id);
+      return;
+    }
+  }
+  proto::Release& release = *sessions_.get_outbox_after_orders(disk).add_releases();
+  release.set_volume(to_integer(id));
+  release.set_number(to_integer(context_.allocate_epoch()));
+  check_copy(disk, id);
+}
+
+void CopyVerifier::set_limit(VolumeId volume, const Disk& disk, std::optional<Sequence> limit) {
   proto::LogEntry entry;
   proto::WatermarkLimitEntry& change = *entry.mutable_set_watermark_limit();
   change.set_volume(to_integer(volume));
   change.set_disk(disk.index);
   if (limit) change.set_limit(*limit);
-  return entry;
-}
-
-void CopyVerifier::handle_session_change(const Disk& disk) {
-  for (const auto& [volume, limit] : disk.watermark_limits) query_copy(disk, volume);
-}
-
-// The view ends the copy's role, so the watermark in the answer is final.
-void CopyVerifier::query_copy(const Disk& disk, VolumeId volume) {
-  if (!disk.watermark_limits.contains(volume) || !sessions_.has_session(disk)) return;
-  const Volume* record = context_.state.volumes.find(volume);
-  if (record != nullptr && record->is_member(disk.id)) return;
-  sessions_.send_view(disk, volume, record);
-  sessions_.get_outbox(disk).add_copy_queries(to_integer(volume));
-}
-
-void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage& message) {
-  for (const proto::CopyReport& report : message.queried_copies()) {
-    const VolumeId id{report.volume()};
-    const auto limit = sender.watermark_limits.find(id);
-    if (limit == sender.watermark_limits.end()) continue;
-    const Volume* volume = context_.state.volumes.find(id);
-    if (volume != nullptr && volume->is_member(sender.id)) continue;
-    const bool has_diverged = !report.is_missing() && report.watermark() > limit->second &&
-                              !is_bug_seeded("diverged_copy_is_kept");
-    // An unacknowledged write is a lesser fault than the loss of the last copy.
-    const auto is_other = [&](const Copy& copy) { return copy.disk != sender.id; };
-    if (has_diverged && volume != nullptr && is_history_covered(*volume, is_other)) {
-      log_event(LogLevel::kWarning, "copy_diverged", "volume={} server={} watermark={} limit={}",
-                id, sender.server->name, report.watermark(), limit->second);
-      discard_copy(sender, id);
-    } else {
-      context_.queue.add_entry(make_watermark_limit_entry(id, sender, std::nullopt));
-    }
-  }
-}
-
-// The limit stays until the server reports the copy as missing, so it cannot join as an empty
-// buddy.
-void CopyVerifier::discard_copy(const Disk& disk, VolumeId volume) {
-  proto::LogEntry entry;
-  entry.mutable_release_copy()->set_volume(to_integer(volume));
-  entry.mutable_release_copy()->set_disk(disk.index);
-  context_.add_volume_entry(volume, std::move(entry));
-  context_.queue.call_when_applied([this, &disk, volume] {
-    if (!sessions_.has_session(disk)) return;
-    proto::Release& release = *sessions_.get_outbox_after_orders(disk).add_releases();
-    release.set_volume(to_integer(volume));
-    release.set_number(to_integer(context_.allocate_epoch()));
-    query_copy(disk, volume);
-  });
+  context_.queue.add_entry(std::move(entry));
 }
 
 }  // namespace buddy

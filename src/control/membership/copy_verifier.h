@@ -1,35 +1,47 @@
 #pragma once
 
-// Checks the copies in Disk::watermark_limits when their server is reachable.
+// Limits the damage of a false vouch: an old disk that has replaced its absent partner.
 //
-// A restarted member may replace its partner once it has proved that it holds every acknowledged
-// write. Its disk could still have lost a later write that the partner had committed. The partner's
-// blocks would then carry versions that the volume has reused, so that copy is discarded. Its
-// watermark tells: it is otherwise within the log of the restarted member.
+// The volume then reuses sequences that the partner may have committed. So the partner's copy is
+// unused until its server has compared it with the end of the restarted member's log. If it has
+// applied a later entry, the copy has diverged: it loses its record, the volume is reported, and
+// the server keeps the blocks until both members are complete.
+//
+// An entry of Disk::watermark_limits lasts until the copy is verified or durably deleted.
+
+#include <set>
 
 #include "control/membership/server_sessions.h"
 
 namespace buddy {
 
+class CopyOperations;
+
 class CopyVerifier {
  public:
-  CopyVerifier(LeaderContext& context, ServerSessions& sessions)
-      : context_(context), sessions_(sessions) {}
+  CopyVerifier(LeaderContext& context, ServerSessions& sessions, CopyOperations& copies)
+      : context_(context), sessions_(sessions), copies_(copies) {}
+
+  // Call before the commit in which the restarted `proposer`, whose log ends at `last_sequence`,
+  // replaces its partner. Returns false, and voids the grant, if a copy must be released first.
+  bool prepare_replacement(const Volume& volume, const Disk& proposer, Sequence last_sequence);
 
   void handle_session_change(const Disk& disk);
-  // Does nothing unless the copy has a limit.
-  void query_copy(const Disk& disk, VolumeId volume);
+  void handle_volume_change(const StateChanges::ChangedVolume& change);
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
 
  private:
-  void discard_copy(const Disk& disk, VolumeId volume);
+  // Does nothing unless the copy has a limit.
+  void check_copy(const Disk& disk, VolumeId volume);
+  void check_copy_when_applied(const Disk& disk, VolumeId volume);
+  void handle_result(const Disk& disk, const proto::CopyCheck& result);
+  void set_limit(VolumeId volume, const Disk& disk, std::optional<Sequence> limit);
 
   LeaderContext& context_;
   ServerSessions& sessions_;
+  CopyOperations& copies_;
+  // The copies to check again at their volume's next change.
+  std::set<std::pair<VolumeId, DiskId>> waiting_copies_;
 };
-
-// Sets the limit of the copy of `volume` on `disk`, or clears it.
-proto::LogEntry make_watermark_limit_entry(VolumeId volume, const Disk& disk,
-                                           std::optional<Sequence> limit);
 
 }  // namespace buddy

@@ -130,7 +130,8 @@ const Disk* Placement::choose_reserved_partner(
     const std::function<uint64_t(const Disk&)>& get_bias_bytes) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     if (disk.server == member.server) return std::nullopt;
-    if (volume != nullptr && volume->find_copy(disk.id) != nullptr) return std::nullopt;
+    if (volume != nullptr && (volume->find_copy(disk.id) != nullptr || disk.is_unverified(*volume)))
+      return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
     if (!load) return std::nullopt;
     return Score{get_separation_penalty(*disk.server, *member.server),

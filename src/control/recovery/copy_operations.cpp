@@ -103,7 +103,7 @@ DiskId CopyOperations::choose_copy_target(const Volume& volume, DiskId remaining
 
 bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   const Disk& disk = context_.get_disk(disk_id);
-  if (is_volume_busy(id) || disk.is_lost) return false;
+  if (is_volume_busy(id) || disk.is_lost || disk.watermark_limits.contains(id)) return false;
   const Volume& volume = *context_.state.volumes.find(id);
   const Copy* copy = volume.find_copy(disk_id);
   const uint64_t size_bytes =
@@ -367,7 +367,8 @@ void CopyOperations::send_release(VolumeId volume, const Disk& disk, Epoch numbe
 void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   const ClusterState& state = context_.state;
   const Volume* volume = state.volumes.find(id);
-  if (disk.volumes.contains(id)) return;
+  // CopyVerifier releases a copy that has a limit.
+  if (disk.volumes.contains(id) || disk.watermark_limits.contains(id)) return;
   if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
   // It may hold what the recorded copies lack.
   if (volume != nullptr && !is_history_covered(*volume, [](const Copy&) { return true; })) return;

@@ -123,11 +123,13 @@ struct Disk {
   // The store as that process found it: its position, and the last process that had changed it.
   uint64_t start_position = 0;
   uint64_t previous_incarnation = 0;
+  // An operator has stated that this process started with a current store.
+  bool is_vouched = false;
   bool is_lost = false;
   // May also name copies that have no record.
   proto::DamageReport damage;
-  // The copies here that a restarted member replaced, with the end of that member's log. Such a
-  // copy is not used until its watermark has been checked. See CopyVerifier.
+  // The copies here that may not be used, with the highest watermark that agrees with the volume's
+  // log. See CopyVerifier.
   std::map<VolumeId, Sequence> watermark_limits;
 
   // Derived from the volumes.
@@ -176,6 +178,8 @@ struct ClusterState {
   VolumeId last_volume_id{};
   // Derived: each parent with the clones that still read from it.
   std::set<std::pair<VolumeId, VolumeId>> clones;
+  // Those that have lost committed writes to an old disk, until an operator confirms that.
+  std::set<VolumeId> diverged_volumes;
 
   IndexedMap<DiskId, Disk> disks;
   std::vector<const Disk*> disks_by_index;
@@ -223,6 +227,11 @@ struct ClusterState {
     return std::ranges::any_of(volume.copies, [&](const Copy& copy) {
       return volume.is_member(copy.disk) && disks.find(copy.disk)->find_damage(volume.id);
     });
+  }
+
+  bool has_intact_pair(const Volume& volume) const {
+    return volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
+           !has_damaged_member(volume);
   }
 
   // Whether `disk` is a non-member whose every covered sequence stays on two servers without it.

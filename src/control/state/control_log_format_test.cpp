@@ -66,5 +66,20 @@ TEST(ControlLogFormatTest, SnapshotLoadsWithoutLoss) {
   EXPECT_EQ(volume.find_copy(DiskId{12})->coverage, (SequenceRanges{{10, 20}, {50, kMaxSequence}}));
 }
 
+TEST(ControlLogFormatTest, SnapshotKeepsVouchesDivergencesAndUnverifiedCopies) {
+  proto::LogRecord record = parse_record(R"(format_version: 1 term: 2 previous_nonce: 8
+      entries <vouch <disks: 0>> entries <record_divergence <volume: 4 disk: 0>>)");
+  // The limit 60 for volume 3 on disk 1, as version 0.2.0 writes it.
+  ASSERT_TRUE(record.add_entries()->ParseFromString(unhex(std::string("92030608031001183c"))));
+  StateMachine machine = apply_sample_log();
+  ASSERT_TRUE(machine.apply_record(record));
+  const StateMachine loaded = load_snapshot(encode_snapshot(machine.get_state())).value();
+  const ClusterState& state = loaded.get_state();
+  EXPECT_TRUE(state.disks_by_index[0]->is_vouched);
+  EXPECT_FALSE(state.disks_by_index[1]->is_vouched);
+  EXPECT_EQ(state.disks_by_index[1]->watermark_limits.at(VolumeId{3}), 60);
+  EXPECT_EQ(state.diverged_volumes, std::set{VolumeId{4}});
+}
+
 }  // namespace
 }  // namespace buddy::control_testing

@@ -104,6 +104,7 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
   for (const Disk* disk : state.disks_by_index) {
     *entries.emplace_back().mutable_put_disk() = encode_disk(*disk);
     if (disk->is_lost) entries.emplace_back().set_lose_disk(to_integer(disk->id));
+    if (disk->is_vouched) entries.emplace_back().mutable_vouch()->add_disks(disk->index);
     for (const auto& [volume, limit] : disk->watermark_limits) {
       proto::WatermarkLimitEntry& entry = *entries.emplace_back().mutable_set_watermark_limit();
       entry.set_volume(to_integer(volume));
@@ -121,6 +122,10 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
     entry.set_name(name);
     entry.set_mode(server.mode);
     entry.set_is_replaceable(server.is_replaceable);
+  }
+  // These entries precede the volumes, so they erase no copy.
+  for (const VolumeId volume : state.diverged_volumes) {
+    entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));
   }
   proto::CounterEntry& counters = *entries.emplace_back().mutable_add_counters();
   counters.set_replay_bytes(state.replay_bytes);

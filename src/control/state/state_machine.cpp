@@ -126,6 +126,7 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       break;
     case Entry::kDeleteVolume:
       delete_volume(VolumeId{entry.delete_volume()});
+      state_.diverged_volumes.erase(VolumeId{entry.delete_volume()});
       break;
     case Entry::kPutDisk:
       put_disk(entry.put_disk());
@@ -137,6 +138,17 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       return put_damage(entry.put_damage());
     case Entry::kSetWatermarkLimit:
       return set_watermark_limit(entry.set_watermark_limit());
+    case Entry::kVouch:
+      for (const uint32_t index : entry.vouch().disks()) {
+        if (Disk* disk = find_disk(index)) disk->is_vouched = true;
+      }
+      break;
+    case Entry::kRecordDivergence:
+      state_.diverged_volumes.insert(VolumeId{entry.record_divergence().volume()});
+      return apply_copy_change(Entry::kReleaseCopy, entry.record_divergence());
+    case Entry::kClearDivergence:
+      state_.diverged_volumes.erase(VolumeId{entry.clear_divergence()});
+      break;
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -351,6 +363,7 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   disk.mount_point = description.mount_point();
   disk.capacity_bytes = description.capacity_bytes();
   disk.incarnation = entry.incarnation();
+  disk.is_vouched = disk.is_vouched && is_bug_seeded("vouch_outlasts_its_process");
   disk.position = std::max(disk.position, entry.position());
   disk.start_epoch = Epoch{entry.start_epoch()};
   disk.start_position = entry.start_position();
@@ -516,8 +529,7 @@ void StateMachine::erase_lost_copy(Volume& volume, DiskId disk) {
 }
 
 void StateMachine::erase_unneeded_lost_copies(Volume& volume) {
-  while (!volume.lost_copies.empty() && volume.is_complete(volume.primary) &&
-         volume.is_complete(volume.buddy) && !state_.has_damaged_member(volume)) {
+  while (!volume.lost_copies.empty() && state_.has_intact_pair(volume)) {
     erase_lost_copy(volume, volume.lost_copies.back().disk);
   }
 }

@@ -243,6 +243,24 @@ TEST_F(DamageTest, DamagedEntryThatOnlyOneMemberHoldsIsDropped) {
   }
 }
 
+TEST_F(DamageTest, MemberWithDamagedTailWaitsDespiteVouch) {
+  start_without_scrub(/*wait_seconds=*/900);
+  partition_processes(*old_primary, *old_buddy);
+  submit_write(kBlock);
+  cluster->run_for(50ms);
+  cluster->crash_server(*old_primary);
+  cluster->crash_server(*old_buddy);
+  damage_block(*old_primary, kBlock);
+  old_primary->start();
+  cluster->run_for(5s);
+  const proto::WaitingDisks disks = list_waiting_disks();
+  ASSERT_EQ(disks.disks_size(), 1);
+  ASSERT_TRUE(vouch_for_disks(disks));
+  cluster->run_for(5s);
+  EXPECT_TRUE(is_member(*old_buddy));
+  expect_convergence();
+}
+
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
   start_without_scrub();
   ASSERT_TRUE(cluster->write_blocks(volume, kBlock, 2));

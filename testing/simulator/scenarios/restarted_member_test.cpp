@@ -1,4 +1,5 @@
-// A member that restarts while its partner is absent may have an old disk, so it waits.
+// A member that restarts while its partner is absent may have an old disk. It waits for that
+// partner, or for an operator's vouch.
 
 #include <gmock/gmock.h>
 
@@ -7,6 +8,8 @@
 namespace buddy {
 namespace {
 
+using testing::HasSubstr;
+
 class RestartedMemberTest : public ScenarioTest {
  protected:
   // Both members lose power, and `survivor` starts again, from `snapshot` if there is one.
@@ -14,26 +17,87 @@ class RestartedMemberTest : public ScenarioTest {
     cluster->crash_server(*old_primary);
     cluster->crash_server(*old_buddy);
     if (snapshot != nullptr) cluster->roll_back_server(survivor, *snapshot);
+    cluster->run_for(9s);  // The client's requests time out.
+    get_network().heal_partitions();
     survivor.start();
-  }
-
-  // No later heartbeat of `server` can expose a rollback to the result.
-  SimulatedDisk::Snapshot take_undetectable_snapshot(SimulatedServer& server) {
-    cluster->run_for(2s);
-    isolate_from_controllers(server);
-    return server.get_host().get_disk().take_snapshot();
+    expect_no_new_configuration();
   }
 
   void expect_no_new_configuration() {
     const Epoch epoch = get_epoch();
-    get_network().heal_partitions();
-    submit_write(9);
-    cluster->run_for(20s);
+    submit_request(VolumeHistory::Kind::kRead, 9);
+    cluster->run_for(10s);
     EXPECT_EQ(get_epoch(), epoch);
+  }
+
+  // No later heartbeat of old_buddy can expose a rollback to the result.
+  SimulatedDisk::Snapshot take_undetectable_snapshot() {
+    isolate_from_controllers(*old_buddy);
+    return old_buddy->get_host().get_disk().take_snapshot();
+  }
+
+  // Commits a write of `block` whose reply is lost, so that the checkers accept its loss. Returns
+  // the disk of old_buddy from before it.
+  SimulatedDisk::Snapshot commit_unacknowledged_write(uint64_t block) {
+    SimulatedDisk::Snapshot snapshot = take_undetectable_snapshot();
+    get_network().block_link(old_primary->get_host(), get_client().get_host());
+    submit_write(block);
+    EXPECT_TRUE(cluster->run_until_step(ProtocolStep::kClientReply));
+    return snapshot;
+  }
+
+  // A drain's fill skips a block because of a write that old_buddy then loses.
+  void roll_back_during_drain(bool is_fill_finished) {
+    start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/3));
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+    ASSERT_TRUE(wait_for_fill_bytes(is_fill_finished ? kPrefilledBytes : kPrefilledBytes / 2));
+    const SimulatedDisk::Snapshot snapshot =
+        commit_unacknowledged_write(is_fill_finished ? kPrefilledBlocks - 1 : kPrefilledBlocks / 2);
+    if (is_fill_finished) {
+      ASSERT_TRUE(cluster->run_until(
+          [&] { return !cluster->get_volume(volume).copies.back().coverage.empty(); }));
+    } else {
+      cluster->run_for(200ms);
+    }
+    restart_alone(*old_buddy, &snapshot);
+  }
+
+  // The volume continues from a disk that lacks a write that old_primary has committed.
+  void vouch_for_old_disk(uint32_t wait_seconds = 900) {
+    start_cluster(make_options(wait_seconds));
+    // The durability checker assumes that a vouch is true.
+    cluster->set_sample_probabilities(0, 0);
+    cluster->run_for(2s);
+    const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
+    cluster->run_for(2s);  // The watermark becomes durable.
+    restart_alone(*old_buddy, &snapshot);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  }
+
+  // The message of the finding with `code`, or "".
+  std::string get_finding(std::string_view code) {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const proto::AdminReply reply = cluster->execute_request(request).value();
+    for (const proto::Finding& finding : reply.status().findings()) {
+      if (finding.code() == code) return finding.message();
+    }
+    return "";
+  }
+
+  bool confirm_volume() {
+    proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
+    return cluster->execute_request(request).has_value();
+  }
+
+  uint64_t get_stored_bytes(const SimulatedServer& server) {
+    return server.list_stores().front()->find_copy(volume)->stored_bytes;
   }
 };
 
-TEST_F(RestartedMemberTest, AttachNeedsNoControlPlane) {
+TEST_F(RestartedMemberTest, AttachNeedsNoReconfiguration) {
   start_cluster();
   const Epoch epoch = get_epoch();
   isolate_from_controllers(*old_primary);
@@ -42,22 +106,175 @@ TEST_F(RestartedMemberTest, AttachNeedsNoControlPlane) {
   EXPECT_EQ(get_epoch(), epoch);
 }
 
-TEST_F(RestartedMemberTest, DiskWithoutAnAcknowledgedWriteWaits) {
+TEST_F(RestartedMemberTest, OldDiskWaitsForItsPartner) {
+  for (const size_t client_index : {0, 1}) {
+    start_cluster();
+    const SimulatedDisk::Snapshot snapshot = take_undetectable_snapshot();
+    ASSERT_TRUE(cluster->execute_io(volume, VolumeHistory::Kind::kWrite, 0, 8, client_index));
+    restart_alone(*old_buddy, &snapshot);
+    expect_convergence();
+  }
+}
+
+TEST_F(RestartedMemberTest, DrainKeepsBlockWhoseOverwriteAnOldDiskLost) {
+  for (const bool is_vouched : {false, true}) {
+    for (const bool is_fill_finished : {false, true}) {
+      roll_back_during_drain(is_fill_finished);
+      if (is_vouched) {
+        cluster->set_sample_probabilities(0, 0);
+        ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+        ASSERT_TRUE(cluster->read_written_blocks(volume));
+      }
+      old_primary->start();
+      ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }, 10min));
+      expect_convergence();
+    }
+  }
+}
+
+TEST_F(RestartedMemberTest, IntactCopyOutlastsOldDiskThatThenFails) {
   start_cluster();
-  const SimulatedDisk::Snapshot snapshot = take_undetectable_snapshot(*old_buddy);
-  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
   restart_alone(*old_buddy, &snapshot);
-  expect_no_new_configuration();
+  old_primary->start();
+  cluster->run_for(2s);
+  cluster->wipe_server(*old_buddy);
   expect_convergence();
 }
 
-TEST_F(RestartedMemberTest, DiskFromBeforeTheLastAttachWaits) {
+TEST_F(RestartedMemberTest, DuplicateStoreDoesNotDeposeServingPair) {
   start_cluster();
-  const SimulatedDisk::Snapshot snapshot = take_undetectable_snapshot(*old_buddy);
-  ASSERT_TRUE(cluster->execute_io(volume, VolumeHistory::Kind::kWrite, 0, 8, /*client_index=*/1));
-  restart_alone(*old_buddy, &snapshot);
-  expect_no_new_configuration();
+  cluster->run_for(2s);
+  isolate_from_controllers(*old_primary);
+  isolate_from_controllers(*old_buddy);
+  cluster->run_for(2s);
+  const SimulatedServer& duplicate = cluster->duplicate_server(*old_buddy);
+  partition_processes(duplicate, *old_primary);
+  partition_processes(get_client(), *old_buddy);
+  cluster->run_for(5s);
+  ASSERT_THAT(cluster->get_state().disks.find(cluster->get_volume(volume).buddy)->address,
+              HasSubstr("duplicate"));
+
+  const Epoch epoch = get_epoch();
+  old_primary->get_host().pause();
+  submit_write(3);
+  cluster->run_for(2s);
+  isolate_from_controllers(get_client());
+  old_primary->get_host().resume();
+  EXPECT_TRUE(cluster->write_blocks(volume, 4));
+  cluster->run_for(10s);
+  EXPECT_TRUE(cluster->write_blocks(volume, 5));
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(RestartedMemberTest, VouchEndsTheWaitThatStatusExplains) {
+  for (const bool is_primary : {true, false}) {
+    start_cluster();
+    SimulatedServer& survivor = is_primary ? *old_primary : *old_buddy;
+    submit_write(3);
+    ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kClientReply));
+    restart_alone(survivor);
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(cluster->get_volume(volume).name);
+    const proto::VolumeDescription description = cluster->execute_request(request).value().volume();
+    EXPECT_THAT(description.reason(), HasSubstr("restarted while its partner is absent"));
+    EXPECT_THAT(description.waiting_for(), HasSubstr("`buddy vouch`"));
+    EXPECT_THAT(get_finding("restarted_servers_wait"), HasSubstr("`buddy vouch`"));
+
+    const proto::WaitingDisks disks = list_waiting_disks();
+    ASSERT_EQ(disks.disks_size(), 1);
+    EXPECT_EQ(disks.disks(0).server_name(), survivor.get_name());
+    EXPECT_EQ(disks.disks(0).volume_count(), 1);
+    ASSERT_TRUE(vouch_for_disks(disks));
+    EXPECT_LT(measure_write(4), 1s);
+    EXPECT_EQ(get_finding("restarted_servers_wait"), "");
+    expect_convergence();
+    EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 8);
+    EXPECT_EQ(get_finding("volumes_diverged"), "");
+  }
+}
+
+TEST_F(RestartedMemberTest, VouchOutlastsTheLeaderButNotTheProcess) {
+  for (const bool is_restarted_again : {false, true}) {
+    start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/3));
+    SimulatedServer& candidate = *std::ranges::find_if(
+        cluster->get_servers(), [&](const SimulatedServer& server) { return !is_member(server); });
+    cluster->crash_server(candidate);
+    restart_alone(*old_buddy);
+    const proto::WaitingDisks disks = list_waiting_disks();
+    ASSERT_TRUE(vouch_for_disks(disks));
+    cluster->find_leader()->lose_power();
+    if (is_restarted_again) {
+      restart_alone(*old_buddy);
+      EXPECT_FALSE(vouch_for_disks(disks));
+    }
+    candidate.start();
+    EXPECT_NE(cluster->run_until([&] { return is_member(candidate); }, 10s), is_restarted_again);
+    expect_convergence();
+  }
+}
+
+TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilBothMembersAreComplete) {
+  vouch_for_old_disk();
+  old_primary->start();
+  ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
+  EXPECT_THAT(get_finding("volumes_diverged"), HasSubstr(cluster->get_volume(volume).name));
+  EXPECT_FALSE(confirm_volume());
+  cluster->find_leader()->lose_power();
+  ASSERT_TRUE(cluster->run_until([&] { return get_stored_bytes(*old_primary) == 0; }));
+  EXPECT_TRUE(cluster->is_synchronized(volume));
   expect_convergence();
+  EXPECT_NE(get_finding("volumes_diverged"), "");
+  EXPECT_TRUE(confirm_volume());
+  EXPECT_EQ(get_finding("volumes_diverged"), "");
+}
+
+TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterTheVolumeWasRebuilt) {
+  vouch_for_old_disk(kShortWaitSeconds);
+  ASSERT_TRUE(wait_until_synchronized());
+  expect_convergence();
+  EXPECT_NE(get_finding("volumes_diverged"), "");
+}
+
+TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterAPrepareLoweredItsWatermark) {
+  vouch_for_old_disk();
+  cluster->isolate_process(*old_primary);
+  old_primary->start();
+  cluster->run_for(1s);
+  auto& store = const_cast<Store&>(*old_primary->list_stores().front());
+  const CopyState copy = *store.find_copy(volume);
+  store.accept_prepare(volume, {.epoch = Epoch{to_integer(copy.promise) + 1},
+                                .start_sequence = copy.watermark - 1,
+                                .tail = {{copy.watermark, EntryKind::kAttach}}});
+  get_network().heal_partitions();
+  cluster->run_for(3s);
+  EXPECT_NE(get_finding("volumes_diverged"), "");
+}
+
+TEST_F(RestartedMemberTest, DivergedCopyIsNeitherUsedNorDeletedIfTheOldDiskFails) {
+  vouch_for_old_disk();
+  cluster->wipe_server(*old_buddy);
+  old_buddy->start();
+  cluster->run_for(5s);
+  old_primary->start();
+  cluster->run_for(2min);
+  EXPECT_FALSE(cluster->read_written_blocks(volume));
+  EXPECT_GE(get_stored_bytes(*old_primary), kPrefilledBytes);
+  EXPECT_NE(get_finding("volumes_diverged"), "");
+}
+
+TEST_F(RestartedMemberTest, DivergedCopyStaysUnusableUntilItsDeletionIsDurable) {
+  vouch_for_old_disk();
+  old_primary->start();
+  ASSERT_TRUE(wait_until_synchronized());
+  const DiskId disk = old_primary->list_stores().front()->get_disk_id();
+  set_disk_conditions(*old_primary, {.minimum_latency = 300ms, .maximum_latency = 300ms});
+  ASSERT_TRUE(cluster->run_until([&] { return get_stored_bytes(*old_primary) == 0; }));
+  cluster->run_for(200ms);
+  EXPECT_TRUE(cluster->get_state().disks.find(disk)->is_unverified(cluster->get_volume(volume)));
+  set_disk_conditions(*old_primary, {});
+  cluster->run_for(1s);
+  EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_unverified(cluster->get_volume(volume)));
 }
 
 }  // namespace

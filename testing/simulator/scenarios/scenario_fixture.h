@@ -110,6 +110,16 @@ class ScenarioTest : public testing::Test {
   [[nodiscard]] bool set_mode(const SimulatedServer& server, proto::ServerMode mode) {
     return cluster->execute_request(make_mode_request(server.get_name(), mode)).has_value();
   }
+  proto::WaitingDisks list_waiting_disks() {
+    proto::AdminRequest request;
+    request.mutable_list_waiting_disks();
+    return cluster->execute_request(request).value().waiting_disks();
+  }
+  [[nodiscard]] bool vouch_for_disks(const proto::WaitingDisks& disks) {
+    proto::AdminRequest request;
+    *request.mutable_vouch_for_disks() = disks;
+    return cluster->execute_request(request).has_value();
+  }
 
   // Ends every partition, starts every process, and requires two complete and correct copies.
   void expect_convergence() {

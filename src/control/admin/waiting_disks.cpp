@@ -1,0 +1,57 @@
+#include "control/admin/waiting_disks.h"
+
+namespace buddy {
+
+const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& disks,
+                                const Volume& volume) {
+  if (!volume.has_started() || volume.is_unconfirmed) return nullptr;
+  for (const DiskId id : {volume.primary, volume.buddy}) {
+    const Disk& member = *state.disks.find(id);
+    const Disk& partner = *state.disks.find(volume.get_other_member(id));
+    if (volume.epoch < member.start_epoch && disks.is_running(member) &&
+        !disks.is_running(partner) && !partner.is_lost) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks) {
+  std::vector<uint64_t> volume_counts(state.disks.size());
+  state.volumes.visit_values([&](const Volume& volume) {
+    if (const Disk* disk = find_waiting_member(state, disks, volume)) ++volume_counts[disk->index];
+  });
+  proto::WaitingDisks list;
+  for (const Disk* disk : state.disks_by_index) {
+    if (volume_counts[disk->index] == 0 || disk->is_vouched) continue;
+    proto::WaitingDisk& entry = *list.add_disks();
+    entry.set_server_name(disk->server->name);
+    entry.set_loop_index(disk->loop_index);
+    entry.set_disk(to_integer(disk->id));
+    entry.set_incarnation(disk->incarnation);
+    entry.set_volume_count(volume_counts[disk->index]);
+  }
+  return list;
+}
+
+Result<proto::VouchEntry> make_vouch_entry(LeaderContext& context,
+                                           const proto::WaitingDisks& disks) {
+  proto::VouchEntry entry;
+  for (const proto::WaitingDisk& named : disks.disks()) {
+    const Disk* disk = context.state.disks.find(DiskId{named.disk()});
+    if (disk == nullptr) {
+      return make_error(ErrorCode::kNotFound, "disk {:016x} does not exist", named.disk());
+    }
+    if (disk->incarnation != named.incarnation() || disk->is_lost ||
+        context.has_pending_change(*disk)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "server {} has restarted or lost its disk since it was listed, so no disk "
+                        "was vouched for",
+                        disk->server->name);
+    }
+    entry.add_disks(disk->index);
+  }
+  return entry;
+}
+
+}  // namespace buddy
