@@ -49,3 +49,50 @@ Not built: recording a clean stop. It would add only volumes whose client has en
 
 `two_zone_reboots` is not a matter of proof. Its volumes lose their primary while the buddy has a gap, and wait
 for that gap at the scenario's budget.
+
+## The server's proof was removed
+
+An audit of 0.2.0 reproduced three more holes, none of which 91,000 random schedules had found. We then put the
+proof into `models/old_disk.pml` (`RESTART_PROOF`) with the audit's three repairs as options.
+
+| counterexample | repair | states until Spin finds it, with the other two repairs |
+| --- | --- | --- |
+| A duplicate is proven while the original pair goes on serving | The client accepts nothing more from that epoch | 6,258 |
+| The diverged copy is released while it is the only intact one | Retain it | 5,808 |
+| A drain's fill skips a block whose overwrite the old disk lost | Void that epoch's fills | 323,190 |
+
+With all three repairs the model still failed, after 5.4 million states: a delayed prepare lowers the diverged copy's
+watermark, so it passes the check. Comparing block versions closes that, and exposed three more, one per choice of the
+faulty disk:
+
+- The absent buddy was being filled. It has the overwrite only in its tail, so it passes the check, drops the tail, and lacks the block.
+- The delayed prepare arrives after the check, and applies the lost entry.
+- The proven member is itself being filled by the old pair, which commits the overwrite after the proof.
+
+They share one cause: fills and prepares assume that a *committed* entry is never lost, and the client can only testify
+to *acknowledged* ones. We stopped repairing, and removed the proof. An attach no longer ends its epoch.
+
+Today's rules pass. The largest runs had 1 write, 2 grants, 1 fill, 1 release and 1 further restart, with 33 to 37
+million states for each faulty disk. With the buddy's disk faulty, 3 grants with a fill (8.8 million) and 3 grants with
+2 writes (11.6 million) passed too. The model's one false alarm came from sending views to a process that a duplicate
+had replaced, which is now a removed rule. Three rules have no counterexample even with 3 grants: recorded positions at
+a commit, grants voided by a restart, and the fence of a fill's source. Other rules cover for them within these bounds.
+
+## Vouching
+
+The operator knows what no process can: whether a disk was restored. `buddy vouch` sets one flag on the disk's record,
+which the next registration clears. The leader then treats that process like one that has not restarted, so servers
+need no new state. A true vouch is part of the model.
+
+A false vouch has every hole of the proof, and loses acknowledged writes besides. The rules for it only limit damage.
+
+| option for a diverged copy | outcome |
+| --- | --- |
+| Release it at once, as 0.2.0 did | Loses the volume if the old disk then fails. |
+| Use it if nothing else covers the history, as 0.2.0 did | Its versions can exceed the volume's sequence, so it would ignore later writes to those blocks. |
+| Keep its record with a flag | Every user of coverage would need to know the flag. |
+| Erase its record, and delay the deletion until both members are complete | Taken. The planner sees a single copy and makes an urgent full copy. |
+| Continue the volume after a large gap in the sequences, so that no version is reused | Not built. It might allow a merge, but it does not help the logs of 0.2.0. |
+
+Still open after a false vouch: the three counterexamples in the list above, and a restore of the control plane from a
+backup that predates the vouch, which forgets the check. No command turns a retained diverged copy back into a volume.

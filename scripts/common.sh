@@ -16,6 +16,7 @@ test_packages=(
   patchelf procps prometheus python3-libnbd python3-pytest python3-pytest-xdist qemu-utils xz-utils
 )
 test_packages+=(chromium-driver dnsmasq-base python3-selenium)
+model_packages=(gcc spin)
 fuzz_packages=(clang libclang-rt-dev)
 
 install_missing_packages() {
