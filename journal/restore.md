@@ -42,3 +42,30 @@ the hole in option 2.
 
 `RecoversEveryVolumeAfterRandomFaults` confirmed all three volumes without an operator, and read back
 every acknowledged write, for each of 600 seeds (`BUDDY_RESTORE_SEED_COUNT=600`; 20 by default).
+
+## Old disks
+
+The proof above trusts both members' disks. A member that was rolled back first blocked its volume, because
+a promise below the committed epoch was reported as a released copy. A release only raises the promise, so
+that disk is provably old, and is now quarantined.
+
+That exposed a wrong answer: an old primary and the buddy that it had replaced agree on the earlier
+configuration, which was confirmed before the new buddy reported. Options:
+
+1. Wait a few seconds for the servers that are alive. It fails whenever the new buddy starts last.
+2. Always wait for every disk. One absent server would leave every running pair without failover.
+3. Wait for every disk only if a member has restarted since the log was lost. Chosen. A running process was
+   checked by the earlier controller. The hole of servers that the backup lacks remains, but needs an old disk too.
+
+A buddy acknowledges writes before its view arrives. If its primary's disk is then old or lost, nothing records
+that configuration's start sequence. The controller recognizes the longer log and refuses, but cannot recover
+those writes. Storing the start sequence with the promise would, at the cost measured above; it was not tried.
+
+## What the random schedules found
+
+- A disk that the backup listed as lost had returned and received copies, and was quarantined.
+- A replacement disk was refused because the backup named its predecessor as the last copy.
+- An unconfirmed volume with snapshots could be neither confirmed nor deleted.
+- A member that had accepted the next prepare before its first view counted as released, which blocked `--force` too.
+- With a lost primary, the advice was `--force` although another server had later writes. The message now says so.
+- A watermark limit from the backup deleted a copy that had been a member since.
