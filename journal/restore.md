@@ -69,3 +69,4 @@ those writes. Storing the start sequence with the promise would, at the cost mea
 - A member that had accepted the next prepare before its first view counted as released, which blocked `--force` too.
 - With a lost primary, the advice was `--force` although another server had later writes. The message now says so.
 - A watermark limit from the backup deleted a copy that had been a member since.
+- A running server sent its damage report while its registration was being logged, so the backup's stayed in force.

@@ -282,6 +282,8 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
     waiting->second.is_queued = false;
     const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
     if (disk.is_lost || context_.has_pending_change(disk)) return;
+    // A running process does not wait for the reply, so only a new session repeats its reports.
+    if (!is_first) return context_.connections.close(connection, "its first reports were dropped");
     accept_process(connection, heartbeat, is_first);
   });
 }
