@@ -67,7 +67,8 @@ class ControlPlaneRestore {
     // The pairs keep serving, so the servers' state goes beyond the last view.
     cluster_.record_fault("control_plane_loss", "all");
     for (SimulatedController& controller : cluster_.get_controllers()) controller.lose_power();
-    run_for_up_to(2s);
+    // A repaired fault may start a controller up to 1 s later.
+    cluster_.run_for(random_.generate_between(1s, 2s));
     workload_.stop();
     for (SimulatedClient& client : cluster_.get_clients()) client.lose_power();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.lose_power();
