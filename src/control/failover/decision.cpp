@@ -97,8 +97,10 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
     if (is_better && (!best || option < *best)) best = option;
   };
   // Congestion also explains a client's complaint, and a swap would add a tail to the queues.
-  const bool is_congested = report.is_network_congested && !report.pair.has_epoch_ended &&
-                            report.pair.partner_health != Health::kHealthy;
+  // An incomplete primary serves nothing, however long the pair waits.
+  const bool is_congested =
+      report.is_network_congested && (member.is_primary ? member : partner).is_complete &&
+      !report.pair.has_epoch_ended && report.pair.partner_health != Health::kHealthy;
   if (!is_partner_lost && !report.pair.is_log_refused && !is_congested) {
     consider(view_partner(partner, report), false);
   }

@@ -74,8 +74,8 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
     health = std::max(health, Health::kDegraded);
   }
   // The partner's link may then be no worse, and a prepare would only add its tail to the queues.
-  const bool is_congested =
-      is_network_congested_ && is_link_lagging(disk) && !request_.has_epoch_ended();
+  const bool is_congested = is_network_congested_ && is_link_lagging(disk) &&
+                            !request_.has_epoch_ended() && volume_.is_complete(volume_.primary);
   if (is_congested || !status.is_reachable || disk.is_unverified(volume_) ||
       context_.has_pending_change(disk) || contains_disk(message_.unreachable_peers(), disk)) {
     health = Health::kUnreachable;
