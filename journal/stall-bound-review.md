@@ -33,7 +33,7 @@ defect. It now requires only that nothing is resent.
 | found by | cause | rule |
 | --- | --- | --- |
 | Reading `Link`; a directed test stalled for all its 8 s | At a round trip of 400 ms, two servers that connected at once each adopted the other's connection and closed their own, again and again | The tie-break lasts a whole handshake |
-| A directed test with links at 390 ms, disks at 95 ms and etcd at 290 ms | Single faults took 3.2 to 4.6 s, but a primary that failed with the leader took 5.5 s. The standby spent 2 s on seven confirmation reads | Timely reads suffice once they span 0.5 s. Applying that to slower reads too raised `SlowLogTest`'s terms to 169, against a limit of 100 |
+| A directed test with links at 390 ms, disks at 95 ms and etcd at 290 ms | Single faults took 3.2 to 4.6 s, but a primary that failed with the leader took 5.5 s. The standby spent 2 s on seven confirmation reads | Timely reads suffice once they span 0.7 s, the longest gap between a working leader's records, and count before a server waits. With 0.5 s `SlowLogTest` had 101 terms, against a limit of 100, and 169 if slower reads counted too |
 | A fresh held schedule | **Exposed by the client's new rule:** a full buddy stalled the client, whose complaint then made every pair of the primary look no better | A primary may also improve its pair as rated without the complaint |
 | A fresh held schedule | Two incomplete members declined the complete copy, because its link still lagged after a heal, and then avoided it for 5 s | Only a pair that serves may decline a candidate. The directed test then showed that the controller's congestion rules had the same gap |
 

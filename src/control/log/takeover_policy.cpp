@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
-#include "health/stall_bound.h"
 
 namespace buddy {
 namespace {
@@ -23,9 +22,9 @@ constexpr Duration kSteadyPeriod = 5s;
 // elected its own leader, thus has time for the leader's append.
 constexpr uint32_t kConfirmationReadCount = 7;
 // The stall bound holds up to this latency of the log, where that many reads would take too long.
-// Consecutive reads within it suffice once they span kMaxConfirmationTime.
+// Consecutive reads within it suffice once they span the longest gap between two records.
 constexpr Duration kMaxLogLatency = 300ms;
-constexpr Duration kMaxConfirmationTime = kMaxDetectionTime / 4;
+constexpr Duration kMaxConfirmationTime = 2 * kMaxLogLatency + kLivenessInterval;
 
 }  // namespace
 
@@ -55,12 +54,14 @@ void TakeoverPolicy::restart_timeout(MonotonicTime now) {
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
   const bool is_log_slow = read_start_time - read_time_ > kMaxLogLatency + kLogPollInterval;
+  // The confirmation overlaps the time until a server reports that it waits.
+  const bool was_silent = get_silence() >= get_timeout(/*is_server_waiting=*/true);
   read_time_ = std::max(read_time_, read_start_time);
   const bool is_late = get_silence() >= get_timeout(heartbeats.is_server_waiting);
   late_read_count_ = is_late ? late_read_count_ + 1 : 0;
-  if (late_read_count_ <= 2 || is_log_slow) confirmation_start_time_ = read_time_;
+  if (!was_silent || is_log_slow) confirmation_start_time_ = read_time_;
   if (late_read_count_ >= kConfirmationReadCount ||
-      read_time_ >= confirmation_start_time_ + kMaxConfirmationTime) {
+      (late_read_count_ > 1 && read_time_ >= confirmation_start_time_ + kMaxConfirmationTime)) {
     return true;
   }
 

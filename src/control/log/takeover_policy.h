@@ -51,7 +51,7 @@ class TakeoverPolicy {
   MonotonicTime read_time_;
   // The reads since the timeout expired.
   uint32_t late_read_count_ = 0;
-  // Since when those have been timely. The first may have waited for an election.
+  // Since when timely reads have found the leader silent for longer than the shortest timeout.
   MonotonicTime confirmation_start_time_{};
   // Since when the leader has heard far fewer disks than this standby.
   std::optional<MonotonicTime> isolation_start_time_;
