@@ -1,0 +1,98 @@
+"""`buddy status` explains a wait for a disk that may be old, and `buddy vouch` ends it."""
+
+import os
+import shutil
+
+from harness import KIB, get_error, run_buddy, wait_until
+from test_old_etcd_disk import copy_data_directory
+from test_status import get_findings, wait_for_findings
+from verified_load import create_volumes
+
+DATA_BYTES = 64 * KIB
+
+
+def power_off(cluster, names):
+    """Leaves the processes' disks as a reboot does, after which no fingerprint is valid."""
+    cluster.pause(*names)
+    cluster.kill(*names)
+    for name in names:
+        (cluster.directory / "data" / name / "etcd/member/fingerprint").unlink(missing_ok=True)
+
+
+def get_member_names(result):
+    return sorted(member["name"] for member in result["etcd_members"])
+
+
+def test_one_command_restores_service_after_a_power_loss_without_one_zone(cluster):
+    expected = {name: os.urandom(DATA_BYTES) for name in create_volumes(cluster, 12, "1M")}
+    for name, data in expected.items():
+        cluster.write_volume(name, data)
+    assert cluster.run("vouch").stdout.startswith("No process waits")
+    processes = cluster.get_processes()
+    absent_names = {name for name, process in processes.items()
+                    if process["zone"] == "zone-1" and process["role"] != "gateway"}
+    pairs = [{volume["primary"], volume["buddy"]} for volume in cluster.run_json("volume", "list")]
+    survivors = [(pair - absent_names).pop() for pair in pairs if pair & absent_names]
+
+    power_off(cluster, processes)
+    cluster.start(*(processes.keys() - absent_names))
+    listed = cluster.run_json("vouch", "--dry-run")
+    assert get_member_names(listed) == ["etcd-2", "etcd-3"]
+    assert (listed["is_released"], listed["disks"]) == (False, None)
+    gateway_config = cluster.directory / "config/gateway/gateway-1.toml"
+    assert "key" in get_error(run_buddy("vouch", config=gateway_config, check=False))
+    error = cluster.run_failing("status")
+    for name in ("etcd-2", "etcd-3"):
+        assert f"{name}: waits because its disk may be old, and the unreachable etcd-1" in error
+    assert "start etcd-1, or run `buddy vouch`" in error
+
+    released = cluster.run_json("vouch")
+    assert released["is_released"] and get_member_names(released) == ["etcd-2", "etcd-3"]
+    assert {disk["server_name"]: disk["volume_count"] for disk in released["disks"]} == {
+        name: survivors.count(name) for name in survivors}
+    for name, data in expected.items():
+        assert cluster.read_volume(name, DATA_BYTES) == data
+        cluster.write_volume(name, data[::-1], DATA_BYTES)
+
+    cluster.start(*absent_names)
+    wait_for_findings(cluster)
+    assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
+    for name, data in expected.items():
+        assert cluster.read_volume(name, 2 * DATA_BYTES) == data + data[::-1]
+
+
+def test_only_the_named_processes_are_released(cluster):
+    volume = cluster.create_volume("disk")
+    data = os.urandom(DATA_BYTES)
+    cluster.write_volume("disk", data)
+    power_off(cluster, ["etcd-1", "etcd-2", volume["primary"], volume["buddy"]])
+    cluster.start("etcd-2", volume["buddy"])
+    output = cluster.run("vouch", "etcd-2").stdout
+    assert "etcd-2" in output and "can be lost" in output and volume["buddy"] not in output
+
+    assert "'server-99'" in cluster.run_failing("vouch", volume["buddy"], "server-99")
+    wait_until(lambda: volume["buddy"] in cluster.run("vouch", "--dry-run").stdout, "it is listed")
+    assert cluster.get_volume("disk")["state"] == "unavailable"
+    assert "buddy vouch" in cluster.run("status").stdout
+    cluster.run("vouch", volume["buddy"])
+    assert cluster.read_volume("disk", DATA_BYTES) == data
+
+
+def test_controller_that_cannot_lead_after_a_wrong_assertion_is_critical(cluster):
+    restore_functions = [copy_data_directory(cluster, name) for name in ("etcd-2", "etcd-3")]
+    cluster.kill(*cluster.get_processes("controller"), *cluster.get_processes("server"))
+    cluster.start("controller-1")
+    wait_for_findings(cluster, "controllers_down")  # Only controller-1 has seen its new term.
+    cluster.kill("controller-1", *cluster.get_processes("etcd"))
+    for restore_copy in restore_functions:
+        restore_copy()
+    shutil.rmtree(cluster.directory / "data/controller-2")
+    cluster.start("etcd-2", "etcd-3", "controller-2")
+    cluster.run("vouch")
+
+    cluster.start("controller-1")
+    status = wait_for_findings(cluster, "log_rolled_back")
+    assert (status["verdict"], status["control"]["leader"]) == ("critical", "controller-2")
+    assert "cannot lead: controller-1 (" in get_findings(status)["log_rolled_back"]
+    cluster.kill("controller-2")
+    assert "controller-1: the control log lacks records" in cluster.run_failing("status")
