@@ -100,7 +100,6 @@ Result<const ServerRecord*> find_server(const ClusterState& state, const std::st
 
 QueryService::QueryService(const Sources& sources, const LeaderSources* leader)
     : runtime_(sources.runtime),
-      log_(sources.log),
       state_(sources.log.get_state()),
       monitor_(sources.monitor),
       presence_(sources.presence),

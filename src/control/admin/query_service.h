@@ -66,7 +66,6 @@ class QueryService {
   proto::BudgetStatus describe_budget();
 
   Runtime& runtime_;
-  const ReplicatedLog& log_;
   const ClusterState& state_;
   const HeartbeatMonitor& monitor_;
   DiskPresence& presence_;
