@@ -6,10 +6,8 @@
 #include "common/lifetime.h"
 #include "common/log.h"
 #include "common/version.h"
-#include "rpc/client_messages.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
-#include "rpc/peer_messages.h"
 
 namespace buddy {
 namespace {
@@ -17,31 +15,9 @@ namespace {
 constexpr Duration kHandshakeTimeout = 5s;
 // Normal frames go to the stream only while it holds less than this, which bounds what an urgent
 // frame waits behind.
-constexpr size_t kMaxStreamBacklogBytes = 32 * kKiB;
+constexpr size_t kMaxStreamBacklogBytes = 512 * kKiB;
 // Below this size, a copy is cheaper than another I/O vector.
 constexpr size_t kMinSharedPayloadBytes = 512;
-
-constexpr size_t kMaxSmallPayloadBytes = 20 * kKiB;
-
-// Data frames keep their order only within a flow. Other frames have none, and overtake nothing.
-std::optional<uint64_t> get_flow(const Frame& frame) {
-  if (ClientRequest header; frame.type == header.kType && frame.decode_header(header)) {
-    return static_cast<uint64_t>(header.volume);
-  }
-  if (ClientReply header; frame.type == header.kType && frame.decode_header(header)) {
-    return header.request_id;
-  }
-  if (Append header; frame.type == header.kType && frame.decode_header(header)) {
-    return static_cast<uint64_t>(header.volume);
-  }
-  if (AppendReply header; frame.type == header.kType && frame.decode_header(header)) {
-    return static_cast<uint64_t>(header.volume);
-  }
-  if (Watermark header; frame.type == header.kType && frame.decode_header(header)) {
-    return static_cast<uint64_t>(header.volume);
-  }
-  return std::nullopt;
-}
 
 class StreamChannel final : public Channel {
  public:
@@ -77,16 +53,8 @@ class StreamChannel final : public Channel {
       return write_frame(head.get_bytes(), std::move(payload));
     }
     queued_bytes_ += head.get_bytes().size() + payload.size();
-    std::list<QueuedFrame>& frames = is_urgent ? urgent_frames_ : normal_frames_;
-    const std::optional<uint64_t> flow = get_flow({type, header});
-    // A small frame goes before the large frames of other flows.
-    auto position = frames.end();
-    for (auto next = position;
-         flow && payload.size() <= kMaxSmallPayloadBytes && next != frames.begin();) {
-      if (!(--next)->flow || next->flow == flow) break;
-      if (next->payload.size() > kMaxSmallPayloadBytes) position = next;
-    }
-    frames.insert(position, {Buffer::copy_from(head.get_bytes()), std::move(payload), flow});
+    (is_urgent ? urgent_frames_ : normal_frames_)
+        .push_back({Buffer::copy_from(head.get_bytes()), std::move(payload)});
   }
 
   bool is_ready() const override { return state_ == State::kReady; }
@@ -122,7 +90,6 @@ class StreamChannel final : public Channel {
   struct QueuedFrame {
     Buffer head;
     Buffer payload;
-    std::optional<uint64_t> flow;
   };
 
   bool has_stream_capacity() const { return stream_->get_unsent_bytes() < kMaxStreamBacklogBytes; }
