@@ -10,8 +10,6 @@
 
 namespace buddy {
 
-using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
-
 // Runs a bench on options.thread_count threads, each with its own event loop and client. When every
 // volume is attached and prefilled, choose_start_time says when the load starts; it may block.
 // `history` is optional. Wrong data and failed requests are reported in the result, not as errors.

@@ -42,7 +42,7 @@ struct ClientContext {
   RouteDirectory directory;
   std::map<DiskId, ServerLink> links;
   ClientCounters counters;
-  FlowControl::SharedState flow_control;
+  FlowControl::SharedState flow_control{runtime};
   uint64_t last_number = 0;
 };
 

@@ -25,6 +25,12 @@ class ClientRequestTest : public ClientFixture {
     return ranges;
   }
 
+  void double_window() {
+    volume->write(0, Buffer::allocate_zeroed(kMaxRequestBytes), {});
+    take_request(primary).reply();
+    deliver_messages();
+  }
+
   // Submits more writes than can finish, and counts those of the next 2 s.
   size_t count_writes(uint64_t length_bytes) {
     controller.push_route("disk");
@@ -41,6 +47,7 @@ class ClientRequestTest : public ClientFixture {
 };
 
 TEST_F(ClientRequestTest, ReassemblesLargeReadFromReorderedReplies) {
+  double_window();
   Outcome<Buffer> read;
   volume->read(512, 2 * kMaxRequestBytes, read.make_callback());
   EXPECT_THAT(list_received_ranges(),
@@ -161,11 +168,12 @@ TEST_F(ClientRequestTest, SplitsAsSharedDiskAdvises) {
 }
 
 TEST_F(ClientRequestTest, HeldRequestsLeaveWindow) {
-  volume->read(0, FlowControl::kWindowBytes, {});
-  volume->read(kGiB, 1, {});
-  EXPECT_EQ(list_received_ranges().size(), 3U);
+  volume->read(
+      0, FlowControl::kBulkLimits.initial_bytes + FlowControl::kBulkLimits.client_burst_bytes, {});
+  volume->read(kGiB, 64 * kKiB, {});
+  EXPECT_EQ(list_received_ranges().size(), 2U);
   world.run_for(1200ms);
-  EXPECT_EQ(list_received_ranges().size(), 4U);
+  EXPECT_EQ(list_received_ranges().size(), 3U);
 }
 
 // Seed 150001946.
@@ -177,7 +185,6 @@ TEST_F(ClientRequestTest, SendsOldestRequestFirstWhileWindowIsFull) {
   }
   take_request(primary).reply();
   EXPECT_EQ(take_request(primary).offset_bytes, kMaxRequestBytes);
-  EXPECT_EQ(take_request(primary).offset_bytes, 2 * kMaxRequestBytes);
   EXPECT_EQ(take_request(primary).offset_bytes, 0U);
 }
 

@@ -170,7 +170,10 @@ void VolumeSession::handle_link_change(ServerLink& link) {
     send_unsent_parts();
     return start_ready_parts();
   }
-  if (!parts_.empty()) flow_control_.handle_loss(context_.runtime.get_time());
+  // Unlike a timeout, a reset is no sign of a queue.
+  if (!parts_.empty() && link.is_unreachable()) {
+    flow_control_.handle_loss(context_.runtime.get_time());
+  }
   abandon_all_attempts();
 }
 
@@ -237,9 +240,9 @@ bool VolumeSession::check_window(const VolumeRequest& request) {
 }
 
 bool VolumeSession::is_throttled() {
-  if (!operation_limiter_.is_limited() && !byte_limiter_.is_limited()) return false;
   const MonotonicTime now = context_.runtime.get_time();
-  const Duration delay = std::max(operation_limiter_.get_delay(now), byte_limiter_.get_delay(now));
+  const Duration delay = std::max({operation_limiter_.get_delay(now), byte_limiter_.get_delay(now),
+                                   flow_control_.get_pacing_delay(now)});
   if (delay == Duration::zero()) return false;
   throttle_timer_->start(delay);
   return true;
@@ -277,7 +280,6 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
-  flow_control_.handle_path_change();
   send_unsent_parts();
   // The log does not record which client a standby is.
   if (attach_.is_standby() && queue_.is_empty()) {

@@ -11,6 +11,7 @@ using Duration = std::chrono::nanoseconds;
 
 // Read it from Runtime::get_time. Values from different processes are not comparable.
 using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
 inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;

@@ -142,7 +142,7 @@ struct ClientReply {
   uint64_t attach_generation = 0;
   // The holder's number. For kHandoverOffered and its acceptance, the highest issued number.
   uint64_t owner = 0;
-  // The rest affects only the client's CongestionWindow.
+  // The rest affects only the client's FlowControl.
   Duration server_time{};  // From the request's arrival until its result.
   // The part of a recent write's server_time that the network to the buddy took.
   Duration buddy_round_trip{};

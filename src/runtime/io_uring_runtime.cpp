@@ -94,6 +94,7 @@ class IoUringLoop final : public EventLoop {
   }
 
   MonotonicTime get_time() override { return read_clock(); }
+  WallTime get_wall_time() override { return std::chrono::system_clock::now(); }
   uint64_t generate_random() override { return random_(); }
 
   void generate_secret(std::span<std::byte> destination) override {

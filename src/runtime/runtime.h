@@ -119,6 +119,8 @@ class Runtime {
 
   // Reads the clock at each call, so that a lease check notices a pause of the process.
   virtual MonotonicTime get_time() = 0;
+  // Hosts usually agree on it. It may jump, so no promise depends on it.
+  virtual WallTime get_wall_time() = 0;
   // Uniform 64 bits. Not for secrets.
   virtual uint64_t generate_random() = 0;
   // Unpredictable in production, seeded in the simulator.

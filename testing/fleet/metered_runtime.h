@@ -29,6 +29,7 @@ class MeteredRuntime final : public Runtime {
   std::unique_ptr<DurableLog> wrap_log(std::unique_ptr<DurableLog> log);
 
   MonotonicTime get_time() override { return host_.get_time(); }
+  WallTime get_wall_time() override { return host_.get_wall_time(); }
   uint64_t generate_random() override { return host_.generate_random(); }
   void generate_secret(std::span<std::byte> secret) override { host_.generate_secret(secret); }
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;

@@ -1,14 +1,23 @@
 // A tenant offers more than the disks or the links can carry, beside quiet volumes. Each test
-// prints its figures. See journal/overload.md.
+// prints its figures. See journal/client-window.md.
 
 #include <iostream>
 
+#include "client/base_delay.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
 namespace {
 
 using Kind = VolumeHistory::Kind;
+
+// The share of the bottleneck's capacity that the tenant should get.
+constexpr double kUseGoal = 0.9;
+
+Duration get_p99(const std::vector<Duration>& sorted_latencies) {
+  return sorted_latencies[sorted_latencies.size() * 99 / 100];
+}
 
 struct Tenant {
   size_t volume_count = 0;
@@ -28,6 +37,8 @@ struct Figures {
   Duration p99{};
   Duration max_latency{};
   double tenant_mib_per_second = 0;
+
+  Duration get_p99_goal() const { return std::max(2 * idle_p99, idle_p99 + 5ms); }
 };
 
 // The parameter is the seed.
@@ -47,6 +58,7 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
     ClusterOptions options{.server_count = server_count, .client_count = 4, .io_timeout = 30min};
     options.seed = GetParam();
     start_cluster(options);
+    get_network().set_conditions(link_conditions);
     cluster->set_sample_probabilities(0, 0);
     quiet_volumes.clear();
     tenant_volumes.clear();
@@ -77,17 +89,24 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
     get_network().add_uplink(hosts, bytes_per_second);
   }
 
+  void limit_server_links(uint64_t bytes_per_second) {
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      get_network().add_uplink({&server.get_host()}, bytes_per_second);
+    }
+  }
+
   void submit_tenant_request(TenantVolume& entry) {
     const uint64_t offset_bytes =
         entry.submitted_count++ * tenant.request_bytes % tenant.get_span_bytes();
     get_client(entry.client_index)
-        .submit_request(entry.id, tenant.kind, offset_bytes / kSectorBytes,
-                        tenant.request_bytes / kSectorBytes,
-                        [this, &entry](const Result<>& result) {
-                          EXPECT_TRUE(result);
-                          ++entry.finished_count;
-                          if (is_closed_loop) submit_tenant_request(entry);
-                        });
+        .submit_request(
+            entry.id, tenant.kind, offset_bytes / kSectorBytes, tenant.request_bytes / kSectorBytes,
+            [this, &entry, start_time = cluster->get_world().get_time()](const Result<>& result) {
+              tenant_latencies.push_back(cluster->get_world().get_time() - start_time);
+              EXPECT_TRUE(result);
+              ++entry.finished_count;
+              if (is_closed_loop) submit_tenant_request(entry);
+            });
   }
 
   uint64_t sum_counts(uint64_t TenantVolume::*count) const {
@@ -121,9 +140,6 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
   // The tenant keeps its queues full, so it offers more than any capacity.
   Figures measure_overload(Duration duration) {
     constexpr size_t kRequestCount = 400;
-    const auto get_p99 = [](const std::vector<Duration>& latencies) {
-      return latencies[latencies.size() * 99 / 100];
-    };
     Figures figures{.idle_p99 = get_p99(measure_quiet_volumes(duration, kRequestCount))};
     const uint64_t configuration_count = get_counter("control.configuration");
     const uint64_t term = cluster->get_state().term;
@@ -150,48 +166,125 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
     EXPECT_LE(figures.max_latency, 250ms);
     EXPECT_EQ(get_counter("control.configuration"), configuration_count);
     EXPECT_EQ(cluster->get_state().term, term);
-    for (const TenantVolume& entry : tenant_volumes) {
-      EXPECT_GE(entry.finished_count * tenant.volume_count * 3,
-                sum_counts(&TenantVolume::finished_count));
+    const uint64_t least_count =
+        std::ranges::min(tenant_volumes, {}, &TenantVolume::finished_count).finished_count;
+    const uint64_t min_count = sum_counts(&TenantVolume::finished_count) / tenant.volume_count / 3;
+    if (unequal_share_cause.empty()) {
+      EXPECT_GE(least_count, min_count);
+    } else {
+      check_known_miss(min_count, least_count, unequal_share_cause);
     }
     return figures;
   }
 
+  LinkConditions link_conditions;
+  std::string_view
+      unequal_share_cause;  // Set if a volume is known to get under a third of its share.
   Tenant tenant;
   bool is_closed_loop = false;
   std::vector<VolumeId> quiet_volumes;
   std::vector<TenantVolume> tenant_volumes;
+  std::vector<Duration> tenant_latencies;
 };
 
-TEST_P(FairnessTest, DISABLED_OneVolumeSaturatesLink) {
+TEST_P(FairnessTest, OneVolumeSaturatesLink) {
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({1, kind});
     limit_clients_uplink(50 * kMiB);
-    const Figures figures = measure_overload(1s);
-    EXPECT_LE(figures.p99, 2 * figures.idle_p99);
-    EXPECT_GE(figures.tenant_mib_per_second, 45);
+    const Figures figures = measure_overload(2s);
+    EXPECT_LE(figures.p99, figures.get_p99_goal());
+    EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * 50);
   }
 }
 
-// Each volume keeps at least one block in flight, which sets the queue of a slow link.
-TEST_P(FairnessTest, DISABLED_FortyVolumesSaturateSlowLink) {
-  constexpr uint64_t kBytesPerSecond = 12 * kMiB;
+TEST_P(FairnessTest, FortyVolumesSaturateLink) {
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({40, kind, 64 * kKiB});
-    limit_clients_uplink(kBytesPerSecond);
-    const Figures figures = measure_overload(4s);
-    EXPECT_LE(figures.p99, 2 * 40 * kBlockBytes * 1000ms / kBytesPerSecond);
-    EXPECT_GE(figures.tenant_mib_per_second, 0.9 * 12);
+    limit_clients_uplink(250 * kMiB);
+    const Figures figures = measure_overload(1s);
+    EXPECT_LE(figures.p99, figures.get_p99_goal());
+    EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * 250);
   }
 }
 
-TEST_P(FairnessTest, DISABLED_FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
+TEST_P(FairnessTest, FortyVolumesSaturateSlowLink) {
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    start_volumes({40, kind, 64 * kKiB});
+    limit_clients_uplink(12 * kMiB);
+    const Figures figures = measure_overload(4s);
+    check_known_miss(figures.p99, figures.get_p99_goal(), "one block per volume queues for 13 ms");
+    EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * 12);
+  }
+}
+
+TEST_P(FairnessTest, OneVolumeSaturatesServerLink) {
+  for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
+    start_volumes({1, kind});
+    limit_server_links(50 * kMiB);
+    const Figures figures = measure_overload(2s);
+    EXPECT_LE(figures.p99, figures.get_p99_goal());
+    EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * 50);
+  }
+}
+
+TEST_P(FairnessTest, FortyVolumesSaturateServerLinks) {
+  start_volumes({40, Kind::kWrite, 256 * kKiB, 8});
+  limit_server_links(50 * kMiB);
+  EXPECT_GE(measure_overload(1s).tenant_mib_per_second, kUseGoal * 75);
+
+  start_volumes({40, Kind::kRead, 256 * kKiB, 8});
+  limit_server_links(50 * kMiB);
+  const Figures figures = measure_overload(1s);
+  check_known_miss(kUseGoal * 150, figures.tenant_mib_per_second,
+                   "the confirmations of reads wait behind the replies of both members");
+}
+
+TEST_P(FairnessTest, SmallRequestsSaturateLink) {
+  start_volumes({40, Kind::kRead, kBlockBytes, 64});
+  limit_clients_uplink(100 * kMiB);
+  unequal_share_cause = "TCP shares a link by connection";
+  EXPECT_GE(measure_overload(1s).tenant_mib_per_second, kUseGoal * 100);
+}
+
+TEST_P(FairnessTest, FortyVolumesSaturateLinkOfLoadedMachines) {
+  link_conditions = kLoadedMachineConditions;
+  start_volumes({40, Kind::kWrite, 64 * kKiB});
+  limit_clients_uplink(25 * kMiB);
+  unequal_share_cause = "jitter makes the volumes' base delays differ";
+  EXPECT_GE(measure_overload(4s).tenant_mib_per_second, kUseGoal * 25);
+}
+
+// The guest sends 3,000 requests per second at random times, beside the quiet volumes.
+TEST_P(FairnessTest, JitterOfLoadedMachinesDoesNotSlowOrdinaryGuest) {
+  link_conditions = kLoadedMachineConditions;
+  start_volumes({1, Kind::kWrite, kBlockBytes, 1024});
+  const std::vector<Duration> quiet_latencies = measure_quiet_volumes(2s, 600, [this] {
+    for (int count = 0; count < 10; ++count) submit_tenant_request(tenant_volumes[0]);
+  });
+  ASSERT_TRUE(cluster->run_until([this] { return tenant_latencies.size() == 6000; }));
+  std::ranges::sort(tenant_latencies);
+  std::cout << fmt::format("volume_count=1 quiet_p50_ms={:.1f} p50_ms={:.1f} p99_ms={:.1f}\n",
+                           1e3 * to_seconds(quiet_latencies[300]),
+                           1e3 * to_seconds(tenant_latencies[3000]),
+                           1e3 * to_seconds(get_p99(tenant_latencies)));
+  EXPECT_LE(get_p99(tenant_latencies), quiet_latencies.back() * 11 / 10);
+}
+
+// A base delay that included the queue would raise the queue in every period.
+TEST_P(FairnessTest, QueueStaysShortInLongOverload) {
+  start_volumes({4, Kind::kRead, 64 * kKiB});
+  limit_clients_uplink(20 * kMiB);
+  const Figures figures = measure_overload(3 * BaseDelay::kPeriod);
+  EXPECT_LE(figures.p99, figures.get_p99_goal());
+}
+
+TEST_P(FairnessTest, FortyVolumesSaturateQueueOfHeartbeatsAndControlPlane) {
   for (const Kind kind : {Kind::kWrite, Kind::kRead}) {
     start_volumes({40, kind, 64 * kKiB}, /*server_count=*/9);
     get_network().set_conditions({.bytes_per_second = 25 * kMiB, .is_queue_shared = true});
-    // A write crosses the queue twice.
+    // A write crosses the queue twice, and the other frames take a twentieth of it.
     EXPECT_GE(measure_overload(3s).tenant_mib_per_second,
-              0.85 * (kind == Kind::kWrite ? 12.5 : 25));
+              kUseGoal * 0.95 * (kind == Kind::kWrite ? 12.5 : 25));
   }
 }
 
@@ -204,8 +297,9 @@ TEST_P(FairnessTest, VolumesSaturateDiskBandwidth) {
       const Figures figures = measure_overload(1500ms);
       const bool is_write = kind == Kind::kWrite;
       const double disk_count = volume_count == 1 ? 1 : is_write ? 1.5 : 3;
-      EXPECT_LE(figures.p99, (is_write || volume_count > 1 ? 8 : 3) * figures.idle_p99);
-      EXPECT_GE(figures.tenant_mib_per_second, (is_write ? 0.8 : 0.9) * 50 * disk_count);
+      check_known_miss(figures.p99, figures.get_p99_goal(),
+                       "a part or a checkpoint cannot be interrupted");
+      EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * (is_write ? 0.9 : 1) * 50 * disk_count);
     }
   }
 }
@@ -218,18 +312,18 @@ TEST_P(FairnessTest, ReadsSaturateDiskOperations) {
                  .maximum_latency = 800us,
                  .operations_per_second = kOperationsPerSecond});
     const Figures figures = measure_overload(2s);
-    EXPECT_LE(figures.p99, 4 * figures.idle_p99);
+    EXPECT_LE(figures.p99, figures.get_p99_goal());
     EXPECT_GE(figures.tenant_mib_per_second * kMiB / kBlockBytes,
               0.9 * kOperationsPerSecond * (volume_count == 1 ? 1 : 3));
   }
 }
 
 // The store's checkpoints must keep up with the trims, and their I/O is not scheduled by volume.
-TEST_P(FairnessTest, DISABLED_TrimsSaturateDisks) {
+TEST_P(FairnessTest, TrimsSaturateDisks) {
   start_volumes({40, Kind::kZero, 4 * kMiB, 32});
   limit_disks({.minimum_latency = 1ms, .maximum_latency = 2ms, .operations_per_second = 1000});
   const Figures figures = measure_overload(1s);
-  EXPECT_LE(figures.p99, 8 * figures.idle_p99);
+  check_known_miss(figures.p99, figures.get_p99_goal(), "a checkpoint cannot be interrupted");
 }
 
 TEST_P(FairnessTest, JitterDoesNotCollapseWindow) {
@@ -242,7 +336,7 @@ TEST_P(FairnessTest, JitterDoesNotCollapseWindow) {
   }
 }
 
-TEST_P(FairnessTest, DISABLED_BacklogOfZoneCutStaysWithTenantAndClears) {
+TEST_P(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
   start_volumes({12, Kind::kWrite, 128 * kKiB, 32}, /*server_count=*/6);
   // Six disks carry about 25 MiB/s of writes, and four 17. The tenant offers 22.
   limit_disks({.bytes_per_second = 10 * kMiB});

@@ -57,7 +57,7 @@ class OverloadTest : public ScenarioTest {
   size_t unfinished_count = 0;
 };
 
-TEST_F(OverloadTest, DISABLED_BurstOnSaturatedNetworkFinishes) {
+TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
   constexpr size_t kVolumeCount = 16;
   constexpr uint64_t kBytesPerSecond = 512 * kKiB;
   // Each block crosses the shared queue twice.

@@ -44,6 +44,7 @@ class SimulatedHost final : public Runtime {
   const std::string& get_process_id() const { return process_id_; }
 
   MonotonicTime get_time() override;
+  WallTime get_wall_time() override { return WallTime(queue_.get_time()); }
   uint64_t generate_random() override { return queue_.get_random().generate(); }
   void generate_secret(std::span<std::byte> destination) override;
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;

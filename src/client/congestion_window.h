@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+
+#include "common/units.h"
+
+namespace buddy {
+
+// A limit on bytes in flight that reacts only to a standing queue. Timely replies grow it while it
+// holds requests back. It shrinks when no reply was timely for a whole period, so jitter and pauses
+// leave it unchanged, and only if the sender had a part in that queue throughout.
+class CongestionWindow {
+ public:
+  struct Limits {
+    // Below this rate the window grows whatever the delay, which need not be a queue.
+    uint64_t min_bytes_per_second = 0;
+    // An unused window returns to this size.
+    uint64_t initial_bytes = 0;
+    // By this much a client's windows together may be exceeded, unless they are congested. An
+    // occasional burst so takes one round trip, and many starting volumes add little queue.
+    uint64_t client_burst_bytes = 0;
+  };
+
+  // Of one successful attempt.
+  struct Sample {
+    uint64_t size_bytes = 0;
+    MonotonicTime send_time{};
+    MonotonicTime reply_time{};
+    Duration queue_delay{};
+    Duration max_timely_delay{};
+    uint64_t bytes_in_flight = 0;  // With this attempt.
+    uint64_t max_window_bytes = 0;
+
+    Duration get_latency() const { return reply_time - send_time; }
+  };
+
+  CongestionWindow(const Limits& limits, uint64_t& client_excess_bytes)
+      : limits_(limits),
+        client_excess_bytes_(client_excess_bytes),
+        size_bytes_(limits.initial_bytes) {}
+
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  // Whether it has shrunk recently.
+  bool is_congested(MonotonicTime now) const { return now < congestion_end_time_; }
+
+  // Returns how many more bytes fit.
+  uint64_t compute_free_bytes(uint64_t bytes_in_flight, MonotonicTime now);
+  // `bytes_in_flight` is the value after the change.
+  void add_attempt(uint64_t size_bytes, uint64_t bytes_in_flight, MonotonicTime now);
+  void remove_attempt(uint64_t bytes_in_flight) {
+    set_excess_bytes(bytes_in_flight, excess_bytes_);
+  }
+  void handle_sample(const Sample& sample);
+  // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
+  void handle_loss(MonotonicTime now);
+
+ private:
+  // The replies since the last timely one.
+  struct LatePeriod {
+    MonotonicTime start_time{};
+    uint32_t reply_count = 0;
+    Duration min_queue_delay = Duration::max();
+    uint64_t max_bytes_in_flight = 0;
+  };
+
+  uint64_t get_burst_bytes(MonotonicTime now) const;
+  void set_excess_bytes(uint64_t bytes_in_flight, uint64_t max_bytes);
+  void increase_size(const Sample& sample, bool is_doubling);
+  void decrease_size(const Sample& sample, const LatePeriod& period);
+
+  const Limits limits_;
+  uint64_t& client_excess_bytes_;
+  uint64_t excess_bytes_ = 0;  // This window's part of client_excess_bytes_.
+  uint64_t size_bytes_;
+  MonotonicTime limit_time_ = MonotonicTime::min();  // When it was last full.
+  MonotonicTime expiry_time_{};
+  MonotonicTime decrease_time_ = MonotonicTime::min();
+  MonotonicTime congestion_end_time_ = MonotonicTime::min();
+  std::optional<LatePeriod> late_period_;
+};
+
+}  // namespace buddy

@@ -1,0 +1,127 @@
+#include "client/flow_control.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace buddy {
+namespace {
+
+// Bulk requests may queue for 1.5 times the network's base delay, within these limits.
+constexpr Duration kMinBulkQueueDelay = 2500us;
+constexpr Duration kMaxBulkQueueDelay = 20ms;
+// Above the network's lowest delay ever.
+constexpr Duration kOverloadQueueDelay = 50ms;
+// The servers' queues are fair, so they may be this much longer, which is still well below their
+// hold timeout.
+constexpr int kServerTimeDivisor = 20;
+static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kServerHoldTimeout);
+// Above the rate that the window implies, so that the window stays the limit.
+constexpr double kPacingGain = 1.25;
+constexpr Duration kPacingBurst = 200us;
+// A window that travels as one part leaves every link idle while the part is on another.
+// A small window has fewer parts, because each costs processor time.
+constexpr uint64_t kPartsPerCongestedWindow = 8;
+// The queues of busy event loops empty too often to count as standing. So beside other volumes, a
+// window exceeds this size only by what that rate needs for the path's base delay.
+constexpr uint64_t kMaxContendedBytes = 768 * kKiB;
+constexpr uint64_t kContendedBytesPerMicrosecond = kKiB;
+
+// An attempt without data also takes a share of the windows.
+uint64_t get_charge_bytes(const RequestPart& part) {
+  return std::max(part.get_transfer_bytes(), kKiB);
+}
+
+}  // namespace
+
+FlowControl::FlowControl(SharedState& shared) : shared_(shared) {
+  ordinary_limiter_.set_rate(kMaxOrdinaryRequestsPerSecond);
+}
+
+bool FlowControl::check_window(const VolumeRequest& request, MonotonicTime now) {
+  if (overload_window_.compute_free_bytes(bytes_in_flight_, now) == 0) return false;
+  if (is_ordinary(request, now)) return true;
+  if (is_draining(now)) return bytes_in_flight_ == 0;
+  return bulk_window_.compute_free_bytes(bytes_in_flight_, now) > 0;
+}
+
+uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime now) {
+  // A nearly full window is exceeded, which avoids tiny parts.
+  const auto get_limit = [&](CongestionWindow& window) {
+    return std::max(window.compute_free_bytes(bytes_in_flight_, now), window.get_size_bytes() / 2);
+  };
+  uint64_t part_bytes = std::min(max_part_bytes_, get_limit(overload_window_));
+  if (!is_ordinary(request, now)) {
+    if (is_draining(now)) return kBlockBytes;
+    const uint64_t window_bytes = bulk_window_.get_size_bytes();
+    const uint64_t congested_bytes = std::max(window_bytes / kPartsPerCongestedWindow,
+                                              std::min(window_bytes / 2, kMaxOrdinaryRequestBytes));
+    part_bytes = std::min(
+        part_bytes, bulk_window_.is_congested(now) ? congested_bytes : get_limit(bulk_window_));
+  }
+  return std::max<uint64_t>(part_bytes / kBlockBytes, 1) * kBlockBytes;
+}
+
+void FlowControl::add_attempt(RequestPart& part) {
+  const MonotonicTime now = part.send_time;
+  part.charged_bytes = get_charge_bytes(part);
+  bytes_in_flight_ += part.charged_bytes;
+  overload_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
+  if (is_ordinary(*part.request, now)) return ordinary_limiter_.consume(now, 1);
+  bulk_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
+  if (!bulk_window_.is_congested(now)) return;
+  const double share =
+      static_cast<double>(part.charged_bytes) / static_cast<double>(bulk_window_.get_size_bytes());
+  next_send_time_ = std::max(next_send_time_, now - kPacingBurst) +
+                    from_seconds(to_seconds(mean_latency_) * std::min(share, 1.0) / kPacingGain);
+}
+
+void FlowControl::remove_attempt(RequestPart& part) {
+  bytes_in_flight_ -= std::exchange(part.charged_bytes, 0);
+  overload_window_.remove_attempt(bytes_in_flight_);
+  bulk_window_.remove_attempt(bytes_in_flight_);
+}
+
+void FlowControl::handle_success(const RequestPart& part, const ClientReply& reply,
+                                 MonotonicTime now) {
+  max_part_bytes_ = std::min<uint64_t>(reply.advice.max_part_bytes, kMaxRequestBytes);
+  const Duration latency = now - part.send_time;
+  // A read's round trip to the buddy is outside its server_time, and a write's is inside.
+  const Duration network_time =
+      std::max(latency - reply.server_time, Duration::zero()) + reply.buddy_round_trip;
+  min_network_time_ = std::min(min_network_time_, network_time);
+  const Duration overload_delay =
+      network_time - min_network_time_ + reply.server_time / kServerTimeDivisor;
+  // The upper limit forgets a pause at once.
+  mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
+  CongestionWindow::Sample sample{.size_bytes = get_charge_bytes(part),
+                                  .send_time = part.send_time,
+                                  .reply_time = now,
+                                  .queue_delay = overload_delay,
+                                  .max_timely_delay = kOverloadQueueDelay,
+                                  .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
+                                  .max_window_bytes = kMaxBytesInFlight};
+  overload_window_.handle_sample(sample);
+
+  const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));
+  sample.queue_delay = network_time - base;
+  sample.max_timely_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
+  if (reply.advice.is_contended != 0) {
+    sample.max_window_bytes = std::min(
+        kMaxContendedBytes + kContendedBytesPerMicrosecond * (base / 1us), kMaxBytesInFlight);
+  }
+  bulk_window_.handle_sample(sample);
+}
+
+bool FlowControl::is_draining(MonotonicTime now) const {
+  return bulk_window_.is_congested(now) &&
+         BaseDelay::is_drain_time(shared_.runtime.get_wall_time());
+}
+
+bool FlowControl::is_ordinary(const VolumeRequest& request, MonotonicTime now) const {
+  const bool has_data =
+      request.operation == Operation::kRead || request.operation == Operation::kWrite;
+  return (!has_data || request.length_bytes <= kMaxOrdinaryRequestBytes) &&
+         ordinary_limiter_.get_delay(now) == Duration::zero();
+}
+
+}  // namespace buddy

@@ -1,0 +1,129 @@
+#include "client/flow_control.h"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "simulator/known_miss.h"
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+namespace {
+
+// A volume with an endless backlog of reads, behind one link of 100 MiB/s.
+class FlowControlTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kLinkBytesPerSecond = 100 * kMiB;
+
+  struct Attempt {
+    RequestPart part;
+    MonotonicTime reply_time;
+  };
+
+  // Returns the bytes that the windows admit now.
+  uint64_t send_parts(const std::function<Duration()>& get_round_trip) {
+    const MonotonicTime now = host.get_time();
+    uint64_t sent_bytes = 0;
+    while (attempts.size() < kMaxRequestsInFlight && control.check_window(request, now) &&
+           control.get_pacing_delay(now) == 0s) {
+      RequestPart part{
+          .request = requests.begin(),
+          .operation = Operation::kRead,
+          .length_bytes = std::min(request.length_bytes, control.get_part_bytes(request, now)),
+          .send_time = now};
+      control.add_attempt(part);
+      link_free_time =
+          std::max(link_free_time, now) + part.length_bytes * Duration(1s) / kLinkBytesPerSecond;
+      max_queue_delay = std::max(max_queue_delay, link_free_time - now);
+      attempts.push_back({part, link_free_time + get_round_trip()});
+      sent_bytes += part.length_bytes;
+    }
+    return sent_bytes;
+  }
+
+  void receive_replies() {
+    for (; !attempts.empty() && attempts.front().reply_time <= host.get_time();
+         attempts.pop_front()) {
+      control.remove_attempt(attempts.front().part);
+      control.handle_success(attempts.front().part, {}, host.get_time());
+    }
+  }
+
+  // Returns the share of the link's capacity that was used.
+  double run_load(Duration duration, const std::function<Duration()>& get_round_trip) {
+    uint64_t sent_bytes = 0;
+    max_queue_delay = {};
+    for (const MonotonicTime end_time = host.get_time() + duration; host.get_time() < end_time;) {
+      receive_replies();
+      sent_bytes += send_parts(get_round_trip);
+      world.run_for(100us);
+    }
+    return static_cast<double>(sent_bytes) / kLinkBytesPerSecond / to_seconds(duration);
+  }
+
+  double run_load(Duration duration, Duration round_trip) {
+    return run_load(duration, [round_trip] { return round_trip; });
+  }
+
+  SimulatedWorld world;
+  Runtime& host = world.add_host("client");
+  FlowControl::SharedState shared{host};
+  FlowControl control{shared};
+  RequestList requests{1};
+  VolumeRequest& request = requests.front() = {.operation = Operation::kRead, .length_bytes = kMiB};
+  std::deque<Attempt> attempts;
+  MonotonicTime link_free_time{};
+  Duration max_queue_delay{};
+};
+
+TEST_F(FlowControlTest, FillsLinkWithShortQueue) {
+  run_load(2 * BaseDelay::kPeriod, 1ms);
+  EXPECT_GT(run_load(1min, 1ms), 0.95);
+  EXPECT_LT(max_queue_delay, 5ms);
+}
+
+TEST_F(FlowControlTest, AcceptsLongerRoute) {
+  run_load(1s, 1ms);
+  run_load(4 * BaseDelay::kPeriod, 10ms);
+  EXPECT_GT(run_load(BaseDelay::kPeriod, 10ms), 0.9);
+}
+
+TEST_F(FlowControlTest, JitterDoesNotCollapseWindow) {
+  const auto get_round_trip = [this] { return 3ms + world.get_random().generate_exponential(3ms); };
+  run_load(2s, get_round_trip);
+  const double used_share = run_load(20s, get_round_trip);
+  EXPECT_GT(used_share, 0.5);
+  check_known_miss(0.9, used_share, "the few samples of a drain underestimate the base delay");
+}
+
+TEST_F(FlowControlTest, OrdinaryGuestIgnoresStandingQueueBelowOverload) {
+  request.length_bytes = FlowControl::kMaxOrdinaryRequestBytes;
+  run_load(1s, 1ms);
+  EXPECT_GT(run_load(3s, 40ms) * kLinkBytesPerSecond, 3000 * request.length_bytes);
+}
+
+TEST_F(FlowControlTest, KeepsMinimumRateOnSlowestPromisedPath) {
+  request.length_bytes = kBlockBytes;
+  run_load(1s, 1ms);
+  run_load(2min, 800ms);
+  EXPECT_GT(run_load(1min, 800ms) * kLinkBytesPerSecond,
+            0.75 * FlowControl::kOverloadLimits.min_bytes_per_second);
+}
+
+TEST_F(FlowControlTest, UnusedWindowExpires) {
+  run_load(1s, 20ms);
+  world.run_for(100ms);
+  receive_replies();
+  EXPECT_EQ(shared.bulk_excess_bytes + shared.overload_excess_bytes, 0U);
+  world.run_for(3s);
+  EXPECT_EQ(send_parts([] { return 1ms; }),
+            FlowControl::kBulkLimits.initial_bytes + FlowControl::kBulkLimits.client_burst_bytes);
+}
+
+TEST_F(FlowControlTest, SendsOneBlockAfterLoss) {
+  control.handle_loss(host.get_time());
+  EXPECT_EQ(send_parts([] { return 1ms; }), kBlockBytes);
+}
+
+}  // namespace
+}  // namespace buddy
