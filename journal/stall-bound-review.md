@@ -37,6 +37,10 @@ defect. It now requires only that nothing is resent.
 | A fresh held schedule | **Exposed by the client's new rule:** a full buddy stalled the client, whose complaint then made every pair of the primary look no better | A primary may also improve its pair as rated without the complaint |
 | A fresh held schedule | Two incomplete members declined the complete copy, because its link still lagged after a heal, and then avoided it for 5 s | Only a pair that serves may decline a candidate. The directed test then showed that the controller's congestion rules had the same gap |
 
+Still open: with every latency near its limit, the joint failure of primary and leader takes 4.65 to 5.03 s over
+ten fault times, and two of those exceed the bound. The test's own fault time gives 4.92 s. Single faults take up
+to 4.70 s.
+
 ## The frozen source
 
 A source that was frozen with its clock sent about 200 KB after resuming, at a budget of 128 KiB/s. Three of them
