@@ -36,9 +36,9 @@ Result<> check_convergence(Deployment& deployment) {
   for (const auto& [id, volume] : state.volumes) RETURN_IF_ERROR(check_members(deployment, volume));
   const Observations& observations = deployment.get_observations();
   for (const DiskId id : observations.displaced_disks) {
-    if (!state.disks.find(id)->is_lost || observations.damaged_disks.contains(id)) continue;
-    return make_violation("convergence: the intact disk at {} stays lost",
-                          state.disks.find(id)->address);
+    const Disk* disk = state.disks.find(id);
+    if ((disk != nullptr && !disk->is_lost) || observations.damaged_disks.contains(id)) continue;
+    return make_violation("convergence: the intact disk {:016x} stays lost", id);
   }
   for (const SimulatedServer& server : deployment.get_servers()) {
     for (const Store* store : server.list_stores()) {

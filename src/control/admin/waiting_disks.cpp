@@ -1,5 +1,7 @@
 #include "control/admin/waiting_disks.h"
 
+#include "control/restore/reported_volume.h"
+
 namespace buddy {
 
 const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& disks,
@@ -20,6 +22,13 @@ proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPres
   std::vector<uint64_t> volume_counts(state.disks.size());
   state.volumes.visit_values([&](const Volume& volume) {
     if (const Disk* disk = find_waiting_member(state, disks, volume)) ++volume_counts[disk->index];
+    if (!volume.is_unconfirmed) return;
+    for (const DiskId id : {volume.primary, volume.buddy}) {
+      const Disk& member = *state.disks.find(id);
+      if (disks.is_running(member) && has_restarted_since_log_loss(state, member)) {
+        ++volume_counts[member.index];
+      }
+    }
   });
   proto::WaitingDisks list;
   for (const Disk* disk : state.disks_by_index) {

@@ -5,14 +5,10 @@
 #include "rpc/lineage.h"
 
 namespace buddy {
-namespace {
 
-// No controller has compared such a disk with the positions that were recorded after the backup.
-bool is_restarted(const ClusterState& state, const Disk& disk) {
+bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk) {
   return get_term(disk.start_epoch) > state.restored_term;
 }
-
-}  // namespace
 
 std::string describe_disk(const ClusterState& state, DiskId disk) {
   const Disk* record = state.disks.find(disk);
@@ -117,7 +113,7 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
   std::vector<const Disk*> disks;
   for (const DiskId id : proposers) {
     const Disk* disk = state.disks.find(id);
-    if (disk != nullptr && is_restarted(state, *disk)) disks.push_back(disk);
+    if (disk != nullptr && has_restarted_since_log_loss(state, *disk)) disks.push_back(disk);
   }
   return disks;
 }
@@ -170,7 +166,7 @@ Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Vol
   // member never drops the other's longer log.
   const DiskId other = volume.get_other_member(proposal->proposer);
   if (reports_.at(other).last_sequence < reports_.at(proposal->proposer).last_sequence &&
-      !is_restarted(state, *state.disks.find(other))) {
+      !has_restarted_since_log_loss(state, *state.disks.find(other))) {
     return make_proposal_error(fmt::format("and {} needs a restart", describe_disk(state, other)));
   }
   return {};

@@ -78,6 +78,8 @@ class ReportedVolume {
   std::map<DiskId, Report> reports_;
 };
 
+// No controller has compared such a disk with the positions that were recorded after the backup.
+bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk);
 // For error messages.
 std::string describe_disk(const ClusterState& state, DiskId disk);
 

@@ -147,15 +147,17 @@ Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool
 Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
   const ClusterState& state = context_.state;
   const ReportedVolume& reports = reports_.at(volume.id);
-  if (const auto restarted = reports.list_restarted_proposers(state, volume);
-      !restarted.empty() && awaited_disk_ != nullptr &&
-      !is_bug_seeded("restore_trusts_restarted_members")) {
+  for (const Disk* restarted : reports.list_restarted_proposers(state, volume)) {
+    const bool is_trusted = restarted->is_vouched && !reports.is_member_old(volume, restarted->id);
+    if (awaited_disk_ == nullptr || is_trusted ||
+        is_bug_seeded("restore_trusts_restarted_members")) {
+      continue;
+    }
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has restarted, so its disk may be old, and {} has not reported whether "
-                      "it has a later configuration; start that server, or remove it if it is "
-                      "permanently lost",
-                      describe_disk(state, restarted.front()->id),
-                      describe_disk(state, awaited_disk_->id));
+                      "it has a later configuration; start that server, remove it if it is "
+                      "permanently lost, or run `buddy vouch` if no disk is an old copy",
+                      describe_disk(state, restarted->id), describe_disk(state, awaited_disk_->id));
   }
   // Dropping a retained copy would replace a replay with a full copy.
   for (const Copy& copy : volume.copies) {

@@ -69,6 +69,8 @@ struct Observations {
   std::set<VolumeId> handover_volumes;
   // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
   bool was_control_plane_wiped = false;
+  // Those that had a copy on a lost disk at that time, which no view lists.
+  std::set<VolumeId> volumes_with_forgotten_copies;
   // No controller may lead meanwhile.
   bool is_control_log_rolled_back = false;
   // When the latest fault began. The stall bound counts from there.

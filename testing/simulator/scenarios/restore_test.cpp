@@ -103,7 +103,8 @@ TEST_F(RestoreScenarioTest, VolumeWithoutCompleteMemberRecovers) {
   lose_all_power();
   cluster->mark_disks_damaged(*old_primary);
   restore_backup(old_primary);
-  remove_server(*old_primary);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("buddy vouch"));
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
   cluster->run_for(1s);
   EXPECT_TRUE(is_confirmed());
   get_client().start();

@@ -93,6 +93,7 @@ class ControlPlaneRestore {
       if (std::ranges::any_of(observations_.histories[id].get_sectors(), is_acknowledged)) {
         expected_names_[id] = volume.name;
       }
+      if (!volume.lost_copies.empty()) observations_.volumes_with_forgotten_copies.insert(id);
       sizes_[id] = volume.size_bytes;
       for (const Copy& copy : volume.copies) {
         if (copy.keep_through != 0) retaining_servers_.insert(&cluster_.get_server(copy.disk));
