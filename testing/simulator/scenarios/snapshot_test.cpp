@@ -81,6 +81,28 @@ TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   expect_convergence();
 }
 
+// The writes do not need the parent, and their success must not hide the stalled read.
+TEST_F(SnapshotScenarioTest, CloneMovesToTheMemberThatReachesItsParent) {
+  start_cluster(make_options(900, /*server_count=*/6));
+  ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+  ASSERT_TRUE(execute_request(make_budget_request(0)));
+  ASSERT_TRUE(execute_request(make_clone_request(get_path(), "clone")));
+  volume = cluster->get_state().volume_ids.at("clone");
+  AttachedVolume& clone = attach_new_client(/*is_forced=*/false);
+  cluster->run_for(5s);
+  ASSERT_FALSE(is_member(*old_primary) || is_member(*old_buddy));
+  partition_processes(get_primary(), *old_primary);
+  partition_processes(get_primary(), *old_buddy);
+  const auto is_read = std::make_shared<bool>(false);
+  clone.read(0, kBlockBytes,
+             [is_read](const Result<Buffer>& data) { *is_read = data.has_value(); });
+  for (Duration time{}; time < StallChecker::kStallBound; time += 100ms) {
+    clone.write_zeroes(kBlockBytes, kBlockBytes, [](const Result<>&) {});
+    cluster->run_for(100ms);
+  }
+  EXPECT_TRUE(*is_read);
+}
+
 // The snapshot is damaged on both members, and intact on the absent `old_buddy`.
 class WaitingRollbackTest : public SnapshotScenarioTest {
  protected:
