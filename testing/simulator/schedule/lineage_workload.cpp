@@ -43,36 +43,44 @@ LineageWorkload::LineageWorkload(SimulatedCluster& cluster)
 Result<> LineageWorkload::start() {
   RETURN_IF_ERROR(cluster_.execute_request(make_create_request("lineage-0", generate_size(0))));
   add_volume("lineage-0", {});
-  step_event_.start(0s);
+  resume();
   return {};
 }
 
-Result<> LineageWorkload::finish() {
+Result<> LineageWorkload::wait_until(std::string_view subject,
+                                     const std::function<bool()>& condition) {
+  if (cluster_.run_until(condition, kFinishTimeout)) return {};
+  RETURN_IF_ERROR(Result<>(cluster_.get_verdict()));
+  return make_violation("convergence: {} never finishes", subject);
+}
+
+Result<> LineageWorkload::pause() {
   step_event_.stop();
-  const auto wait_until = [this](std::string_view subject,
-                                 const std::function<bool()>& condition) -> Result<> {
-    if (cluster_.run_until(condition, kFinishTimeout)) return {};
-    RETURN_IF_ERROR(Result<>(cluster_.get_verdict()));
-    return make_violation("convergence: {} never finishes", subject);
-  };
   RETURN_IF_ERROR(wait_until("a request on a snapshot or a clone", [this] {
     publish_snapshots();
     return is_idle();
   }));
+  for (auto& [path, snapshot] : snapshots_) reopen_handle(snapshot);
+  for (auto& [name, volume] : volumes_) reopen_handle(volume);
+  return wait_until("a detach", [this] { return is_idle(); });
+}
+
+Result<> LineageWorkload::finish() {
+  RETURN_IF_ERROR(pause());
   RETURN_IF_ERROR(wait_until("the copy of a clone's parent",
                              [this] { return cluster_.get_state().clones.empty(); }));
   for (auto& [path, snapshot] : snapshots_) {
     snapshot.model->check_everything(snapshot.reference.size_bytes());
     reopen_handle(snapshot);
   }
-  // A guest learns of a resize only from a new handle.
-  for (auto& [name, volume] : volumes_) reopen_handle(volume);
-  RETURN_IF_ERROR(wait_until("a read of a snapshot, or a detach", [this] { return is_idle(); }));
   for (auto& [name, volume] : volumes_) {
+    if (!cluster_.get_state().volume_ids.contains(name)) {
+      return make_violation("snapshots: volume {} no longer exists", name);
+    }
     volume.model->check_everything(get_record(name).size_bytes);
     reopen_handle(volume);
   }
-  RETURN_IF_ERROR(wait_until("a read of a clone", [this] { return is_idle(); }));
+  RETURN_IF_ERROR(wait_until("a read of a snapshot or a clone", [this] { return is_idle(); }));
   for (const auto& [path, snapshot] : snapshots_) {
     RETURN_IF_ERROR(check_members(*snapshot.model, VolumeId{snapshot.reference.volume()},
                                   snapshot.reference.sequence()));

@@ -18,8 +18,11 @@ class LineageWorkload {
 
   // Creates the first volume. The cluster has no fault.
   Result<> start();
-  // Stops, waits until every clone is independent, and reads all volumes and snapshots. The cluster
-  // has no fault, and a budget.
+  // Waits for the requests, and detaches every volume. The cluster has no fault, and a budget.
+  Result<> pause();
+  void resume() { step_event_.start(0s); }
+  // Pauses, waits until every clone is independent, and reads all volumes and snapshots. The
+  // cluster has no fault, and a budget.
   Result<> finish();
 
  private:
@@ -41,6 +44,7 @@ class LineageWorkload {
     bool is_busy = true;
   };
 
+  Result<> wait_until(std::string_view subject, const std::function<bool()>& condition);
   void run_next_step();
   void run_volume_step(const std::string& name);
   void run_snapshot_step(const std::string& path);

@@ -15,15 +15,22 @@ constexpr std::array kCrashProbabilities = {0.0, 0.5, 1.0};
 
 class ControlPlaneRestore {
  public:
-  explicit ControlPlaneRestore(SimulatedCluster& cluster)
+  ControlPlaneRestore(SimulatedCluster& cluster, LineageWorkload* lineage)
       : cluster_(cluster),
+        lineage_(lineage),
         observations_(cluster.get_observations()),
         random_(cluster.get_world().get_random()),
         workload_(cluster),
         injector_(cluster, workload_) {}
 
   Result<> run_steps() {
+    if (lineage_ != nullptr) lineage_->resume();
     RETURN_IF_ERROR(take_backup_under_faults());
+    // A restore drops pending snapshots and rollbacks, whose outcome the model must know.
+    if (lineage_ != nullptr) {
+      RETURN_IF_ERROR(restore_service(cluster_));
+      RETURN_IF_ERROR(lineage_->pause());
+    }
     destroy_control_plane();
     RETURN_IF_ERROR(restore_backup());
     RETURN_IF_ERROR(correct_server_modes());
@@ -34,6 +41,7 @@ class ControlPlaneRestore {
     workload_.start();
     cluster_.run_for(StallChecker::kStallBound + 1s);
     workload_.stop();
+    if (lineage_ != nullptr) RETURN_IF_ERROR(lineage_->finish());
     return cluster_.verify_convergence();
   }
 
@@ -233,6 +241,7 @@ class ControlPlaneRestore {
   }
 
   SimulatedCluster& cluster_;
+  LineageWorkload* const lineage_;
   Observations& observations_;
   Random& random_;
   Workload workload_;
@@ -247,8 +256,8 @@ class ControlPlaneRestore {
 
 }  // namespace
 
-Result<> run_control_plane_restore(SimulatedCluster& cluster) {
-  return ControlPlaneRestore(cluster).run_steps();
+Result<> run_control_plane_restore(SimulatedCluster& cluster, LineageWorkload* lineage) {
+  return ControlPlaneRestore(cluster, lineage).run_steps();
 }
 
 }  // namespace buddy

@@ -117,14 +117,14 @@ void add_missing_capacity(SimulatedCluster& cluster) {
   }
 }
 
-Result<> run_phases(SimulatedCluster& cluster, bool holds_faults) {
+Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
+                    std::optional<LineageWorkload>& lineage) {
   Random& random = cluster.get_world().get_random();
   cluster.set_sample_probabilities(/*for_acknowledgements=*/0.01, /*for_records=*/0.2);
   randomize_environment(cluster);
   Workload workload(cluster);
   RETURN_IF_ERROR(create_volumes(cluster, workload));
 
-  std::optional<LineageWorkload> lineage;
   if (random.generate_bool(0.3)) RETURN_IF_ERROR(lineage.emplace(cluster).start());
 
   FaultInjector injector(cluster, workload);
@@ -174,10 +174,11 @@ ScheduleResult run_schedule(uint64_t seed, const ScheduleOptions& schedule_optio
   options.is_verbose = schedule_options.is_verbose;
   SimulatedCluster cluster(std::move(options));
   Observations& observations = cluster.get_observations();
-  observations.record_result(run_phases(cluster, schedule_options.holds_faults));
+  std::optional<LineageWorkload> lineage;
+  observations.record_result(run_phases(cluster, schedule_options.holds_faults, lineage));
   const bool is_restore_drawn = cluster.get_world().get_random().generate_bool(kRestoreProbability);
   if (observations.verdict && (is_restore_drawn || schedule_options.always_restores)) {
-    observations.record_result(run_control_plane_restore(cluster));
+    observations.record_result(run_control_plane_restore(cluster, lineage ? &*lineage : nullptr));
   }
 
   const SimulatedWorld& world = cluster.get_world();
