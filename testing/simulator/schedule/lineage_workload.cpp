@@ -30,6 +30,18 @@ Result<> drop_value(const Reply& reply) {
   return reply.map([](const proto::AdminReply&) {});
 }
 
+// A deposed leader's ticket can precede the volume's creation. Its successor then refuses the
+// request without applying it, and the user repeats the command.
+void submit_change(SimulatedAdministrator& administrator, const proto::AdminRequest& request,
+                   const SimulatedAdministrator::Callback& callback) {
+  administrator.submit_request(request, [=, &administrator](Reply reply) {
+    if (!reply && reply.error().message.ends_with("was created after the request began")) {
+      return submit_change(administrator, request, callback);
+    }
+    callback(std::move(reply));
+  });
+}
+
 }  // namespace
 
 LineageWorkload::LineageWorkload(SimulatedCluster& cluster)
@@ -161,14 +173,14 @@ void LineageWorkload::create_snapshot(const std::string& volume_name) {
   if (snapshots_.size() == kMaxSnapshotCount) return;
   const std::string path = fmt::format("{}@s{:04}", volume_name, ++name_count_);
   snapshots_[path] = {volume_name, volumes_.at(volume_name).model->observe_content()};
-  administrator_.submit_request(
-      *make_create_snapshot_request(path, {}), [this, path](const Reply& reply) {
-        if (has_error(reply, ErrorCode::kNoSpace)) {
-          snapshots_.erase(path);
-        } else if (!has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
-          client_.record_result(path, drop_value(reply));
-        }
-      });
+  submit_change(administrator_, *make_create_snapshot_request(path, {}),
+                [this, path](const Reply& reply) {
+                  if (has_error(reply, ErrorCode::kNoSpace)) {
+                    snapshots_.erase(path);
+                  } else if (!has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
+                    client_.record_result(path, drop_value(reply));
+                  }
+                });
 }
 
 // The control log is ahead of any reply, so this checks a shorter interval than a user could.
@@ -247,7 +259,7 @@ void LineageWorkload::delete_snapshot(const std::string& path) {
     client_.record_result(path, drop_value(reply));
     snapshots_.erase(path);
   };
-  administrator_.submit_request(*make_delete_snapshot_request(path), on_reply);
+  submit_change(administrator_, *make_delete_snapshot_request(path), on_reply);
 }
 
 void LineageWorkload::clone_snapshot(const std::string& path) {
@@ -288,7 +300,7 @@ void LineageWorkload::roll_back_volume(const std::string& path) {
     client_.count_event("rollback");
   };
   session.close_handle(
-      [=, this] { administrator_.submit_request(*make_rollback_request(path), on_reply); });
+      [=, this] { submit_change(administrator_, *make_rollback_request(path), on_reply); });
 }
 
 void LineageWorkload::delete_volume(const std::string& name) {
@@ -303,7 +315,7 @@ void LineageWorkload::delete_volume(const std::string& name) {
     volumes_.erase(name);
   };
   volumes_.at(name).model->get_session().close_handle([=, this] {
-    cluster_.get_administrator().submit_request(make_delete_request(name), on_reply);
+    submit_change(cluster_.get_administrator(), make_delete_request(name), on_reply);
   });
 }
 
