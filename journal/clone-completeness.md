@@ -55,3 +55,12 @@ Its first 4,500 fresh schedules found two more defects, both in rollback.
 - **A rollback gave up too early** (1 schedule). A read of a damaged block stops waiting for an absent copy once the
   pair is rebuilt. The rollback used that rule, and left the volume half rolled back while the retained copy's server
   was restarting. A guest can repeat a read, so the rule stays for reads. A rollback now waits.
+
+The next 9,000 schedules found two stalls, where a clone's primary was cut off from the parent and its buddy was not.
+Writes kept succeeding, so the client must count the time since its *oldest* request progressed before it asks for a
+handover.
+
+The workload also runs through the schedules' restores, but they do **not** find the second defect: with the restore's and
+the member's check both removed, none of seeds 1 to 2,500 with `--restore` reported a wrong read. The old disk must
+precede the copy of the parent, and none of its volumes may have changed its epoch since. I suspect that this is too
+rare under faults. Only `OldCloneDiskTest` and `test_snapshots.py` cover it.
