@@ -10,8 +10,6 @@ namespace {
 
 using HostIndexes = std::set<size_t>;
 
-constexpr std::array kFillSteps = {ProtocolStep::kFillOrder, ProtocolStep::kFillData,
-                                   ProtocolStep::kFillResult};
 constexpr std::array kReconfigurationSteps = {
     ProtocolStep::kPartnerRequest, ProtocolStep::kGrant,         ProtocolStep::kPrepare,
     ProtocolStep::kPrepareReply,   ProtocolStep::kCommitRequest, ProtocolStep::kView};
@@ -44,15 +42,15 @@ FaultRepair partition_hosts(const CompoundFault& fault, const HostIndexes& sourc
       }));
 }
 
-// The other member of a random volume of the server, or null.
-SimulatedServer* select_partner(const FaultTarget& target) {
+// The other member of each of the server's volumes.
+std::vector<SimulatedServer*> list_partners(const FaultTarget& target) {
   std::vector<SimulatedServer*> partners;
   for (const auto& [id, volume] : target.cluster.get_state().volumes) {
     const ServerPair pair = target.cluster.get_pair(id);
     if (&pair.primary == &target.server) partners.push_back(&pair.buddy);
     if (&pair.buddy == &target.server) partners.push_back(&pair.primary);
   }
-  return partners.empty() ? nullptr : target.random.select_element(partners);
+  return partners;
 }
 
 // Repeatedly cuts the clients off from one of `sides`, until a random message or time.
@@ -69,7 +67,9 @@ void move_clients(const CompoundFault& fault, const std::array<HostIndexes, 3>& 
 // The server and a partner reach only each other and, at times, the clients.
 void isolate_pair(const CompoundFault& fault) {
   HostIndexes pair{fault.server.get_host().get_index()};
-  if (const auto* partner = select_partner(fault)) pair.insert(partner->get_host().get_index());
+  if (const auto partners = list_partners(fault); !partners.empty()) {
+    pair.insert(fault.random.select_element(partners)->get_host().get_index());
+  }
   HostIndexes others = list_hosts(fault.cluster.get_servers());
   others.merge(list_hosts(fault.cluster.get_controllers()));
   for (const size_t index : pair) others.erase(index);
@@ -133,8 +133,31 @@ Duration schedule_start(const CompoundFault& fault, SimulatedServer& server,
   return downtime;
 }
 
-// Returns the server's disk to its present state a moment from now. Meanwhile its heartbeats and
-// the replies to the clients may be lost, so that nobody but its partners can notice.
+// The partners may stay down for longer, and one of them may lose its disk once that is safe.
+void restart_from_snapshot(const CompoundFault& fault, const SimulatedDisk::Snapshot& snapshot) {
+  SimulatedCluster& cluster = fault.cluster;
+  if (!cluster.has_full_redundancy() || fault.server.is_destroyed()) return;
+  cluster.roll_back_server(fault.server, snapshot);
+  // A client repeats a request only until its timeout.
+  const Duration io_timeout = cluster.get_options().io_timeout;
+  const bool outlasts_requests =
+      io_timeout < kMaxDowntimes.back() && fault.random.generate_bool(0.5);
+  const Duration downtime =
+      schedule_start(fault, fault.server, outlasts_requests ? io_timeout : 0s);
+  const auto partners = list_partners(fault);
+  for (SimulatedServer* partner : partners) {
+    if (!fault.random.generate_bool(0.7)) continue;
+    cluster.crash_server(*partner);
+    schedule_start(fault, *partner, downtime);
+  }
+  if (!partners.empty() && fault.random.generate_bool(0.5)) {
+    wipe_when_redundant(fault, *fault.random.select_element(partners));
+  }
+}
+
+// Returns the server's disk to its present state a moment from now, or when a fill ends. Meanwhile
+// its heartbeats and the replies to the clients may be lost, so that nobody but its partners can
+// notice.
 void schedule_rollback(const CompoundFault& fault) {
   SimulatedCluster& cluster = fault.cluster;
   if (!cluster.has_full_redundancy()) return;
@@ -148,20 +171,11 @@ void schedule_rollback(const CompoundFault& fault) {
                                     list_client_hosts(cluster), /*is_one_way=*/true));
   }
   const auto snapshot = fault.server.get_host().get_disk().take_snapshot();
-  fault.submit_requests();
+  for (int count = 0; count < 3; ++count) fault.submit_requests();
   const Duration max_age = fault.random.generate_bool(0.5) ? 400ms : 2s;
-  fault.schedule_step(fault.random.generate_between(0s, max_age), [=, &cluster] {
+  fault.schedule_step(ProtocolStep::kFillResult, fault.random.generate_between(0s, max_age), [=] {
     for (const FaultRepair& heal : heals) heal();
-    if (!cluster.has_full_redundancy() || fault.server.is_destroyed()) return;
-    cluster.roll_back_server(fault.server, snapshot);
-    const Duration downtime = schedule_start(fault, fault.server, 0s);
-    SimulatedServer* partner = select_partner(fault);
-    if (partner == nullptr) return;
-    if (fault.random.generate_bool(0.7)) {
-      cluster.crash_server(*partner);
-      schedule_start(fault, *partner, downtime);
-    }
-    if (fault.random.generate_bool(0.5)) wipe_when_redundant(fault, *partner);
+    restart_from_snapshot(fault, snapshot);
   });
 }
 
@@ -175,8 +189,9 @@ FaultRepair roll_back_during_fill(const FaultTarget& target) {
   if (!target.cluster.has_full_redundancy()) return {};
   const CompoundFault fault(target);
   if (target.random.generate_bool(0.7)) fault.add_repair(drain_server(target));
-  fault.schedule_step(target.random.select_element(kFillSteps), 5s,
-                      [fault] { schedule_rollback(fault); });
+  fault.schedule_step(
+      target.random.generate_bool(0.7) ? ProtocolStep::kFillOrder : ProtocolStep::kFillData, 5s,
+      [fault] { schedule_rollback(fault); });
   return fault.get_repair();
 }
 
