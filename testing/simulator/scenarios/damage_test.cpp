@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/snapshot_requests.h"
+#include "checkers/durability_checker.h"
 #include "checkers/sector_content.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -101,6 +102,14 @@ TEST_F(DamageTest, RebuildPassesDamagedBlockAndKeepsItsOnlyIntactVersion) {
 
   expect_convergence();
   EXPECT_EQ(get_status().traffic().repaired_block_count(), 2);
+}
+
+TEST_F(DamageTest, CheckerExcusesOnlyTheMarkersThatAFillHasSent) {
+  start_without_scrub();
+  rebuild_around_damage();
+  EXPECT_TRUE(check_copies(*cluster, cluster->get_volume(volume)));
+  cluster->get_observations().received_markers.erase({get_buddy().get_name(), kBlock});
+  EXPECT_FALSE(check_copies(*cluster, cluster->get_volume(volume)));
 }
 
 TEST_F(DamageTest, MarkerIsRepairedAfterItsSourceIsRemoved) {

@@ -22,7 +22,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
       random_(cluster.get_world().get_random()),
       mean_interval_(random_.select_element(kMeanIntervals)),
       step_fault_probability_(random_.select_element(kStepFaultProbabilities)),
-      fault_event_(cluster.get_world(), nullptr, [this] { begin_fault(); }) {
+      fault_event_(cluster.get_world(), nullptr, [this] { begin_fault(); }),
+      vouch_event_(cluster.get_world(), nullptr, [this] { vouch_periodically(); }) {
   const double enable_probability = random_.select_element(kEnableProbabilities);
   std::vector groups{list_infrastructure_faults(), list_disk_faults(), list_old_image_faults(),
                      list_operations()};
@@ -39,9 +40,20 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
   }
 }
 
+void FaultInjector::start() {
+  schedule_next_fault();
+  if (random_.generate_bool(0.5)) vouch_periodically();
+}
+
+void FaultInjector::vouch_periodically() {
+  vouch_event_.start(random_.generate_between(0s, 2s));
+  vouch_for_intact_disks(cluster_);
+}
+
 void FaultInjector::stop() {
   is_stopped_ = true;
   fault_event_.stop();
+  vouch_event_.stop();
   cluster_.clear_step_triggers();
   repair_all_faults();
 }

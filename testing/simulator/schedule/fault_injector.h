@@ -14,7 +14,8 @@ class FaultInjector {
  public:
   FaultInjector(SimulatedCluster& cluster, Workload& workload);
 
-  void start() { schedule_next_fault(); }
+  // For half of the seeds, also starts an operator who vouches for restarted servers.
+  void start();
   // Runs the cluster for `duration` without a new fault or a repair, then repairs every fault.
   void hold_faults(Duration duration);
   // Injects no more faults, and repairs the current ones.
@@ -23,6 +24,7 @@ class FaultInjector {
  private:
   void schedule_next_fault();
   void begin_fault();
+  void vouch_periodically();
   void schedule_fault_at_step();
   void inject_fault(SimulatedProcess& process, SimulatedProcess& peer);
   void repair_fault(uint64_t number);
@@ -42,6 +44,7 @@ class FaultInjector {
   bool is_stopped_ = false;
   bool is_holding_ = false;
   EventQueue::Event fault_event_;
+  EventQueue::Event vouch_event_;
   std::map<uint64_t, FaultRepair> repairs_;
   uint64_t fault_count_ = 0;
 };

@@ -42,6 +42,8 @@ FaultRepair block_links(
     const FaultTarget& target,
     const std::function<bool(const SimulatedHost&, const SimulatedHost&)>& is_blocked);
 FaultRepair drain_server(const FaultTarget& target);
+// Vouches for each waiting server whose disk no fault has changed.
+void vouch_for_intact_disks(SimulatedCluster& cluster);
 
 // Faults of the network, processes, clocks and the control log.
 std::span<const FaultKind> list_infrastructure_faults();

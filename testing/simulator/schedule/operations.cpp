@@ -143,6 +143,24 @@ FaultRepair drain_server(const FaultTarget& target) {
   return change_mode(target, proto::MODE_DRAINING);
 }
 
+void vouch_for_intact_disks(SimulatedCluster& cluster) {
+  proto::AdminRequest query;
+  query.mutable_list_waiting_disks();
+  cluster.get_administrator().submit_request(query, [&cluster](const auto& list) {
+    if (!list) return;
+    Observations& observations = cluster.get_observations();
+    proto::AdminRequest request;
+    for (const proto::WaitingDisk& disk : list->waiting_disks().disks()) {
+      if (observations.damaged_disks.contains(DiskId{disk.disk()})) continue;
+      *request.mutable_vouch_for_disks()->add_disks() = disk;
+    }
+    if (!request.has_vouch_for_disks()) return;
+    cluster.get_administrator().submit_request(request, [&observations](const auto& reply) {
+      if (reply) ++observations.counters["control.vouch"];
+    });
+  });
+}
+
 const Volume* select_volume(const FaultTarget& target) {
   const auto& volumes = target.cluster.get_state().volumes;
   if (volumes.size() == 0) return nullptr;
