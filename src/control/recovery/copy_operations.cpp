@@ -373,8 +373,7 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   // It may hold what the recorded copies lack.
   if (volume != nullptr && !is_history_covered(*volume, [](const Copy&) { return true; })) return;
   // After a restore, an unrecorded copy may be the second copy of a member's gap.
-  if (volume != nullptr && state.restored_term != 0 &&
-      !(volume->is_complete(volume->primary) && volume->is_complete(volume->buddy))) {
+  if (volume != nullptr && state.restored_term != 0 && !state.has_intact_pair(*volume)) {
     return;
   }
   // The release voids the grant, whose commit may be late on an overloaded leader.
