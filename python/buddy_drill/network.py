@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .commands import run_program
+from .jitter import start_jitter_device
 from .scenario import LinksTable
 from .topology import Process, get_server_link, get_shared_links
 
@@ -114,6 +115,8 @@ def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
         ["ip"],
         ["rule add priority 1 iif lo lookup main", f"rule add priority {RACK_PRIORITY} nop"],
     )
+    if links.jitter_ms:
+        add_jitter(links.jitter_ms / 1000)
     numbers = itertools.count(1)
     for rate, octet_count, priority in (
         (links.zone, 2, ZONE_PRIORITY),
@@ -123,6 +126,22 @@ def shape_links(links: LinksTable, server_hosts: list[str]) -> None:
         for prefix in sorted(prefixes) if rate else ():
             interface = add_shared_link(next(numbers), f"{prefix}/{8 * octet_count}", priority)
             run_batch(["tc"], [format_shaping_command(interface, rate, links.queue_delay)])
+
+
+def add_jitter(mean_seconds: float) -> None:
+    """Delays every packet between two hosts, before it enters a shared link."""
+    start_jitter_device("jitter", mean_seconds)
+    run_batch(
+        ["ip"],
+        [
+            "link set dev jitter mtu 9000 txqueuelen 10000 addrgenmode none",
+            "link set dev jitter up",
+            f"route add default dev jitter table {FIRST_ROUTING_TABLE}",
+            f"rule add priority {ZONE_PRIORITY - 1} nop",
+            f"rule add priority 1 iif jitter goto {ZONE_PRIORITY - 1}",
+            f"rule add priority 2 lookup {FIRST_ROUTING_TABLE}",
+        ],
+    )
 
 
 def add_shared_link(number: int, subnet: str, priority: int) -> str:

@@ -19,8 +19,8 @@ DIRECTIONS = ("both", "inbound", "outbound")
 MAX_EXTENSION_DEPTH = 8
 DEFAULT_LIMITS: Thresholds = {"stall_seconds": 5, "resume_seconds": 5, "budget_percent": 100}
 DEFAULT_GOALS: Thresholds = {
-    "stall_seconds": 2,
-    "stall_p99_seconds": 1.5,
+    "stall_seconds": 1.5,
+    "stall_p99_seconds": 1,
     "failover_seconds": False,
     "false_suspicions": 0,
     "dropped_packets": False,
@@ -77,6 +77,8 @@ class LinksTable:
     zone: str = ""
     # The longest wait in a shaped link's queue, beyond which packets are dropped.
     queue_delay: str = "100ms"
+    # The mean of the random delay of each packet between two hosts.
+    jitter_ms: float = 0
 
 
 @dataclass(frozen=True)
