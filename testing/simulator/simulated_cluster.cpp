@@ -353,12 +353,17 @@ void SimulatedCluster::check_disk_record(const Disk& disk) {
   if (!server.has_incarnation(id, disk.incarnation)) return;
   observations.displaced_disks.erase(id);
   const auto has_rejoined = [&](VolumeId volume_id) {
-    const Volume& volume = get_volume(volume_id);
-    return volume.is_member(id) && volume.epoch > disk.start_epoch;
+    const Volume* volume = get_state().volumes.find(volume_id);
+    return volume != nullptr && volume->is_member(id) && volume->epoch > disk.start_epoch;
+  };
+  // A restore can record a released copy again until the store has deleted it.
+  const auto has_old_copy = [&](const Store* store) {
+    return store->get_disk_id() == id && !std::ranges::all_of(store->list_copies(), has_rejoined);
   };
   // A restore records no start_epoch for a running process.
   if (observations.rolled_back_disks.contains(id) && disk.start_epoch != Epoch{} &&
-      std::ranges::all_of(disk.volumes, has_rejoined)) {
+      std::ranges::all_of(disk.volumes, has_rejoined) &&
+      std::ranges::none_of(server.list_stores(), has_old_copy)) {
     ++observations.counters["check.rejoined_after_rollback"];
     observations.rolled_back_disks.erase(id);
     damaged_disks.erase(id);
