@@ -64,3 +64,11 @@ The workload also runs through the schedules' restores, but they do **not** find
 the member's check both removed, none of seeds 1 to 2,500 with `--restore` reported a wrong read. The old disk must
 precede the copy of the parent, and none of its volumes may have changed its epoch since. I suspect that this is too
 rare under faults. Only `OldCloneDiskTest` and `test_snapshots.py` cover it.
+
+## Open: a restore can lose a snapshot
+
+One of 2,000 later schedules lost two snapshots that were newer than the backup. One member's link to the controllers was
+down, so it had no view with their names. The control plane was then destroyed, and the other member's disk rolled back.
+The first member still had the snapshots' blocks, but dropped them as unnamed. `snapshot create` returns when the
+control log has the name. It should probably also wait until both members have stored it, or a restore should give
+unnamed snapshots a name. Neither is built, and the workload reports this case as a failure.
