@@ -94,5 +94,8 @@ A false vouch has every hole of the proof, and loses acknowledged writes besides
 | Erase its record, and delay the deletion until both members are complete | Taken. The planner sees a single copy and makes an urgent full copy. |
 | Continue the volume after a large gap in the sequences, so that no version is reused | Not built. It might allow a merge, but it does not help the logs of 0.2.0. |
 
-Still open after a false vouch: the three counterexamples in the list above, and a restore of the control plane from a
-backup that predates the vouch, which forgets the check. No command turns a retained diverged copy back into a volume.
+Still open after a false vouch: the three counterexamples in the list above. No command turns a retained diverged copy
+back into a volume.
+
+Random schedules with true vouches found one more defect, in 2 of the first 1,000. Views omitted an unchecked copy, so a
+restore of the control plane forgot it and left one copy of the history. Views now carry it with its limit.

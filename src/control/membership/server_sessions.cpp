@@ -114,8 +114,9 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
   add_address(recipient, volume->primary);
   add_address(recipient, volume->buddy);
   for (const Copy& copy : volume->copies) {
-    if (volume->is_member(copy.disk) || copy.coverage.empty() ||
-        context_.get_disk(copy.disk).is_unverified(*volume)) {
+    if (volume->is_member(copy.disk) || copy.coverage.empty()) continue;
+    if (const Disk& disk = context_.get_disk(copy.disk); disk.is_unverified(*volume)) {
+      add_irregular_copy(copy, view).set_watermark_limit(disk.watermark_limits.at(id));
       continue;
     }
     view.add_retained(to_integer(copy.disk));

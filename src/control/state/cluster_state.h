@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -33,6 +34,8 @@ struct Copy {
   // Volume::get_reserved_bytes() counts in Disk::reserved_bytes. True for the first members, and
   // once the planner has reserved the space; false for a buddy that joined empty.
   bool is_reserved = false;
+  // Only in a volume from decode_volume. Putting that volume moves it to Disk::watermark_limits.
+  std::optional<Sequence> restored_watermark_limit;
 };
 
 struct Volume {

@@ -252,6 +252,8 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   if (id == VolumeId{}) return make_error(ErrorCode::kDamaged, "a volume entry has the id 0");
   if (state_.volumes.find(id) != nullptr) {
     delete_volume(id);
+    primary->watermark_limits.erase(id);
+    buddy->watermark_limits.erase(id);
   } else {
     changes_.volumes.push_back({.id = id, .is_route_changed = true});
   }
@@ -289,6 +291,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
     if (disk == nullptr) return make_disk_index_error(entry.id());
     const Copy copy{disk->id, decode_ranges(copy_entry.coverage()), copy_entry.keep_through(),
                     copy_entry.is_reserved()};
+    if (copy_entry.has_watermark_limit()) disk->watermark_limits[id] = copy_entry.watermark_limit();
     disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
   return {};

@@ -13,6 +13,14 @@ Copy make_regular_copy(const Volume& volume, DiskId disk, bool is_complete) {
 
 }  // namespace
 
+proto::CopyCoverage& add_irregular_copy(const Copy& copy, proto::VolumeView& view) {
+  proto::CopyCoverage& irregular = *view.add_irregular_copies();
+  irregular.set_disk(to_integer(copy.disk));
+  encode_ranges(copy.coverage, *irregular.mutable_ranges());
+  irregular.set_keep_through(copy.keep_through);
+  return irregular;
+}
+
 void encode_restore_fields(const Volume& volume, proto::VolumeView& view) {
   view.set_name(volume.name);
   view.set_start_sequence(volume.start_sequence);
@@ -21,10 +29,7 @@ void encode_restore_fields(const Volume& volume, proto::VolumeView& view) {
     if (copy.coverage.empty() || copy.coverage.is_complete()) continue;
     const Copy regular = make_regular_copy(volume, copy.disk, /*is_complete=*/false);
     if (copy.coverage == regular.coverage && copy.keep_through == regular.keep_through) continue;
-    proto::CopyCoverage& irregular = *view.add_irregular_copies();
-    irregular.set_disk(to_integer(copy.disk));
-    encode_ranges(copy.coverage, *irregular.mutable_ranges());
-    irregular.set_keep_through(copy.keep_through);
+    add_irregular_copy(copy, view);
   }
 }
 
@@ -43,6 +48,10 @@ Volume decode_volume(const proto::VolumeView& view) {
     volume.copies.push_back(make_regular_copy(volume, DiskId{disk}, /*is_complete=*/false));
   }
   for (const proto::CopyCoverage& irregular : view.irregular_copies()) {
+    if (irregular.has_watermark_limit() && !is_bug_seeded("restore_forgets_unverified_copy")) {
+      volume.copies.push_back({.disk = DiskId{irregular.disk()},
+                               .restored_watermark_limit = irregular.watermark_limit()});
+    }
     const auto copy = std::ranges::find(volume.copies, DiskId{irregular.disk()}, &Copy::disk);
     if (copy == volume.copies.end()) continue;
     copy->coverage = decode_ranges(irregular.ranges());

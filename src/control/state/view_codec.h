@@ -9,6 +9,7 @@ namespace buddy {
 
 // Sets the fields of `view` that only a restore reads.
 void encode_restore_fields(const Volume& volume, proto::VolumeView& view);
+proto::CopyCoverage& add_irregular_copy(const Copy& copy, proto::VolumeView& view);
 
 // Omits the limits, the preferred zone, and non-members without coverage.
 Volume decode_volume(const proto::VolumeView& view);

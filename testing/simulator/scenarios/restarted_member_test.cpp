@@ -251,6 +251,32 @@ TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterAPrepareLoweredItsWaterma
   EXPECT_NE(get_finding("volumes_diverged"), "");
 }
 
+TEST_F(RestartedMemberTest, RestoredControlPlaneChecksTheReplacedCopy) {
+  for (const bool is_disk_old : {false, true}) {
+    start_cluster();
+    if (is_disk_old) cluster->set_sample_probabilities(0, 0);
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    const proto::BackupChunk backup = cluster->execute_request(request).value().backup_chunk();
+    const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
+    cluster->run_for(2s);
+    restart_alone(*old_buddy, is_disk_old ? &snapshot : nullptr);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    ASSERT_TRUE(cluster->write_blocks(volume, 4));
+    cluster->run_for(2s);
+
+    cluster->wipe_control_plane();
+    old_primary->start();
+    cluster->run_for(2s);
+    *request.mutable_restore_backup() = backup;
+    ASSERT_TRUE(cluster->execute_request(request));
+    cluster->run_for(6s);
+    expect_convergence();
+    EXPECT_EQ(cluster->get_fill_bytes() > kPrefilledBytes / 2, is_disk_old);
+    EXPECT_NE(get_finding("volumes_diverged").empty(), is_disk_old);
+  }
+}
+
 TEST_F(RestartedMemberTest, DivergedCopyIsNeitherUsedNorDeletedIfTheOldDiskFails) {
   vouch_for_old_disk();
   cluster->wipe_server(*old_buddy);
