@@ -5,6 +5,7 @@ import shutil
 
 from harness import KIB, get_error, run_buddy, wait_until
 from test_old_etcd_disk import copy_data_directory
+from test_restore import destroy_control_plane, restore_control_plane
 from test_status import get_findings, wait_for_findings
 from verified_load import create_volumes
 
@@ -96,3 +97,29 @@ def test_controller_that_cannot_lead_after_a_wrong_assertion_is_critical(cluster
     assert "cannot lead: controller-1 (" in get_findings(status)["log_rolled_back"]
     cluster.kill("controller-2")
     assert "controller-1: the control log lacks records" in cluster.run_failing("status")
+
+
+def test_restore_after_a_wrong_assertion_recovers_the_lost_records(cluster, scratch_directory):
+    backup = scratch_directory / "control.backup"
+    cluster.create_volume("early")
+    cluster.run("control", "backup", backup)
+    restore_functions = [copy_data_directory(cluster, name) for name in ("etcd-2", "etcd-3")]
+    cluster.create_volume("late")
+    expected = {name: os.urandom(DATA_BYTES) for name in ("early", "late")}
+    replaced = cluster.get_volume("early")["primary"]
+    cluster.kill(replaced)
+    for name, data in expected.items():
+        cluster.write_volume(name, data)
+    controllers = list(cluster.get_processes("controller"))
+    cluster.kill(*controllers, *cluster.get_processes("etcd"))
+    for restore_copy in restore_functions:
+        restore_copy()
+    cluster.start("etcd-2", "etcd-3", *controllers, replaced)
+    assert "the control log lacks records" in cluster.run_failing("vouch")
+
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "every volume heals")
+    assert not list(cluster.directory.glob("data/*/*.quarantined-*"))
+    for name, data in expected.items():
+        assert cluster.read_volume(name, DATA_BYTES) == data
