@@ -78,6 +78,9 @@ million states for each faulty disk. With the buddy's disk faulty, 3 grants with
 had replaced, which is now a removed rule. Three rules have no counterexample even with 3 grants: recorded positions at
 a commit, grants voided by a restart, and the fence of a fill's source. Other rules cover for them within these bounds.
 
+Those larger runs used hash compaction. We first chose it for CI too, but it missed up to 0.8% of the states of an exact
+search, so `scripts/check-model` stores whole states.
+
 ## Vouching
 
 The operator knows what no process can: whether a disk was restored. `buddy vouch` sets one flag on the disk's record,
