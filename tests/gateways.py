@@ -12,6 +12,7 @@ import nbd
 from harness import BUDDY, wait_until
 
 GATEWAY_EXECUTABLE = os.environ.get("BUDDY_GATEWAY_EXECUTABLE", BUDDY)
+PID_NAMESPACE_PREFIX = ["unshare", "--map-current-user", "--pid", "--mount-proc", "--kill-child"]
 
 
 def get_gateway_name(cluster):

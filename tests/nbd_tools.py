@@ -38,6 +38,12 @@ def get_reconnecting_options(socket, volume_name):
             "reconnect-delay=120,discard=unmap")
 
 
+def try_write(uri, byte):
+    """Writes the first block from a new process, and returns whether that succeeded."""
+    command = ["qemu-io", "-f", "raw", "-c", f"write -P {byte} 0 4k", uri]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
 class QemuIo:
     """An interactive qemu-io, which reconnects and resends as a guest's QEMU does."""
 
@@ -65,8 +71,13 @@ class QemuIo:
 
 
 @contextlib.contextmanager
-def start_qemu(gateway, reconnect_seconds=REFUSAL_SECONDS):
-    with start_tool("qemu-io", "--image-opts", gateway.get_qemu_options("disk", reconnect_seconds),
-                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                    stderr=subprocess.STDOUT) as process:
+def start_qemu(gateway, reconnect_seconds=REFUSAL_SECONDS, export_name="disk"):
+    with start_qemu_io(gateway.get_qemu_options(export_name, reconnect_seconds)) as qemu:
+        yield qemu
+
+
+@contextlib.contextmanager
+def start_qemu_io(block_options, *arguments, **options):
+    with start_tool("qemu-io", *arguments, "--image-opts", block_options, stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options) as process:
         yield QemuIo(process)

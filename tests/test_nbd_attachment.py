@@ -7,17 +7,11 @@ import subprocess
 import nbd
 import pytest
 
-from gateways import Gateway
+from gateways import PID_NAMESPACE_PREFIX, Gateway
 from harness import KIB, MIB, connect_uri, wait_until
-from nbd_tools import get_map, run_tool, start_qemu
+from nbd_tools import get_map, run_tool, start_qemu, try_write
 
 TRANSPORTS = ["unix", "tcp"]
-
-
-def try_write(cluster, byte):
-    """Writes from a new process through the cluster's own gateway."""
-    command = ["qemu-io", "-f", "raw", "-c", f"write -P {byte} 0 4k", cluster.get_uri("disk")]
-    return subprocess.run(command, capture_output=True).returncode == 0
 
 
 def read_byte(cluster):
@@ -43,7 +37,7 @@ def test_client_of_deleted_volume_never_reaches_its_successor(cluster, gateway):
 
         cluster.run("volume", "delete", "disk", "--force")
         cluster.create_volume("disk")
-        assert try_write(cluster, 0x42)
+        assert try_write(cluster.get_uri("disk"), 0x42)
         assert "read failed" in qemu.run("read 0 4k")
         gateway.kill()
         gateway.start()
@@ -55,17 +49,19 @@ def test_client_of_deleted_volume_never_reaches_its_successor(cluster, gateway):
 
 def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway):
     with start_qemu(gateway) as qemu:
+        assert qemu.write(0x10)
         gateway.process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, gateway.process.pid, os.WSTOPPED)
         qemu.send("write -P 0x11 0 4k")
-        wait_until(lambda: try_write(cluster, 0x22), "the volume is taken from the paused gateway")
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22),
+                   "the volume is taken from the paused gateway")
         gateway.process.send_signal(signal.SIGCONT)
         assert "write failed" in qemu.read_output()
     assert read_byte(cluster) == 0x22
 
 
 @pytest.mark.parametrize("stop_method", ["stop", "kill"])
-def test_client_resumes_after_restart_unless_another_has_attached(cluster, gateway, stop_method):
+def test_client_resumes_after_restart_unless_another_has_written(cluster, gateway, stop_method):
     with start_qemu(gateway, reconnect_seconds=5) as qemu:
         # A running gateway replaces a lost session file at the next change.
         (session_file,) = (path for path in cluster.directory.glob("[s1]*.sessions")
@@ -79,7 +75,7 @@ def test_client_resumes_after_restart_unless_another_has_attached(cluster, gatew
         assert qemu.write(0x11)
 
         getattr(gateway, stop_method)()
-        wait_until(lambda: try_write(cluster, 0x22), "the volume is free")
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the volume is free")
         gateway.start()
         assert not qemu.write(0x33)
     assert read_byte(cluster) == 0x22
@@ -89,7 +85,7 @@ def test_client_never_resumes_in_another_cluster(cluster, create_cluster):
     other = create_cluster()
     for each in (cluster, other):
         each.create_volume("disk")
-    assert try_write(other, 0x42)
+    assert try_write(other.get_uri("disk"), 0x42)
     with Gateway(cluster) as gateway, start_qemu(gateway) as qemu:
         assert qemu.write(0x11)
         gateway.stop()
@@ -119,7 +115,7 @@ def test_killed_client_starts_again_on_either_gateway(cluster, gateway):
     for byte in (0x11, 0x12):
         with start_qemu(gateway) as qemu:
             assert qemu.write(byte)
-    wait_until(lambda: try_write(cluster, 0x22), "the first gateway has detached")
+    wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the first gateway has detached")
     wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the second")
     with start_qemu(gateway) as qemu:
         assert qemu.write(0x33)
@@ -144,16 +140,15 @@ def test_process_that_disconnected_starts_afresh_with_several_connections(cluste
 
 def test_unknown_processes_behind_one_address_are_kept_apart(cluster, gateway):
     gateway.stop()
-    # From its own pid namespace, the gateway sees its clients as it sees remote ones.
-    gateway.start(["unshare", "--map-current-user", "--pid", "--mount-proc", "--kill-child"])
+    # From its own pid namespace, the gateway sees its TCP clients as it sees remote ones.
+    gateway.start(PID_NAMESPACE_PREFIX)
     with start_qemu(gateway) as qemu:
         assert qemu.write(0x11)
-        with pytest.raises(nbd.Error, match="policy"), connect_uri(gateway.get_uri("disk")):
-            pass
-        with connect_uri(gateway.get_uri("disk+reader")) as reader:
-            assert reader.is_read_only() and not reader.can_multi_conn()
+        for export_name in ("disk", "disk+reader"):
+            with connect_uri(gateway.get_uri(export_name)) as reader:
+                assert reader.is_read_only()
         assert qemu.write(0x12)
-    wait_until(lambda: try_write(cluster, 0x22), "the gateway has detached")
+    wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the gateway has detached")
     wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the other")
     with start_qemu(gateway) as qemu:
         assert qemu.write(0x33)

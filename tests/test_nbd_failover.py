@@ -9,7 +9,7 @@ import pytest
 
 from gateways import get_gateway_name, start_second_gateway, try_connect
 from harness import KIB, MIB, connect_uri, wait_until
-from nbd_tools import get_reconnecting_options, run_tool, start_tool
+from nbd_tools import get_reconnecting_options, run_tool, start_tool, try_write
 
 
 @pytest.mark.parametrize("block_size, queue_depth, size",
@@ -40,19 +40,18 @@ def test_second_gateway_attaches_only_after_first_is_gone(cluster):
         second_uri = f"nbd+unix:///disk?socket={socket}"
         first = try_connect(cluster.socket, "disk")
         first.pwrite(b"1" * 512, 0)
-        refusal = subprocess.run(["qemu-img", "info", second_uri], capture_output=True, text=True)
-        assert "volume 'disk' is attached to another client" in refusal.stderr
+        assert not try_write(second_uri, 0x22)
+        run_tool("qemu-io", "-r", "-f", "raw", "-c", "read -P 0x31 0 512", second_uri)
 
         cluster.kill(get_gateway_name(cluster))
-        second = wait_until(lambda: try_connect(socket, "disk"), "the second gateway attaches")
-        assert second.pread(512, 0) == b"1" * 512
-        second.shutdown()
+        wait_until(lambda: try_write(second_uri, 0x22), "the second gateway attaches")
 
 
 def test_forced_gateway_fences_paused_gateway(cluster):
     cluster.create_volume("disk")
     gateway = get_gateway_name(cluster)
     first = try_connect(cluster.socket, "disk")
+    first.pwrite(b"0" * 512, 0)
     with start_second_gateway(cluster, force_attach=True) as socket:
         cluster.pause(gateway)
         cookie = first.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"1" * 512)), 0)
@@ -101,7 +100,6 @@ def test_open_export_serves_without_control_plane(cluster):
         cluster.kill(*cluster.get_processes("controller"))
         cluster.write_volume("disk", data)
         assert cluster.read_volume("disk", MIB) == data
-        assert int(run_tool("nbdinfo", "--size", cluster.get_uri("disk"))) == 64 * MIB
 
 
 def test_timed_out_write_never_reverts_later_write(cluster):

@@ -6,8 +6,8 @@ import nbd
 import pytest
 
 from gateways import Gateway
-from harness import MIB, connect_uri, wait_until
-from nbd_tools import start_qemu
+from harness import MIB, connect_uri
+from nbd_tools import run_tool, start_qemu, try_write
 
 
 @pytest.fixture
@@ -24,19 +24,21 @@ def test_first_write_of_destination_fences_source(cluster, gateway, is_same_gate
         assert source.write(0x11)
         cluster.run("volume", "allow-handover", "disk")
         assert 590 <= cluster.get_volume("disk")["handover_seconds"] <= 600
+        run_tool("qemu-img", "info", uri)
         with connect_uri(uri) as destination:
-            assert cluster.get_volume("disk")["handover_seconds"] == 0
             assert source.write(0x12)
             assert destination.pread(512, 0) == b"\x12" * 512
             start_time = time.monotonic()
             destination.pwrite(b"d" * 512, 0)
             print(f"first write: {(time.monotonic() - start_time) * 1000:.1f} ms")
+            assert cluster.get_volume("disk")["handover_seconds"] == 0
             assert not source.write(0x13)
             assert destination.pread(512, 0) == b"d" * 512
 
 
-def test_failed_migration_leaves_source_running(cluster, gateway):
+def test_revoked_permit_leaves_source_running(cluster, gateway):
     with start_qemu(gateway) as source:
+        assert source.write(0x10)
         assert "0 s" in cluster.run_failing("volume", "allow-handover", "disk", "--timeout", "0")
         assert "absent" in cluster.run_failing("volume", "allow-handover", "absent")
         cluster.run("volume", "allow-handover", "disk", "--timeout", "1m")
@@ -44,9 +46,11 @@ def test_failed_migration_leaves_source_running(cluster, gateway):
             destination.pread(512, 0)
             destination.flush()
             assert len(cluster.get_volume("disk")["standbys"]) == 1
-        wait_until(lambda: not cluster.get_volume("disk")["standbys"], "the standby has left")
-        with pytest.raises(nbd.Error, match="policy"), cluster.connect("disk"):
-            pass
+            cluster.run("volume", "allow-handover", "disk", "--revoke")
+            assert cluster.get_volume("disk")["handover_seconds"] == 0
+            with pytest.raises(nbd.Error, match="not permitted"):
+                destination.pwrite(b"d" * 512, 0)
+        assert not try_write(cluster.get_uri("disk"), 0x22)
         assert source.write(0x11)
 
 

@@ -23,7 +23,9 @@ Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
 }  // namespace
 
 std::string describe_holder(const AttachmentStatus& status) {
-  if (!status.holder) return status.standbys.empty() ? "" : status.standbys.back();
+  const std::vector<std::string>& others =
+      status.standbys.empty() ? status.readers : status.standbys;
+  if (!status.holder) return others.empty() ? "" : others.back();
   return *status.holder + (status.is_holder_connected ? "" : ", which does not answer");
 }
 

@@ -77,8 +77,6 @@ class FakeVolume : public AttachedVolume {
     schedule_completion(offset, length, [=] { callback(std::vector{BlockStatus{length, true}}); });
   }
   void provision_zeroes(uint64_t, uint64_t, Callback<void>) override { FAIL(); }
-  void claim_handover(Callback<void>) override { FAIL(); }
-  void set_reconnect_handler(std::function<void()>) override { FAIL(); }
   void detach(Callback<void> callback) override {
     schedule_completion(0, kVolumeBytes, [callback] { callback({}); });
   }
@@ -124,10 +122,7 @@ class FakeClient : public Client {
         [this, id, callback] { callback(std::make_shared<FakeVolume>(runtime_, faults_, id)); }));
     timers_.back()->start(1ms);
   }
-  void resume_volume(const std::string&, const ResumeToken&,
-                     Callback<std::shared_ptr<AttachedVolume>>) override {
-    FAIL();
-  }
+  void open_volume(const std::string&, Callback<std::shared_ptr<OpenVolume>>) override { FAIL(); }
   void control_attachment(const std::string&, const AttachmentCommand&,
                           Callback<AttachmentStatus>) override {
     FAIL();

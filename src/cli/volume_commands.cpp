@@ -345,14 +345,22 @@ class ResizeCommand : public VolumeCommand {
 class AllowHandoverCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_duration("--timeout", timeout_, "How long the next client has to open the volume");
+    options.add_duration("--timeout", timeout_, "How long the next writer has to open the volume");
+    options.add_flag(
+        "--revoke", is_revoked_,
+        "Withdraw the permit, also from the clients that have opened the volume under it");
   }
 
   Result<> execute() override {
+    using Kind = AttachmentCommand::Kind;
     const auto timeout = std::chrono::ceil<std::chrono::seconds>(timeout_);
-    const auto status =
-        get_client().control_attachment(name_, {AttachmentCommand::Kind::kAllowHandover, timeout});
+    const auto status = get_client().control_attachment(
+        name_, {is_revoked_ ? Kind::kRevokeHandover : Kind::kAllowHandover, timeout});
     RETURN_IF_ERROR(status);
+    if (!is_json() && is_revoked_) {
+      fmt::print("No client may take {} from its holder.\n", name_);
+      return {};
+    }
     if (!is_json()) {
       fmt::print("One more client may open {} within {}. Its first write takes the volume over.\n",
                  name_, format_duration(timeout));
@@ -365,6 +373,7 @@ class AllowHandoverCommand : public VolumeCommand {
   }
 
   Duration timeout_ = 10min;
+  bool is_revoked_ = false;
 };
 
 class LimitCommand : public VolumeCommand {

@@ -5,28 +5,28 @@
 namespace buddy {
 
 AttachState::AttachState(const AttachOptions& options)
-    : attach_flags_((options.is_forced ? kForceFlag : 0) |
-                    (options.resumed_owner ? kResumeFlag : 0)),
-      generation_(options.previous_generation.value_or(0)),
-      owner_(options.resumed_owner.value_or(0)),
-      is_possibly_holder_(options.previous_generation.has_value()) {}
+    : is_forced_(options.is_forced),
+      is_reader_(options.is_reader),
+      is_possibly_holder_(options.previous_generation.has_value()),
+      generation_(options.previous_generation.value_or(0)) {}
 
 void AttachState::authorize_request(ClientRequest& request) const {
   request.attach_generation = generation_;
-  request.owner = owner_;
-  if (request.operation == Operation::kAttach) {
-    request.flags |= is_standby() ? kResumeFlag | kTakeOverFlag : attach_flags_;
-  } else if (is_standby()) {
-    request.flags |= kStandbyFlag;
-  }
+  request.owner = standby_claim_ ? standby_claim_->owner : 0;
+  request.flags |= (is_forced_ && request.operation == Operation::kAttach ? kForceFlag : 0) |
+                   (is_reader_ ? kReaderFlag : 0) | (is_standby() ? kStandbyFlag : 0);
+}
+
+void AttachState::record_owner(Operation operation, const ClientReply& reply) {
+  // Replies are unordered, and the number only grows, except in a forced `volume confirm`.
+  const bool is_exact = operation == Operation::kRequestClaim && reply.status == ReplyStatus::kOk;
+  if (reply.owner < owner_ && !is_exact) return;
+  // This client has been fenced, or an attach of its own has succeeded.
+  if (is_reader_ && reply.owner != owner_) is_holder_ = false;
+  owner_ = reply.owner;
 }
 
 bool AttachState::handle_attach_refusal(const ClientReply& reply) {
-  if (reply.status == ReplyStatus::kHandoverOffered) {
-    attach_flags_ = kStandbyFlag;
-    owner_ = reply.owner;
-    return true;
-  }
   if (reply.status == ReplyStatus::kGenerationMismatch && reply.attach_generation != generation_) {
     generation_ = reply.attach_generation;
     return true;
@@ -36,19 +36,18 @@ bool AttachState::handle_attach_refusal(const ClientReply& reply) {
 }
 
 bool AttachState::handle_detach_success(const ClientReply& reply) {
-  if (role_ == Role::kHolder || !std::exchange(is_possibly_holder_, false)) return false;
+  is_holder_ = false;
+  generation_ = reply.attach_generation;
   // An unanswered attach may have advanced the generation. The server ignores a detach by a client
   // that is not the holder.
-  generation_ = reply.attach_generation;
-  return true;
+  return std::exchange(is_possibly_holder_, false);
 }
 
-void AttachState::handle_attach_success(const ClientReply& reply) {
+void AttachState::handle_attach_success(const ClientReply& reply, ByteSpan payload) {
   generation_ = reply.attach_generation;
-  const bool is_resumed_standby = attach_flags_ == kResumeFlag && owner_ > reply.owner;
-  const bool is_admitted = !is_attached() && (attach_flags_ == kStandbyFlag || is_resumed_standby);
-  role_ = is_admitted ? Role::kStandby : Role::kHolder;
-  owner_ = is_resumed_standby ? owner_ : reply.owner;
+  standby_claim_ = decode_claim(payload);
+  is_holder_ = !is_standby();
+  if (is_holder_) is_possibly_holder_ = false;
 }
 
 }  // namespace buddy

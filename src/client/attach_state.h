@@ -3,13 +3,14 @@
 #include <optional>
 
 #include "rpc/client_messages.h"
+#include "rpc/write_claim.h"
 
 namespace buddy {
 
 struct AttachOptions {
   bool is_forced = false;
-  // Continue as this owner.
-  std::optional<uint64_t> resumed_owner;
+  // The session is an OpenVolume's.
+  bool is_reader = false;
   // Set if this client may still hold the volume.
   std::optional<uint64_t> previous_generation;
 };
@@ -24,28 +25,36 @@ class AttachState {
 
   // The session has sent an attach whose entry may be in the log.
   void record_unknown_outcome() { is_possibly_holder_ = true; }
+  void record_owner(Operation operation, const ClientReply& reply);
   // These two return whether the request must be sent again at once.
   bool handle_attach_refusal(const ClientReply& reply);
   bool handle_detach_success(const ClientReply& reply);
-  void handle_attach_success(const ClientReply& reply);
+  void handle_attach_success(const ClientReply& reply, ByteSpan payload);
+  // The next detach is the last request.
+  void stop_reading() { is_reader_ = false; }
 
-  // As the holder or as a standby.
-  bool is_attached() const { return role_ != Role::kDetached; }
-  bool is_standby() const { return role_ == Role::kStandby; }
+  // As the holder, a standby or a reader.
+  bool is_attached() const { return is_holder_ || is_standby() || is_reader_; }
+  bool is_standby() const { return standby_claim_.has_value(); }
+  bool is_reader() const { return is_reader_; }
+  // A new primary learns of this client only from its requests.
+  bool needs_announcement() const { return is_attached() && !is_holder_; }
   bool needs_detach() const { return is_attached() || is_possibly_holder_; }
+  Buffer encode_standby_claim() const { return encode_claim(standby_claim_.value()); }
   uint64_t get_generation() const { return generation_; }
   uint64_t get_owner() const { return owner_; }
 
  private:
-  enum class Role { kDetached, kStandby, kHolder };
-
-  Role role_ = Role::kDetached;
-  uint32_t attach_flags_ = 0;
-  // Unless this is the holder, the generation that its next attach expects.
-  uint64_t generation_ = 0;
-  uint64_t owner_ = 0;
+  bool is_forced_;
+  bool is_reader_;
+  bool is_holder_ = false;
   // An unanswered attach or an earlier attachment may hold the volume.
-  bool is_possibly_holder_ = false;
+  bool is_possibly_holder_;
+  std::optional<WriteClaim> standby_claim_;
+  // Unless this is the holder, the generation that its next attach expects.
+  uint64_t generation_;
+  // The volume's latest known owner number.
+  uint64_t owner_ = 0;
 };
 
 }  // namespace buddy

@@ -13,8 +13,12 @@
 namespace buddy {
 namespace {
 
+uint32_t encode_options(const ClaimOptions& options) {
+  return (options.is_forced ? kForceFlag : 0) | (options.has_other_writer ? kOtherWriterFlag : 0);
+}
+
 // The application's reference to a session, which outlives it to detach in the background.
-class VolumeHandle final : public AttachedVolume, public ReadSession {
+class VolumeHandle final : public OpenVolume, public ReadSession {
  public:
   VolumeHandle(Runtime& runtime, std::shared_ptr<VolumeSession> session)
       : completions_(runtime, run_callback), session_(std::move(session)) {}
@@ -24,7 +28,9 @@ class VolumeHandle final : public AttachedVolume, public ReadSession {
     session_->start(completions_, options, std::move(request));
   }
 
-  void start_reading() { session_->start_reading(completions_); }
+  void start_reading(const AttachOptions& options = {}) {
+    session_->start_reading(completions_, options);
+  }
   void submit(VolumeRequest request) override { session_->submit(std::move(request)); }
 
   VolumeInfo get_info() const override { return session_->get_info(); }
@@ -60,8 +66,24 @@ class VolumeHandle final : public AttachedVolume, public ReadSession {
         {Operation::kBlockStatus, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
-  void claim_handover(Callback<void> callback) override {
-    session_->submit({.operation = Operation::kClaimHandover, .callback = std::move(callback)});
+  void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) override {
+    session_->submit({.operation = Operation::kRequestClaim,
+                      .callback = std::move(callback),
+                      .flags = encode_options(options)});
+  }
+
+  void attach(const WriteClaim& claim, const ClaimOptions& options,
+              Callback<void> callback) override {
+    session_->submit({.operation = Operation::kAttach,
+                      .data = encode_claim(claim),
+                      .callback = std::move(callback),
+                      .flags = encode_options(options)});
+  }
+
+  void inspect_attachment(bool is_idle, Callback<AttachmentStatus> callback) override {
+    session_->submit({.operation = Operation::kInspect,
+                      .callback = std::move(callback),
+                      .flags = is_idle ? kIdleFlag : 0});
   }
 
   void set_reconnect_handler(std::function<void()> handler) override {
@@ -82,6 +104,8 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
     case AttachmentCommand::Kind::kAllowHandover:
       return {.operation = Operation::kAllowHandover,
               .argument = static_cast<uint64_t>(command.timeout.count())};
+    case AttachmentCommand::Kind::kRevokeHandover:
+      return {.operation = Operation::kAllowHandover};
     case AttachmentCommand::Kind::kRequestReconnect:
       return {.operation = Operation::kRequestReconnect, .argument = size_bytes};
     default:
@@ -108,17 +132,11 @@ class NativeClient final : public Client, public ReadSessionSource {
         });
   }
 
-  void resume_volume(const std::string& name, const ResumeToken& token,
-                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
+  void open_volume(const std::string& name,
+                   Callback<std::shared_ptr<OpenVolume>> callback) override {
     context_.directory.look_up(
-        name, [this, token, callback = std::move(callback)](Result<proto::Route> route) {
-          if (!route) return callback(tl::unexpected(std::move(route.error())));
-          if (VolumeId{route->volume()} != token.volume) {
-            return callback(make_error(ErrorCode::kNotFound,
-                                       "volume '{}' has been deleted, and its name used again",
-                                       route->name()));
-          }
-          start_attach(*route, {.resumed_owner = token.owner}, callback);
+        name, [this, callback = std::move(callback)](const Result<proto::Route>& route) {
+          callback(route.and_then([this](const proto::Route& found) { return open_route(found); }));
         });
   }
 
@@ -194,6 +212,36 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
  private:
+  Result<std::shared_ptr<OpenVolume>> open_route(const proto::Route& route) {
+    const VolumeId volume{route.volume()};
+    std::shared_ptr<VolumeHandle> handle = open_volumes_[volume].lock();
+    if (handle != nullptr && !handle->get_info().is_closed) return handle;
+    AttachOptions options{.is_reader = true};
+    auto session = replace_session(route, options);
+    RETURN_IF_ERROR(session);
+    open_volumes_[volume] = handle =
+        std::make_shared<VolumeHandle>(context_.runtime, std::move(*session));
+    handle->start_reading(options);
+    return handle;
+  }
+
+  Result<std::shared_ptr<VolumeSession>> replace_session(const proto::Route& route,
+                                                         AttachOptions& options) {
+    std::shared_ptr<VolumeSession>& session = sessions_[VolumeId{route.volume()}];
+    if (session != nullptr && !session->is_closed()) {
+      if (!session->is_detaching()) {
+        return make_error(ErrorCode::kAttachedElsewhere,
+                          "volume '{}' is already attached to this client", route.name());
+      }
+      // The new session takes over the unfinished detach, so there is no need to wait for it.
+      options.previous_generation = session->get_generation();
+      session->close(
+          {ErrorCode::kFenced, fmt::format("volume '{}' has been attached again", route.name())});
+    }
+    if (session != nullptr) session->unlink();
+    return session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
+  }
+
   void start_attach(const proto::Route& route, const AttachOptions& options,
                     const Callback<std::shared_ptr<AttachedVolume>>& callback) {
     start_session<void>(route, options, {.operation = Operation::kAttach},
@@ -208,23 +256,10 @@ class NativeClient final : public Client, public ReadSessionSource {
   template <typename Value, typename Handler>
   void start_session(const proto::Route& route, AttachOptions options, VolumeRequest request,
                      Handler callback) {
-    std::shared_ptr<VolumeSession>& session = sessions_[VolumeId{route.volume()}];
-    if (session != nullptr && !session->is_closed()) {
-      if (!session->is_detaching()) {
-        return callback(make_error(ErrorCode::kAttachedElsewhere,
-                                   "volume '{}' is already attached to this client", route.name()),
-                        nullptr);
-      }
-      // The new generation fences the unfinished detach, so there is no need to wait for it.
-      options.previous_generation = session->get_generation();
-      session->close(
-          {ErrorCode::kFenced, fmt::format("volume '{}' has been attached again", route.name())});
-    }
-    if (session != nullptr) session->unlink();
-    session = std::make_shared<VolumeSession>(context_, active_sessions_, route);
-
+    const auto session = replace_session(route, options);
+    if (!session) return callback(tl::unexpected(session.error()), nullptr);
     const auto entry = attaching_volumes_.insert(
-        attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, session));
+        attaching_volumes_.end(), std::make_shared<VolumeHandle>(context_.runtime, *session));
     request.callback = Callback<Value>([this, entry, callback](Result<Value> result) {
       std::shared_ptr<AttachedVolume> volume = std::move(*entry);
       attaching_volumes_.erase(entry);
@@ -256,13 +291,16 @@ class NativeClient final : public Client, public ReadSessionSource {
       VolumeSession& session = *next++;
       if (session.handle_tick(now)) continue;
       session.unlink();
-      if (session.is_closed()) sessions_.erase(session.get_info().id);
+      if (!session.is_closed()) continue;
+      open_volumes_.erase(session.get_info().id);
+      sessions_.erase(session.get_info().id);
     }
   }
 
   ClientContext context_;
   VolumeSession::ActiveList active_sessions_;
   boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
+  boost::unordered_flat_map<VolumeId, std::weak_ptr<VolumeHandle>> open_volumes_;
   std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -15,6 +15,7 @@
 #include "common/metrics.h"
 #include "common/result.h"
 #include "rpc/credentials.h"
+#include "rpc/write_claim.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -36,32 +37,25 @@ struct ClientOptions {
 
 using BufferList = boost::container::small_vector<Buffer, 1>;
 
-// Lets an attachment continue in another process, or after a detach.
-struct ResumeToken {
-  VolumeId volume{};
-  uint64_t owner = 0;
-
-  bool operator==(const ResumeToken&) const = default;
-};
-
 struct VolumeInfo {
   VolumeId id{};
   uint64_t size_bytes = 0;
   // From AttachedVolume::get_info: the volume has been fenced, deleted or detached, so all requests
   // fail.
   bool is_closed = false;
-  uint64_t owner = 0;  // From AttachedVolume::get_info.
-
-  ResumeToken get_token() const { return {id, owner}; }
+  // From OpenVolume::get_info: the number of the client that attached last, as of the latest reply.
+  uint64_t owner = 0;
 };
 
 // A request about a volume's attachment, by a client that is not attached.
 struct AttachmentCommand {
   enum class Kind {
     kInspect,
-    // Within `timeout`, the next attach succeeds beside the holder's. That client is a standby: it
-    // may read, and its first write fences the holder.
+    // A client that attaches or requests a claim within `timeout` is a standby: it may read beside
+    // the holder, which the first standby to write fences.
     kAllowHandover,
+    // Ends the permit. Its standbys can then write only once the holder has left.
+    kRevokeHandover,
     // Runs the reconnect handlers of the attached clients.
     kRequestReconnect,
   };
@@ -75,7 +69,9 @@ struct AttachmentStatus {
   std::optional<std::string> holder;
   bool is_holder_connected = false;
   std::vector<std::string> standbys;
-  // What remains of the timeout of kAllowHandover, until a client has used it.
+  // The other clients that have the volume open.
+  std::vector<std::string> readers;
+  // What remains of the timeout of kAllowHandover, until a standby has written.
   std::chrono::seconds handover_timeout{};
 };
 
@@ -119,13 +115,34 @@ class AttachedVolume {
   // Describes a non-empty prefix of the range.
   virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<std::vector<BlockStatus>> callback) = 0;
-  // Uses the permit of kAllowHandover for another user of this attachment. Fails with
-  // kAttachedElsewhere if there is none, which also proves that the attachment is not fenced.
-  virtual void claim_handover(Callback<void> callback) = 0;
-  // See kRequestReconnect. The handler must not destroy the volume.
-  virtual void set_reconnect_handler(std::function<void()> handler) = 0;
   // Waits for the submitted requests, then frees the volume for another client.
   virtual void detach(Callback<void> callback) = 0;
+};
+
+struct ClaimOptions {
+  // Take the volume from another live Client.
+  bool is_forced = false;
+  // Another user of this OpenVolume is writing, and counts as a live client.
+  bool has_other_writer = false;
+};
+
+// A volume that several users share, such as the connections of a gateway. It reads the current
+// data whoever is attached, and writes only between attach and detach. Neither a detach nor fencing
+// closes it.
+class OpenVolume : public AttachedVolume {
+ public:
+  // Takes nothing from any client. The claim is not granted while another live client is attached,
+  // unless a handover is allowed.
+  virtual void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) = 0;
+  // Fails with kFenced if another client has written since `claim` was granted, and with
+  // kAttachedElsewhere while another live client is attached. A claim may be used again, also in
+  // another process, which fences its previous user.
+  virtual void attach(const WriteClaim& claim, const ClaimOptions& options,
+                      Callback<void> callback) = 0;
+  // An open volume prevents a rollback, unless its latest request was this one with `is_idle`.
+  virtual void inspect_attachment(bool is_idle, Callback<AttachmentStatus> callback) = 0;
+  // See kRequestReconnect. The handler must not destroy the volume.
+  virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };
 
 class Client {
@@ -140,11 +157,10 @@ class Client {
   // most one AttachedVolume per name, not counting those that are closed or detaching.
   virtual void attach_volume(const std::string& name, bool is_forced,
                              Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
-  // Like attach_volume, but fails with kNotFound if `name` is no longer the token's volume, and
-  // with kFenced if a client has attached it since without the token. Fences the token's previous
-  // user.
-  virtual void resume_volume(const std::string& name, const ResumeToken& token,
-                             Callback<std::shared_ptr<AttachedVolume>> callback) = 0;
+  // Resolves `name` at the controller, and returns the same object if that volume is open already.
+  // Fails with kAttachedElsewhere if attach_volume has returned it.
+  virtual void open_volume(const std::string& name,
+                           Callback<std::shared_ptr<OpenVolume>> callback) = 0;
   // Fails with kAttachedElsewhere if this client has the volume attached.
   virtual void control_attachment(const std::string& name, const AttachmentCommand& command,
                                   Callback<AttachmentStatus> callback) = 0;

@@ -64,8 +64,16 @@ void pass_result(VolumeRequest& request,
                           .handover_timeout = std::chrono::seconds(report.handover_seconds)};
   std::istringstream lines({reinterpret_cast<const char*>(payload.data()), payload.size()});
   if (report.has_holder != 0) std::getline(lines, status.holder.emplace());
-  for (std::string line; std::getline(lines, line);) status.standbys.push_back(line);
+  for (std::string line; std::getline(lines, line);) {
+    (report.has_standbys != 0 ? status.standbys : status.readers).push_back(line);
+  }
   callback(std::move(status));
+}
+
+void pass_result(VolumeRequest& request, const AttachedVolume::Callback<WriteClaim>& callback) {
+  const std::optional<WriteClaim> claim = decode_claim(request.data.span());
+  if (!claim) return callback(make_error(ErrorCode::kProtocolViolation, "malformed claim"));
+  callback(*claim);
 }
 
 }  // namespace
@@ -75,6 +83,7 @@ uint64_t RequestPart::get_transfer_bytes() const {
 }
 
 Buffer RequestPart::get_payload() const {
+  if (operation == Operation::kAttach) return request->data;
   if (operation != Operation::kWrite) return {};
   if (request->data.empty()) return Buffer::allocate_zeroed(length_bytes);
   return request->data.slice(offset_bytes - request->offset_bytes, length_bytes);

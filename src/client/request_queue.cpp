@@ -9,7 +9,8 @@ namespace buddy {
 namespace {
 
 bool is_barrier(const VolumeRequest& request) {
-  return request.operation == Operation::kAttach || request.operation == Operation::kDetach;
+  return request.operation == Operation::kAttach || request.operation == Operation::kDetach ||
+         request.operation == Operation::kRequestClaim;
 }
 
 bool are_conflicting(const VolumeRequest& left, const VolumeRequest& right) {

@@ -53,7 +53,9 @@ void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
     });
   }
   const auto [lookup, is_new] = lookups_.try_emplace(name);
-  lookup->second.callbacks.push_back(std::move(callback));
+  const bool is_sent = !is_new && !unsent_names_.contains(name);
+  (is_sent ? lookup->second.later_callbacks : lookup->second.callbacks)
+      .push_back(std::move(callback));
   if (!is_new) return;
   lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_);
   unsent_names_.insert(name);
@@ -144,6 +146,11 @@ void RouteDirectory::finish_lookup(const std::string& name, const Result<proto::
   auto lookup = lookups_.extract(name);
   if (lookup.empty()) return;
   unsent_names_.erase(name);
+  for (RouteCallback& callback : lookup.mapped().later_callbacks) {
+    const bool is_answer = result || result.error().code == ErrorCode::kNotFound;
+    is_answer ? look_up(name, std::move(callback))
+              : lookup.mapped().callbacks.push_back(std::move(callback));
+  }
   for (RouteCallback& callback : lookup.mapped().callbacks) {
     callbacks_.push([callback = std::move(callback), result] { callback(result); });
   }

@@ -49,6 +49,8 @@ class RouteDirectory {
   struct Lookup {
     MonotonicTime deadline;
     std::vector<RouteCallback> callbacks;
+    // They came after the request was sent, so its answer may name a volume deleted before then.
+    std::vector<RouteCallback> later_callbacks;
   };
   struct Listing {
     MonotonicTime deadline;

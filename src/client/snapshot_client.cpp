@@ -47,8 +47,6 @@ class SnapshotHandle final : public OpenSnapshot {
                         Callback<void> callback) override {
     refuse_change(std::move(callback));
   }
-  void claim_handover(Callback<void> callback) override { refuse_change(std::move(callback)); }
-  void set_reconnect_handler(std::function<void()> /*handler*/) override {}
   void detach(Callback<void> callback) override {
     on_idle_.push_back(std::move(callback));
     finish_detaches();

@@ -43,25 +43,27 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
 
 void VolumeSession::start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
                           VolumeRequest request) {
-  completions_ = &completions;
-  attach_ = AttachState(options);
+  start_reading(completions, options);
   enqueue(std::move(request), std::min(context_.options.io_timeout, kMaxSetupTimeout));
 }
 
 void VolumeSession::submit(VolumeRequest request) {
   const bool is_detach = request.operation == Operation::kDetach;
-  const bool has_range = !is_detach && request.operation != Operation::kClaimHandover;
+  const bool has_range = request.operation <= Operation::kBlockStatus;
   Result<> validity = validate_request(request);
   // A closed attachment holds nothing, so its detach succeeds.
   if (!validity && !(is_detach && is_closed())) request.error = std::move(validity.error());
   if (!validity || (request.length_bytes == 0 && has_range)) {
     return completions_->push(std::move(request));
   }
-  is_detaching_ = is_detach;
+  is_detaching_ = is_detach && !attach_.is_reader();
   if (attach_.is_standby() && request.is_modification() && !std::exchange(is_taking_over_, true)) {
-    enqueue({.operation = Operation::kAttach}, context_.options.io_timeout);
+    enqueue({.operation = Operation::kAttach, .data = attach_.encode_standby_claim()},
+            context_.options.io_timeout);
   }
-  enqueue(std::move(request), context_.options.io_timeout);
+  const bool is_setup = request.operation >= Operation::kInspect;
+  enqueue(std::move(request),
+          std::min(context_.options.io_timeout, is_setup ? kMaxSetupTimeout : kUnlimitedTimeout));
 }
 
 void VolumeSession::release() {
@@ -72,6 +74,7 @@ void VolumeSession::release() {
   fail_all_requests(error);
   if (!attach_.needs_detach()) return close(error);
   is_detaching_ = true;
+  attach_.stop_reading();
   enqueue({.operation = Operation::kDetach}, kUnlimitedTimeout);
 }
 
@@ -135,6 +138,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (is_handover_reply) return;
 
   if (part == parts_.begin() && !may_buddy_serve(reply.status)) stalled_tick_count_ = 0;
+  attach_.record_owner(part->operation, reply);
   if (reply.status == ReplyStatus::kOk) {
     flow_control_.handle_success(*part, reply, context_.runtime.get_time());
     handle_success(part, reply, std::move(payload));
@@ -263,7 +267,8 @@ void VolumeSession::send_part(RequestPart& part) {
                        .offset_bytes = part.offset_bytes,
                        .length_bytes = part.length_bytes + part.request->argument,
                        .snapshots = part.request->snapshots,
-                       .operation = part.operation};
+                       .operation = part.operation,
+                       .flags = part.request->flags};
   attach_.authorize_request(header);
   primary->send_request(header, part.get_payload(), *this);
 }
@@ -281,8 +286,8 @@ void VolumeSession::send_unsent_parts() {
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
   send_unsent_parts();
-  // The log does not record which client a standby is.
-  if (attach_.is_standby() && queue_.is_empty()) {
+  // The log does not record standbys and readers.
+  if (attach_.needs_announcement() && queue_.is_empty()) {
     enqueue({.operation = Operation::kInspect}, context_.options.io_timeout);
   }
 }
@@ -309,10 +314,9 @@ void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, 
   if (!request->is_finished()) return;
 
   const Operation operation = request->operation;
+  if (operation == Operation::kAttach) attach_.handle_attach_success(reply, request->data.span());
   finish_request(request);
-  if (operation == Operation::kAttach) {
-    attach_.handle_attach_success(reply);
-  } else if (operation == Operation::kDetach) {
+  if (operation == Operation::kDetach && is_detaching_) {
     close({ErrorCode::kFailedPrecondition, fmt::format("volume '{}' is detached", name_)});
   }
 }
@@ -332,10 +336,9 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
 
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
   Error error = make_reply_error(name_, part, status);
-  if (status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||
-      part.operation == Operation::kDetach) {
-    return close(std::move(error));
-  }
+  const bool is_lost = status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||
+                       part.operation == Operation::kDetach;
+  if (is_lost && !attach_.is_reader()) return close(std::move(error));
   fail_request(part.request, std::move(error));
 }
 

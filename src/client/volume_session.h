@@ -36,8 +36,11 @@ class VolumeSession final : public ServerLink::User,
   void start(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options,
              VolumeRequest request);
   void set_reconnect_handler(std::function<void()> handler) { on_reconnect_ = std::move(handler); }
-  // Instead of start(), for requests that name a snapshot.
-  void start_reading(CompletionQueue<VolumeRequest>& completions) { completions_ = &completions; }
+  // Instead of start(), for a reader, or for requests that name a snapshot.
+  void start_reading(CompletionQueue<VolumeRequest>& completions, const AttachOptions& options) {
+    completions_ = &completions;
+    attach_ = AttachState(options);
+  }
   void submit(VolumeRequest request);
   // Drops the requests without their callbacks, and detaches in the background.
   void release();

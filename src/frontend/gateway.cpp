@@ -28,17 +28,22 @@ class NbdGateway final : public Gateway {
   NbdGateway(Runtime& runtime, const GatewayOptions& options, std::unique_ptr<Client> client)
       : client_(std::move(client)),
         snapshot_client_(create_snapshot_client(runtime, options.client)),
-        context_{
-            runtime,
-            options,
-            ExportTable(*client_, *snapshot_client_, options.is_attach_forced,
-                        [this] { stop_if_drained(); }),
-            SessionTable(runtime, context_.options, [this] { context_.opener.retry_requests(); }),
-            ExportOpener(runtime, context_.options, context_.exports, context_.sessions),
-            MemoryBudget(
-                runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
-                options.loop_group != nullptr ? &options.loop_group->buffer_bytes : nullptr),
-            {}},
+        context_{runtime,
+                 options,
+                 ExportTable(*client_, *snapshot_client_,
+                             [this](const std::string& name) {
+                               context_.sessions.close_connections(name);
+                             }),
+                 SessionTable(runtime, context_.options, context_.exports,
+                              [this] { context_.opener.retry_requests(); }),
+                 WriteArbiter(runtime, context_.options, context_.sessions,
+                              [this] { stop_if_drained(); }),
+                 ExportOpener(runtime, {context_.options, context_.sessions, context_.arbiter},
+                              context_.exports),
+                 MemoryBudget(
+                     runtime, options.max_total_buffer_bytes, options.max_connection_buffer_bytes,
+                     options.loop_group != nullptr ? &options.loop_group->buffer_bytes : nullptr),
+                 {}},
         stop_timer_(runtime.create_timer([this] { std::exchange(on_stopped_, {})(); })) {}
 
   Result<> listen() {
@@ -65,7 +70,7 @@ class NbdGateway final : public Gateway {
     stop_timer_->start(context_.options.shutdown_timeout);
     context_.sessions.verify_files();
     // An idle guest reconnects late, and its volume must not look unused meanwhile.
-    context_.exports.retain_volumes();
+    context_.arbiter.retain_attachments();
     for (auto& [number, connection] : connections_) connection.shut_down();
     stop_if_drained();
   }
@@ -122,7 +127,7 @@ class NbdGateway final : public Gateway {
   }
 
   void stop_if_drained() {
-    if (on_stopped_ && connections_.empty() && !context_.exports.has_unfinished_detach()) {
+    if (on_stopped_ && connections_.empty() && !context_.arbiter.has_unfinished_change()) {
       context_.sessions.call_when_durable([this](const Result<>&) {
         if (on_stopped_) stop_timer_->start(Duration::zero());
       });

@@ -22,10 +22,10 @@ inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
 // Which clients may have several connections to an export. NBD cannot tell a reconnect from an
 // additional connection, and one whose close was lost can still deliver an outdated write.
 enum class MultiConnectionPolicy {
-  kLocal,  // Known processes. Any other client is refused while its older connection is alive.
+  kLocal,  // Known processes.
   kAlways,
-  // For clients behind a proxy, whose closes prove nothing. A new connection closes the older one,
-  // and only a disconnect command ends a session.
+  // For clients behind a proxy, whose processes and closes prove nothing. A new connection closes
+  // an older one with its tag, and only a disconnect command ends a session.
   kNever,
 };
 
@@ -40,8 +40,7 @@ struct GatewayOptions {
   std::vector<std::string> shared_exports;
   // For a PeerIdentity::id with is_process.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return true; };
-  // Take a volume from another live gateway, which is then fenced, instead of refusing the export.
-  // A reconnect never forces.
+  // A new client's first write takes the volume from another live gateway, which is then fenced.
   bool is_attach_forced = false;
   MultiConnectionPolicy multi_connection_policy = MultiConnectionPolicy::kLocal;
 

@@ -13,6 +13,7 @@ struct GatewayContext {
   const GatewayOptions options;
   ExportTable exports;
   SessionTable sessions;
+  WriteArbiter arbiter;
   ExportOpener opener;
   MemoryBudget memory;
   GatewayCounters counters;

@@ -10,6 +10,9 @@ using GatewayTest = GatewayFixture;
 TEST_F(GatewayTest, SharesAttachmentUntilLastConnectionCloses) {
   NbdTestClient& first = open_export();
   NbdTestClient& second = open_export();
+  EXPECT_TRUE(cluster.attach_force_flags.empty());
+  write_text(first, "a");
+  write_text(second, "b");
   EXPECT_EQ(cluster.attach_force_flags.size(), 1);
   first.stream.reset();
   world.run_for(1s);
@@ -17,7 +20,7 @@ TEST_F(GatewayTest, SharesAttachmentUntilLastConnectionCloses) {
   second.stream.reset();
   world.run_for(1s);
   EXPECT_EQ(cluster.detach_count, 1);
-  open_export();
+  write_text(open_export(), "c");
   EXPECT_EQ(cluster.attach_force_flags.size(), 2);
 }
 
@@ -37,7 +40,7 @@ TEST_F(GatewayTest, SubmittedWriteOfClosedConnectionPrecedesReconnect) {
   world.run_for(1s);
   NbdTestClient& client = open_export();
   client.send_write(0, "new");
-  EXPECT_EQ(cluster.attach_force_flags.size(), 1);
+  world.run_for(1s);
   cluster.stalled_name.clear();
   EXPECT_EQ(client.receive_simple_reply(), nbd::kSuccess);
   EXPECT_EQ(client.read_range(0, 3), "new");

@@ -19,6 +19,7 @@ struct MovedConnection {
   // The client's flags, the options that set its state, and what has not been handled.
   std::vector<std::byte> input;
   size_t answered_option_count = 0;
+  PeerIdentity peer;
 };
 
 // Thread-safe.

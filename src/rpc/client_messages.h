@@ -50,8 +50,11 @@ enum class Operation : uint32_t {
   // describes a non-empty prefix.
   kBlockStatus,
   // Compare-and-swap: attach_generation is the expected current generation, and the reply carries
-  // the new one. Repeating a successful attach succeeds again with the same generation.
+  // the new one. Repeating a successful attach succeeds again with the same generation. The payload
+  // is a WriteClaim or empty. Without a claim, a permit makes the client a standby instead of the
+  // holder, and the reply's payload is then its claim.
   kAttach,
+  // Without kReaderFlag, the client also stops reading.
   kDetach,
   // Tells the buddy the Health of the client's path to the primary in `flags`, and for how many
   // milliseconds that has lasted in `length_bytes`. The buddy reports it to the controller, and
@@ -60,24 +63,26 @@ enum class Operation : uint32_t {
 
   // The next three need no attachment. The reply's payload is an AttachmentReport.
   kInspect,
-  // Lets one more client attach, as a standby, within length_bytes seconds.
+  // Lets the clients that open the volume within length_bytes seconds take it from its holder,
+  // which
+  // the first of them to write does. 0 revokes that.
   kAllowHandover,
   // Sends the attached clients a ReconnectNotice with length_bytes as the size.
   kRequestReconnect,
-  // An attached client uses the permit of kAllowHandover for another user of its own attachment.
-  // Fails with kAttachedElsewhere if there is none.
-  kClaimHandover,
+  // The reply's payload is a WriteClaim, which is not granted if the volume is in use.
+  kRequestClaim,
 };
 
-// kAttach: take the volume from a live client.
+// kAttach and kRequestClaim: take the volume from another live client.
 inline constexpr uint32_t kForceFlag = 1;
-// kAttach: continue as `owner`, unless a later owner has replaced it.
-inline constexpr uint32_t kResumeFlag = 2;
-// kAttach with kResumeFlag: if `owner` is a standby, it replaces the holder.
-inline constexpr uint32_t kTakeOverFlag = 4;
-// kAttach: accept the kHandoverOffered that carried `owner`. Other operations: `owner`, and not
-// attach_generation, authorizes the request, which must not modify data.
+// kAttach and kRequestClaim: if this client is the holder, another of its users is writing.
+inline constexpr uint32_t kOtherWriterFlag = 2;
+// The client may read whether or not it is the holder.
+inline constexpr uint32_t kReaderFlag = 4;
+// The client may read while the claim for `owner` is current, and keeps other writers out.
 inline constexpr uint32_t kStandbyFlag = 8;
+// kInspect: until its next request, the reader only waits for its users to reconnect.
+inline constexpr uint32_t kIdleFlag = 16;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {
@@ -117,8 +122,8 @@ enum class ReplyStatus : uint64_t {
   kSuperseded = 4,
   // kAttach: retry with the reply's attach_generation.
   kGenerationMismatch = 5,
-  // kAttach: retry with kStandbyFlag and the reply's owner.
-  kHandoverOffered = 6,
+  // Another writer may still be alive. A new primary would have to wait for it again.
+  kWaitingForWriter = 6,
   // Another primary would refuse it too, and would have to start the rollback again.
   kRollingBack = 7,
 
@@ -140,7 +145,7 @@ struct ClientReply {
   ReplyStatus status{};
   Epoch epoch{};
   uint64_t attach_generation = 0;
-  // The holder's number. For kHandoverOffered and its acceptance, the highest issued number.
+  // The number of the client that attached last.
   uint64_t owner = 0;
   // The rest affects only the client's FlowControl.
   Duration server_time{};  // From the request's arrival until its result.
@@ -149,10 +154,11 @@ struct ClientReply {
   DiskAdvice advice;  // For a write, that of both members.
 };
 
-// Followed by the descriptions of the holder and the standbys, one per line.
+// Followed by the descriptions of the holder and the other clients, one per line.
 struct AttachmentReport {
   uint32_t has_holder = 0;
-  uint32_t is_holder_connected = 0;
+  uint16_t is_holder_connected = 0;
+  uint16_t has_standbys = 0;      // No client has attached since the last permit.
   uint64_t handover_seconds = 0;  // What remains of the permit.
 };
 

@@ -5,6 +5,8 @@
 #include <linux/sock_diag.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -24,7 +26,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kParentField = 2;
+constexpr int kFlagsField = 7;
 constexpr int kStartTimeField = 20;
+// A session record has no room for a second whole boot identifier.
+constexpr size_t kMaxParentIdBytes = 40;
+// PF_FORKNOEXEC, SO_PASSPIDFD, SCM_PIDFD and PID_FS_MAGIC, which Debian 12's headers lack.
+constexpr unsigned kForkedWithoutExecFlag = 0x40;
+constexpr int kPassPidfdOption = 76;
+constexpr int kPidfdMessageType = 4;
+constexpr int kPidFileSystemMagic = 0x50494446;
 
 // Empty if the file cannot be read.
 std::string read_first_line(const std::string& path) {
@@ -50,18 +60,47 @@ pid_t parse_pid(const std::string& text) {
   return pid;
 }
 
+const std::string& get_boot_id() {
+  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  return boot_id;
+}
+
 // The start time and the boot distinguish processes with the same pid.
 std::string make_process_id(pid_t pid) {
-  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
-  return fmt::format("{}/{}/{}", pid, read_status_field(pid, kStartTimeField), boot_id);
+  return fmt::format("{}/{}/{}", pid, read_status_field(pid, kStartTimeField), get_boot_id());
+}
+
+std::string read_command_name(pid_t pid) {
+  return read_first_line(fmt::format("/proc/{}/comm", pid));
+}
+
+// The running process of which `pid` is a forked copy, or 0. A daemon's parent has exited.
+pid_t find_forking_parent(pid_t pid) {
+  const auto flags = std::strtoul(read_status_field(pid, kFlagsField).c_str(), nullptr, 10);
+  if ((flags & kForkedWithoutExecFlag) == 0) return 0;
+  const pid_t parent = parse_pid(read_status_field(pid, kParentField));
+  return read_command_name(parent) == read_command_name(pid) ? parent : 0;
 }
 
 std::string describe_process(pid_t pid) {
-  return fmt::format("{} (pid {})", read_first_line(fmt::format("/proc/{}/comm", pid)), pid);
+  return fmt::format("{} (pid {})", read_command_name(pid), pid);
 }
 
 PeerIdentity identify_process(pid_t pid) {
-  return {.id = make_process_id(pid), .description = describe_process(pid), .is_process = true};
+  const pid_t parent = find_forking_parent(pid);
+  return {.id = make_process_id(pid),
+          .description = describe_process(pid),
+          .is_process = true,
+          .parent_id = parent == 0 ? "" : make_process_id(parent).substr(0, kMaxParentIdBytes)};
+}
+
+// Empty unless the kernel gives each process of a boot its own inode.
+std::optional<ino_t> find_process_inode(int pidfd) {
+  struct statfs file_system {};
+  struct stat status {};
+  const bool is_unique = fstatfs(pidfd, &file_system) == 0 &&
+                         file_system.f_type == kPidFileSystemMagic && fstat(pidfd, &status) == 0;
+  return is_unique ? std::optional(status.st_ino) : std::nullopt;
 }
 
 void copy_endpoint(const SocketAddress& address, void* host, __be16& port) {
@@ -115,19 +154,15 @@ bool has_descriptor(pid_t pid, const fs::path& target) {
   return false;
 }
 
-// Linux can only be searched for this, which blocks the caller. So the likeliest processes come
-// first: the previous result, and then the most recently started ones.
+// Linux can only be searched for this, which blocks the caller. The most recently started processes
+// come first, because they are the likeliest, and because a descriptor is passed to a newer
+// process.
 std::optional<pid_t> find_socket_owner(uint32_t inode) {
-  static thread_local pid_t previous_owner = 0;
   const fs::path target = fmt::format("socket:[{}]", inode);
   std::vector<pid_t> pids;
-  if (has_descriptor(previous_owner, target)) {
-    pids.push_back(previous_owner);
-  } else {
-    std::error_code error;
-    for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
-      if (const pid_t pid = parse_pid(entry->path().filename())) pids.push_back(pid);
-    }
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    if (const pid_t pid = parse_pid(entry->path().filename())) pids.push_back(pid);
   }
   const pid_t last_pid = parse_pid(read_first_line("/proc/sys/kernel/ns_last_pid"));
   std::ranges::sort(pids, {}, [&](pid_t pid) { return static_cast<uint32_t>(last_pid - pid); });
@@ -135,41 +170,70 @@ std::optional<pid_t> find_socket_owner(uint32_t inode) {
       std::ranges::find_if(pids, [&](pid_t pid) { return has_descriptor(pid, target); });
   if (found == pids.end()) return std::nullopt;
   // A child that has just been forked has its parent's descriptors.
-  for (pid_t pid = *found; pid == *found || has_descriptor(pid, target);
-       pid = parse_pid(read_status_field(pid, kParentField))) {
-    previous_owner = pid;
-  }
-  return previous_owner;
+  pid_t owner = *found;
+  for (pid_t pid = owner; has_descriptor(pid, target); pid = find_forking_parent(pid)) owner = pid;
+  return owner;
 }
 
 }  // namespace
 
-PeerIdentity identify_socket_peer(int socket) {
-  const SocketAddress own = get_own_address(socket);
-  std::string name;
-  if (own.get_family() == AF_UNIX) {
-    ucred credentials{};
-    socklen_t size = sizeof(credentials);
-    getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-    // A process outside this pid namespace has the pid 0.
-    if (credentials.pid > 0) return identify_process(credentials.pid);
-    name = fmt::format("user {}", credentials.uid);
-  } else {
-    const SocketAddress peer = get_peer_address(socket);
-    const bool is_local = is_local_address(peer) || have_same_host(own, peer);
-    if (const uint32_t inode = is_local ? find_peer_inode(own, peer) : 0) {
-      if (const auto pid = find_socket_owner(inode)) return identify_process(*pid);
+PeerIdentity identify_unix_sender(int socket) {
+  const auto set_option = [socket](int name, int value) {
+    setsockopt(socket, SOL_SOCKET, name, &value, sizeof(value));
+  };
+  std::byte first_byte{};
+  iovec vector{&first_byte, 1};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(ucred)) + CMSG_LEN(sizeof(int))>
+      control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  set_option(kPassPidfdOption, 1);
+  const bool has_bytes = recvmsg(socket, &message, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC) > 0;
+  set_option(kPassPidfdOption, 0);
+  set_option(SO_PASSCRED, 0);
+  if (!has_bytes) return {};
+
+  ucred credentials{};
+  int descriptor = -1;
+  for (cmsghdr* entry = CMSG_FIRSTHDR(&message); entry != nullptr;
+       entry = CMSG_NXTHDR(&message, entry)) {
+    if (entry->cmsg_type == SCM_CREDENTIALS) {
+      std::memcpy(&credentials, CMSG_DATA(entry), sizeof(credentials));
+    } else if (entry->cmsg_type == kPidfdMessageType || entry->cmsg_type == SCM_RIGHTS) {
+      std::memcpy(&descriptor, CMSG_DATA(entry), sizeof(descriptor));
     }
-    std::array<char, NI_MAXHOST> host{};
-    getnameinfo(peer.get(), peer.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-    name = fmt::format("address {}", host.data());
   }
+  const FileDescriptor pidfd(std::max(descriptor, -1));
+  // A process outside this pid namespace has the pid 0.
+  if (credentials.pid > 0) return identify_process(credentials.pid);
+  const std::string user = fmt::format("user {}", credentials.uid);
+  const std::optional<ino_t> inode = find_process_inode(pidfd.get());
+  if (!inode) return {.id = user, .description = user};
+  return {.id = fmt::format("{}/{}/{}", user, *inode, get_boot_id()),
+          .description = fmt::format("a process of {} in another pid namespace", user),
+          .is_process = true};
+}
+
+PeerIdentity identify_tcp_peer(int socket) {
+  const SocketAddress own = get_own_address(socket);
+  const SocketAddress peer = get_peer_address(socket);
+  const bool is_local = is_local_address(peer) || have_same_host(own, peer);
+  if (const uint32_t inode = is_local ? find_peer_inode(own, peer) : 0) {
+    if (const auto pid = find_socket_owner(inode)) return identify_process(*pid);
+  }
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(peer.get(), peer.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  const std::string name = fmt::format("address {}", host.data());
   return {.id = name, .description = name};
 }
 
 bool is_process_running(const std::string& id) {
   const pid_t pid = parse_pid(id);
-  return pid > 0 && (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid) == id;
+  // Only a reboot is known to end a process of another pid namespace.
+  if (pid == 0) return id.ends_with(get_boot_id());
+  return (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid).starts_with(id);
 }
 
 std::string describe_own_process() {

@@ -8,12 +8,16 @@
 
 namespace buddy {
 
-// Finds the process behind a Unix socket from its credentials, and behind a TCP connection within
-// this host if this process may inspect its descriptors. Any other peer is identified by its user
-// or its IP address.
-PeerIdentity identify_socket_peer(int socket);
+// Identifies the process that sent the first unread bytes of a Unix socket with SO_PASSCRED, which
+// is not the one that connected if the descriptor has been passed on. Before Linux 6.9, a process
+// outside this pid namespace is identified only by its user.
+PeerIdentity identify_unix_sender(int socket);
 
-// `id` is a PeerIdentity::id with is_process.
+// Finds the process behind a TCP connection within this host, if this process may inspect its
+// descriptors. Any other peer is identified by its IP address.
+PeerIdentity identify_tcp_peer(int socket);
+
+// `id` is a PeerIdentity::id with is_process, or a parent_id.
 bool is_process_running(const std::string& id);
 
 // For example "buddy (pid 71) on host-a".

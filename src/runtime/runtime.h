@@ -31,11 +31,14 @@ class Timer {
 };
 
 struct PeerIdentity {
-  // Never reused for another process. Without is_process, several processes may share it.
+  // Never reused for another process. Without is_process, several processes may share it, and
+  // "ID/..." identifies one of them.
   std::string id;
   std::string description;
   // The peer is a known process on this host, so its close cannot be lost.
   bool is_process = false;
+  // If the peer is a forked copy of a process, as a proxy's child is: a unique prefix of its id.
+  std::string parent_id;
 };
 
 // An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
@@ -75,7 +78,8 @@ class Stream {
   virtual bool has_peer_closed() const { return false; }
   // Inside on_closed: whether the peer closed in an orderly way, having read all that was sent.
   virtual bool has_peer_shut_down() const { return false; }
-  // May block for some milliseconds.
+  // Identifies the sender of the first bytes, inside their on_data. May block for some
+  // milliseconds.
   virtual PeerIdentity identify_peer() const { return {}; }
   // Makes an idle peer's host answer every second from now on, and returns for how long nothing has
   // arrived from it. A host that no longer knows the connection resets it.

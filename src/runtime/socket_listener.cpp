@@ -88,6 +88,8 @@ int bind_and_listen(const FileDescriptor& socket, const std::string& address,
     remove_stale_socket(*path, resolved);
     // Linux gives the socket file this mode when it creates it.
     if (fchmod(socket.get(), 0600) != 0) return errno;
+    const int has_credentials = 1;  // Accepted sockets inherit it. See identify_unix_sender.
+    setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &has_credentials, sizeof(has_credentials));
   }
   if (resolved.get_family() == AF_INET6) {
     const int is_ipv6_only = 0;  // "::" includes IPv4, whatever net.ipv6.bindv6only says.

@@ -34,6 +34,13 @@ void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
 }
 
+// Whether this is a Unix socket whose messages carry their sender.
+bool has_credentials(int socket) {
+  int value = 0;
+  socklen_t size = sizeof(value);
+  return getsockopt(socket, SOL_SOCKET, SO_PASSCRED, &value, &size) == 0 && value != 0;
+}
+
 // Within a host there is no congestion, and pacing as in BBR costs a timer interrupt per segment.
 // Reno is the one algorithm that every process may select.
 void disable_pacing_within_host(int socket) {
@@ -66,6 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void adopt_socket(FileDescriptor socket) {
     socket_ = std::move(socket);
     state_ = State::kConnected;
+    is_sender_unknown_ = has_credentials(socket_.get());
   }
 
   void connect(const Resolution& resolution) {
@@ -108,6 +116,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   int get_socket() const { return socket_.get(); }
+  PeerIdentity identify_peer() const {
+    return sender_ ? *sender_ : identify_tcp_peer(socket_.get());
+  }
 
   FileDescriptor try_take_socket() {
     const bool is_idle =
@@ -122,7 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     send_timer_->stop();
     // Ends a multishot receive even if the cancellation arrives while the kernel is running it.
     if (socket_.is_open()) shutdown(socket_.get(), SHUT_RDWR);
-    for (RingOperation* operation : {&connect_, &receive_, &send_})
+    for (RingOperation* operation : {&connect_, &first_poll_, &receive_, &send_})
       context_.ring->cancel(*operation);
   }
 
@@ -160,7 +171,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void start_receiving(Buffer destination = {}) {
-    if (!is_receive_enabled() || receive_.is_in_flight()) return;
+    if (!is_receive_enabled() || receive_.is_in_flight() || first_poll_.is_in_flight()) return;
+    // A receive would discard the sender's credentials.
+    if (is_sender_unknown_) {
+      return context_.ring->start(first_poll_, shared_from_this(), [&](io_uring_sqe* entry) {
+        io_uring_prep_poll_add(entry, socket_.get(), POLLIN);
+      });
+    }
     if (destination.empty()) {
       return context_.ring->start_receiving(receive_, shared_from_this(), socket_.get(),
                                             /*is_multishot=*/single_receive_count_ == 0);
@@ -169,6 +186,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     context_.ring->start(receive_, shared_from_this(), [&](io_uring_sqe* entry) {
       io_uring_prep_recvmsg(entry, socket_.get(), &direct_receive_->message, 0);
     });
+  }
+
+  void identify_sender() {
+    if (state_ == State::kClosed) return;
+    is_sender_unknown_ = false;
+    sender_ = std::make_unique<PeerIdentity>(identify_unix_sender(socket_.get()));
+    start_receiving();
   }
 
   void finish_receiving(Completion completion) {
@@ -250,10 +274,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     has_peer_shut_down_ = error_number == 0 &&
                           ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
                           unacknowledged_bytes == 0;
-    fail({ErrorCode::kConnectionClosed, error_number == 0
-                                            ? fmt::format("{} closed the connection", peer_name_)
-                                            : fmt::format("connection to {} failed: {}", peer_name_,
-                                                          describe_errno(error_number))});
+    const bool is_unanswered =
+        error_number == ETIMEDOUT || error_number == EHOSTUNREACH || error_number == ENETUNREACH;
+    fail({is_unanswered ? ErrorCode::kTimeout : ErrorCode::kConnectionClosed,
+          error_number == 0 ? fmt::format("{} closed the connection", peer_name_)
+                            : fmt::format("connection to {} failed: {}", peer_name_,
+                                          describe_errno(error_number))});
   }
 
   // Reports from a timer, because a failure can precede set_handlers.
@@ -277,6 +303,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
   RingOperation connect_{[this](const Completion& done) { finish_connecting(done.result); }};
+
+  bool is_sender_unknown_ = false;
+  std::unique_ptr<PeerIdentity> sender_;  // Of an accepted Unix socket.
+  RingOperation first_poll_{[this](const Completion&) { identify_sender(); }};
 
   bool has_peer_shut_down_ = false;
   bool is_receive_paused_ = false;
@@ -315,9 +345,7 @@ class SocketStream final : public Stream {
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
   bool has_peer_shut_down() const override { return connection_->has_peer_shut_down(); }
-  PeerIdentity identify_peer() const override {
-    return identify_socket_peer(connection_->get_socket());
-  }
+  PeerIdentity identify_peer() const override { return connection_->identify_peer(); }
   Duration probe_peer() override {
     const int socket = connection_->get_socket();
     tcp_info info{};

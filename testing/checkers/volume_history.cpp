@@ -64,7 +64,11 @@ void VolumeHistory::finish_attach(uint64_t attachment) {
 }
 
 Result<> VolumeHistory::finish_request(uint64_t number, Buffer data) {
-  entries_.at(number - checked_count_).data = std::move(data);
+  Entry& entry = entries_.at(number - checked_count_);
+  entry.data = std::move(data);
+  if (entry.request.kind != Kind::kRead) {
+    acknowledged_write_end_ = std::max(acknowledged_write_end_, number + 1);
+  }
   return set_outcome(number, Outcome::kSucceeded);
 }
 

@@ -67,6 +67,16 @@ class VolumeHistory {
   bool has_competing_attaches() const {
     return attach_event_count_ - attach_end_events_.size() > 1;
   }
+  // Whether another attach can have taken effect after this successful one.
+  bool may_be_fenced(uint64_t attachment) const {
+    return attach_event_count_ > attachment + 1 ||
+           attach_event_count_ > 2 * attach_end_events_.size();
+  }
+  uint64_t get_request_count() const { return checked_count_ + entries_.size(); }
+  // Whether a write with this number or a later one has succeeded.
+  bool has_acknowledged_write(uint64_t first_number) const {
+    return acknowledged_write_end_ > first_number;
+  }
 
   // What each sector may hold now, with unfinished writes as possibilities.
   SectorMap get_sectors() const;
@@ -95,6 +105,7 @@ class VolumeHistory {
   // The result of the first `checked_count_` requests. `entries_` holds the rest.
   SectorMap sectors_;
   uint64_t checked_count_ = 0;
+  uint64_t acknowledged_write_end_ = 0;
   std::deque<Entry> entries_;
   std::vector<std::weak_ptr<ConcurrentRead>> concurrent_reads_;
 

@@ -182,6 +182,17 @@ def has_lost_volume(history, request, start):
             or any(overlaps(operation, start, request["end"]) for operation in operations))
 
 
+def has_void_claim(history, request):
+    """Whether the session has never written, and another client may have since its attach."""
+    volume, session = request["volume"], request["session"]
+    (attach,) = (attach for attach in history.attaches[volume] if attach.get("session") == session)
+    writes = [write for write in history.requests[volume]
+              if write["kind"] != "read" and overlaps(write, attach["start"], request["end"])]
+    return (any(write["header"]["client"] != request["header"]["client"] for write in writes)
+            and not any(write["session"] == session and is_acknowledged_write(write)
+                        for write in writes))
+
+
 def is_error_expected(history, faults, request, previous_start, success_start):
     """An idle worker learns only at its next request that its session has ended.
 
@@ -196,6 +207,8 @@ def is_error_expected(history, faults, request, previous_start, success_start):
     if (error == ("fenced" if is_native else "EIO" if is_qemu else "closed") and may_be_fenced
             and has_lost_volume(history, request, success_start)):
         return True
+    if error == "EPERM":
+        return may_be_fenced and has_void_claim(history, request)
     if is_qemu or error != ("timeout" if is_native else "closed"):
         return False
     if is_native and (request["end"] - request["start"]

@@ -322,7 +322,7 @@ def force_attach(testbed):
     with testbed.log_fault("other clients hold the volumes", volumes, errors=[]):
         assert run_competitor(testbed, [*testbed.native_options, "--force"], volumes) > 0
         with PrivateGateway(testbed.cluster, force_attach=True) as gateway:
-            options = ["--nbd", gateway.uris["unix"]]
+            options = ["--nbd", gateway.uris["unix"], "--force"]
             with (testbed.log_fault("the gateway is paused", testbed.nbd_volumes),
                   pause_processes(testbed, "gateway-1")):
                 assert run_competitor(testbed, options, volumes) > 0

@@ -186,7 +186,8 @@ def parse_arguments():
     parser.add_argument("--standby", action="store_true",
                         help="only read until SIGUSR1, like the destination of a handover")
     parser.add_argument("--binding", help="with --config: the output of build_native_binding")
-    parser.add_argument("--force", action="store_true", help="with --config: force the attach")
+    parser.add_argument("--force", action="store_true",
+                        help="force the attach; with --nbd: the gateway has force_attach")
     parser.add_argument("--mode", choices=["load", "write-all", "read-all"], default="load")
     parser.add_argument("--duration", type=float, default=60,
                         help="seconds of load, or the timeout of the other modes")
@@ -217,7 +218,7 @@ def create_attachments(arguments, record):
                            lambda name: QemuSession(arguments.nbd, name, arguments.reconnect_delay))
                 for volume in arguments.volumes] * worker_count
     if arguments.nbd:
-        opener = NbdOpener(arguments.nbd)
+        opener = NbdOpener(arguments.nbd, is_writer=arguments.mode != "read-all")
         return [Attachment(record, volume, opener.open_session)
                 for volume in arguments.volumes * worker_count]
     client = NativeClient(Path(arguments.binding, "native_binding.so").resolve(), arguments.config)
@@ -251,7 +252,8 @@ def main():
     record = RecordFile(arguments.output)
     record.append_header(mode=arguments.mode, volumes=arguments.volumes,
                          is_native=not arguments.nbd, is_qemu=arguments.qemu,
-                         is_competing=arguments.competing, is_standby=arguments.standby)
+                         is_competing=arguments.competing,
+                         is_standby=arguments.standby or bool(arguments.force and arguments.nbd))
     write_event = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: write_event.set())
     if not arguments.standby:

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import os
 import socket
 import struct
 import urllib.parse
@@ -9,6 +10,7 @@ import urllib.parse
 NBD_OPTION_MAGIC = b"IHAVEOPT"
 NBD_CLIENT_FLAGS = 3  # FIXED_NEWSTYLE and NO_ZEROES.
 NBD_OPTION_GO = 7
+NBD_READ_ONLY_FLAG = 2
 NBD_REPLY_ACK = 1
 NBD_REPLY_INFO = 3
 NBD_REQUEST_MAGIC = 0x25609513
@@ -25,7 +27,7 @@ class RequestError(Exception):
     def __init__(self, code):
         super().__init__(code)
         self.code = code
-        self.ends_session = code in ("closed", "protocol", "fenced")
+        self.ends_session = code in ("closed", "protocol", "fenced", "EPERM")
 
 
 def connect_socket(uri):
@@ -67,7 +69,8 @@ class NbdSession:
             reply_type, length_bytes = struct.unpack(">12xII", self.receive(20))
             payload = self.receive(length_bytes)
             if reply_type == NBD_REPLY_INFO and payload[:2] == bytes(2):
-                (size_bytes,) = struct.unpack_from(">Q", payload, 2)
+                size_bytes, flags = struct.unpack_from(">QH", payload, 2)
+                self.is_read_only = bool(flags & NBD_READ_ONLY_FLAG)
             elif reply_type == NBD_REPLY_ACK:
                 return size_bytes
             elif reply_type != NBD_REPLY_INFO:
@@ -93,18 +96,26 @@ class NbdSession:
 
 
 class NbdOpener:
-    """Opens sessions as one client per volume, and as a new one after a refused reconnect."""
+    """Opens sessions as one client per volume, and as a new one after a refused reconnect.
 
-    def __init__(self, uri):
+    For a writer, a read-only export is a refusal, as it is for QEMU.
+    """
+
+    def __init__(self, uri, is_writer):
         self.uri = uri
+        self.is_writer = is_writer
         self.tags = {}
 
     def open_session(self, volume):
         tag = self.tags.get(volume, 0)
         try:
-            return NbdSession(self.uri, f"{volume}+{tag}" if tag else volume)
+            session = NbdSession(self.uri, f"{volume}+{os.getpid()}-{tag}" if tag else volume)
+            if session.is_read_only and self.is_writer and "@" not in volume:
+                session.close()
+                raise RequestError("refused: read-only")
+            return session
         except RequestError as error:
-            if "cannot resume" in error.code:
+            if "cannot resume" in error.code or "read-only" in error.code:
                 self.tags[volume] = max(self.tags.get(volume, 0), tag + 1)
             raise
 

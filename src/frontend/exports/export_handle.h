@@ -1,46 +1,69 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/lifetime.h"
-#include "frontend/exports/session_table.h"
+#include "frontend/exports/write_arbiter.h"
 
 namespace buddy {
 
-// One connection's share of a session and of the volume's attachment.
+// What the handles and the opener of one gateway share.
+struct ExportContext {
+  const GatewayOptions& options;
+  SessionTable& sessions;
+  WriteArbiter& arbiter;
+};
+
+enum class ConnectionEnd {
+  kDisconnectCommand,
+  // The peer has closed, with every request answered.
+  kIdleClose,
+  // The peer has closed or reset otherwise. It may resend its requests on a new connection.
+  kAbort,
+  // The gateway has closed, or the peer has stopped answering.
+  kBreak,
+};
+
+// One connection's share of a session and of an open export.
 class ExportHandle {
  public:
-  // `socket` outlives the handle.
-  ExportHandle(SessionTable& sessions, std::shared_ptr<Session> session,
-               std::shared_ptr<AttachedVolume> volume, NbdSocket& socket);
+  // `socket` outlives the handle. Without `is_certain`, its client may or may not be the session's.
+  ExportHandle(const ExportContext& context, std::shared_ptr<Session> session,
+               std::shared_ptr<Export> target, NbdSocket& socket, bool is_certain);
   ExportHandle(const ExportHandle&) = delete;
   ExportHandle& operator=(const ExportHandle&) = delete;
-  ~ExportHandle() { leave_session(/*is_voluntary=*/false); }
+  ~ExportHandle() { leave_session(ConnectionEnd::kBreak); }
 
-  AttachedVolume& get_volume() const { return *volume_; }
-  bool is_read_only() const { return session_->record.role == SessionRole::kReader; }
+  AttachedVolume& get_volume() const { return *export_->data; }
+  // The client must get no further data, because another has replaced it as the writer.
+  bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
 
   // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {
-    if (std::exchange(is_unconfirmed_resume_, false)) session_->is_broken = false;
+    if (is_certain_ && std::exchange(is_unconfirmed_resume_, false)) replace_broken_connection();
   }
-  // Call it before each write. If it returns false, it resumes the socket's input when the write
-  // may be tried again.
-  bool try_become_writer() {
-    return session_->record.role != SessionRole::kStandby || take_over_volume();
-  }
+  // Call it immediately before submitting each write. If the result is empty, it resumes the
+  // socket's input when the call is to be repeated.
+  std::optional<Result<>> check_write_access();
   // The connection accepts no more commands. Only the first call counts.
-  void leave_session(bool is_voluntary);
+  void leave_session(ConnectionEnd end);
 
  private:
-  bool take_over_volume();
+  void replace_broken_connection();
+  bool may_write() const;
+  void become_writer();
+  void finish_waiting(const Result<>& result);
 
-  SessionTable& sessions_;
+  const ExportContext context_;
   const std::shared_ptr<Session> session_;
-  const std::shared_ptr<AttachedVolume> volume_;
+  const std::shared_ptr<Export> export_;
   NbdSocket& socket_;
+  bool is_certain_;
   bool is_unconfirmed_resume_;
-  bool is_taking_over_ = false;
+  const uint64_t initial_resume_count_;
+  bool is_waiting_ = false;
+  Result<> refusal_;
   Lifetime lifetime_;
 };
 

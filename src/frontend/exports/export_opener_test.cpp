@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/checksum.h"
 #include "frontend/testing/gateway_fixture.h"
 
 namespace buddy::test {
@@ -26,17 +27,24 @@ class ExportOpenerTest : public GatewayFixture {
     return client;
   }
 
-  // Returns the gateway's message.
-  std::string expect_refusal(const std::string& process, uint32_t type = nbd::kReplyPolicy) {
-    client_host->set_process_id(process);
-    const NbdTestClient::OptionReply reply = connect().request_export("disk").back();
-    EXPECT_EQ(reply.type, type);
-    return reply.data;
+  NbdTestClient& start_writer(const std::string& process, const std::string& name = "disk") {
+    NbdTestClient& client = open_as(process, name);
+    EXPECT_EQ(write_text(client, "w"), nbd::kSuccess);
+    return client;
   }
 
-  static uint32_t write_text(NbdTestClient& client, const std::string& text) {
-    client.send_write(0, text);
-    return client.receive_simple_reply();
+  static void disconnect_client(NbdTestClient& client) {
+    client.send_command(nbd::kDisconnect);
+    EXPECT_TRUE(client.wait_until_closed());
+  }
+
+  // Returns the gateway's message.
+  std::string expect_refusal(const std::string& process, uint32_t type = nbd::kReplyPolicy,
+                             const std::string& name = "disk") {
+    client_host->set_process_id(process);
+    const NbdTestClient::OptionReply reply = connect().request_export(name).back();
+    EXPECT_EQ(reply.type, type);
+    return reply.data;
   }
 
   // The next connection starts the gateway again.
@@ -51,7 +59,7 @@ class ExportOpenerTest : public GatewayFixture {
     world.run_for(1s);
   }
 
-  void attach_elsewhere() { ++cluster.owner; }
+  void attach_elsewhere() { cluster.owners["disk"] = cluster.generate_owner(); }
 };
 
 class ExportOpenerPeerTest : public ExportOpenerTest,
@@ -60,7 +68,7 @@ INSTANTIATE_TEST_SUITE_P(ProcessAndAddress, ExportOpenerPeerTest, testing::Value
 
 TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
   options.is_attach_forced = true;
-  NbdTestClient& client = open_as(GetParam());
+  NbdTestClient& client = start_writer(GetParam());
   attach_elsewhere();
   client.send_write(0, "a");
   EXPECT_TRUE(client.wait_until_closed());
@@ -71,10 +79,11 @@ TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
 }
 
 TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
-  open_as(GetParam());
+  start_writer(GetParam());
   cut_gateway_power();
-  EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
-  EXPECT_EQ(cluster.resume_count, 1);
+  start_writer(GetParam());
+  cut_gateway_power();
+  start_writer(GetParam());
   cut_gateway_power();
   attach_elsewhere();
   expect_refusal(GetParam());
@@ -83,19 +92,17 @@ TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
 }
 
 TEST_P(ExportOpenerPeerTest, ClientThatDisconnectedStartsAfresh) {
-  NbdTestClient& client = open_as(GetParam());
-  client.send_command(nbd::kDisconnect);
-  EXPECT_TRUE(client.wait_until_closed());
+  NbdTestClient& client = start_writer(GetParam());
+  disconnect_client(client);
   attach_elsewhere();
   close_client(open_as(GetParam()));
   cut_gateway_power();
   attach_elsewhere();
   EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
-  EXPECT_EQ(cluster.resume_count, 0);
 }
 
 TEST_P(ExportOpenerPeerTest, CloseWithAnUnansweredRequestIsNoDisconnect) {
-  NbdTestClient& client = open_as(GetParam());
+  NbdTestClient& client = start_writer(GetParam());
   client.send_write(0, "a");
   cluster.stalled_name = "disk";
   world.run_for(1s);
@@ -107,11 +114,53 @@ TEST_P(ExportOpenerPeerTest, CloseWithAnUnansweredRequestIsNoDisconnect) {
 }
 
 TEST_P(ExportOpenerPeerTest, AbandonedReconnectIsNoDisconnect) {
-  open_as(GetParam());
+  start_writer(GetParam());
   cut_gateway_power();
   close_client(open_as(GetParam()));
   attach_elsewhere();
   expect_refusal(GetParam());
+}
+
+TEST_P(ExportOpenerPeerTest, ReadersLeaveABrokenWriterItsVolume) {
+  start_writer(GetParam());
+  cut_gateway_power();
+  disconnect_client(open_as(kRemote));
+  NbdTestClient& reader = open_as(kRemote);
+  EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
+  EXPECT_EQ(reader.read_range(0, 1), "a");
+  EXPECT_EQ(write_text(reader, "b"), nbd::kNotPermitted);
+}
+
+TEST_P(ExportOpenerPeerTest, ClientThatNeverWroteOnlyReadsOnceAnotherHasWritten) {
+  open_as(GetParam());
+  cut_gateway_power();
+  disconnect_client(start_writer("second"));
+  NbdTestClient& client = open_as(GetParam());
+  EXPECT_EQ(write_text(client, "a"), nbd::kNotPermitted);
+  EXPECT_EQ(client.read_range(0, 1), "w");
+}
+
+TEST_F(ExportOpenerTest, AddressIsRefusedAfterAClientThatMayBeAnotherHasLeft) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  disconnect_client(start_writer(kRemote));
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+  start_writer(kRemote, "disk+new");
+}
+
+TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
+  NbdTestClient& first = start_writer("proxy>1");
+  EXPECT_EQ(write_text(open_as("proxy>2"), "a"), nbd::kNotPermitted);
+  close_client(first);
+  start_writer("proxy>3");
+  cut_gateway_power();
+  EXPECT_THAT(expect_refusal("proxy>4"), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, TagOfALiveConnectionIsRefusedToAnotherProcess) {
+  start_writer("first", "disk+vm");
+  EXPECT_THAT(expect_refusal("second", nbd::kReplyPolicy, "disk+vm"), HasSubstr("already open"));
+  start_writer("first", "disk+vm");
 }
 
 TEST_F(ExportOpenerTest, SecondProcessOnlyReadsAlsoAfterRestart) {
@@ -132,12 +181,12 @@ TEST_F(ExportOpenerTest, SharedExportHasSeveralWriters) {
   NbdTestClient& first = open_as("vm");
   EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
   EXPECT_EQ(write_text(first, "b"), nbd::kSuccess);
-  open_as("vm", "other");
+  start_writer("vm", "other");
   EXPECT_EQ(write_text(open_as("second", "other"), "c"), nbd::kNotPermitted);
 }
 
 TEST_F(ExportOpenerTest, NewWriterBesideAReaderEndsTheBrokenWritersSession) {
-  open_as("vm");
+  start_writer("vm");
   open_as("reader");
   cut_gateway_power();
   open_as("reader");
@@ -148,7 +197,7 @@ TEST_F(ExportOpenerTest, NewWriterBesideAReaderEndsTheBrokenWritersSession) {
 }
 
 TEST_F(ExportOpenerTest, IdleFencedWriterDoesNotBlockANewProcess) {
-  NbdTestClient& fenced = open_as("vm");
+  NbdTestClient& fenced = start_writer("vm");
   attach_elsewhere();
   EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kSuccess);
   close_client(clients.back());
@@ -160,14 +209,14 @@ TEST_F(ExportOpenerTest, IdleFencedWriterDoesNotBlockANewProcess) {
 }
 
 TEST_F(ExportOpenerTest, LiveConnectionKeepsOutItsAddressAndOtherWriters) {
-  NbdTestClient& first = open_as(kRemote);
-  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("already open"));
+  NbdTestClient& first = start_writer(kRemote);
+  EXPECT_EQ(write_text(open_as(kRemote), "a"), nbd::kNotPermitted);
   EXPECT_EQ(write_text(open_as(kRemote, "disk+second"), "a"), nbd::kNotPermitted);
   EXPECT_EQ(write_text(first, "b"), nbd::kSuccess);
 }
 
 TEST_F(ExportOpenerTest, ClientOfAFailedHostIsReplacedFromAnotherHost) {
-  NbdTestClient& first = open_as(kRemote);
+  NbdTestClient& first = start_writer(kRemote);
   world.get_network().isolate_host(guest_host);
   first.send_write(0, "old");
   client_host = &world.add_host("second");
@@ -182,25 +231,25 @@ TEST_F(ExportOpenerTest, ClientOfAFailedHostIsReplacedFromAnotherHost) {
 
 TEST_F(ExportOpenerTest, BehindAProxyOnlyTheDisconnectCommandEndsASession) {
   options.multi_connection_policy = MultiConnectionPolicy::kNever;
-  NbdTestClient& old_client = open_as("proxy");
-  NbdTestClient& client = open_as("proxy");
+  NbdTestClient& old_client = open_as("proxy", "disk+vm");
+  NbdTestClient& client = open_as("other proxy", "disk+vm");
   EXPECT_EQ(write_text(client, "new"), nbd::kSuccess);
   old_client.send_write(0, "old");
   EXPECT_TRUE(old_client.wait_until_closed());
   EXPECT_EQ(client.read_range(0, 3), "new");
   close_client(client);
   attach_elsewhere();
-  expect_refusal("proxy");
+  expect_refusal("third proxy", nbd::kReplyPolicy, "disk+vm");
 }
 
 TEST_F(ExportOpenerTest, FirstWriteOfAStandbyFencesTheWriterDurably) {
-  NbdTestClient& source = open_as("source");
+  NbdTestClient& source = start_writer("source");
   cluster.is_handover_allowed = true;
   NbdTestClient& destination = open_as("destination");
-  EXPECT_EQ(write_text(open_as("third"), "x"), nbd::kNotPermitted);
   EXPECT_EQ(write_text(source, "a"), nbd::kSuccess);
   EXPECT_EQ(destination.read_range(0, 1), "a");
   EXPECT_EQ(write_text(destination, "b"), nbd::kSuccess);
+  source.send_command(nbd::kRead, 0, 1);
   EXPECT_TRUE(source.wait_until_closed());
   cut_gateway_power();
   expect_refusal("source");
@@ -209,8 +258,9 @@ TEST_F(ExportOpenerTest, FirstWriteOfAStandbyFencesTheWriterDurably) {
 
 TEST_F(ExportOpenerTest, SessionOfAnEndedProcessIsRemoved) {
   options.is_process_running = [](const std::string& id) { return id != "ended"; };
-  open_as("ended");
-  open_as("running");
+  options.shared_exports = {"disk"};
+  start_writer("ended");
+  start_writer("running");
   cut_gateway_power();
   attach_elsewhere();
   expect_refusal("ended");
@@ -221,10 +271,45 @@ TEST_F(ExportOpenerTest, SessionOfAnEndedProcessIsRemoved) {
 
 TEST_F(ExportOpenerTest, KeepsManySessions) {
   constexpr int kProcessCount = 300;
-  for (int index = 0; index < kProcessCount; ++index) open_as(std::to_string(index));
+  options.shared_exports = {"disk"};
+  for (int index = 0; index < kProcessCount; ++index) start_writer(std::to_string(index));
+  world.run_for(1s);
   cut_gateway_power();
   attach_elsewhere();
   for (int index = 0; index < kProcessCount; ++index) expect_refusal(std::to_string(index));
+}
+
+TEST_F(ExportOpenerTest, ContinuesTheSessionsOfAVersion1File) {
+  const auto encode_record = [](uint16_t role, uint64_t owner, std::string peer_id) {
+    peer_id.resize(208);
+    const std::string fields = encode_to_string(uint16_t{1}) + encode_to_string(role) +
+                               encode_to_string(uint32_t{1}) +
+                               encode_to_string(std::hash<std::string>()("disk")) +
+                               encode_to_string(owner) + "disk" + std::string(268, 0) + peer_id;
+    return encode_to_string(compute_checksum(std::as_bytes(std::span(fields)))) + fields;
+  };
+  const std::string records =
+      encode_record(/*reader*/ 1, 5, "reader") + encode_record(/*writer*/ 2, 5, "source") +
+      encode_record(/*writer*/ 2, 4, "fenced") + encode_record(/*standby*/ 3, 5, "destination") +
+      encode_record(/*revoked*/ 4, 5, "revoked");
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  std::ranges::fill(block.span(), std::byte{0});
+  copy_bytes(std::as_bytes(std::span(records)), block.data());
+  {
+    const auto file = host.open_file(kSessionPath).value();
+    file->write(0, {block}, /*is_durable=*/true, [](const Result<>&) {});
+    world.run_for(1s);
+  }
+  cluster.owners["disk"] = cluster.last_owner = 5;
+
+  expect_refusal("fenced");
+  expect_refusal("revoked");
+  EXPECT_EQ(write_text(open_as("reader"), "a"), nbd::kNotPermitted);
+  start_writer("source");
+  start_writer("destination");
+  cut_gateway_power();
+  expect_refusal("source");
+  start_writer("destination");
 }
 
 TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {

@@ -13,18 +13,26 @@ namespace {
 constexpr size_t kSlotBytes = 512;
 constexpr size_t kSlotsPerBlock = kBlockBytes / kSlotBytes;
 constexpr size_t kChunkBytes = 64 * kKiB;
-constexpr uint16_t kVersion = 1;
+constexpr uint16_t kVersion = 2;
 
 // The texts end with a zero byte. A free slot has the role 0, and one that was never used is zero.
 struct StoredRecord {
   uint64_t checksum = 0;
   uint16_t version = kVersion;
   SessionRole role{};
-  uint32_t is_process = 0;
-  ResumeToken token;
+  uint8_t is_process = 0;
+  uint8_t is_abandoned = 0;
+  uint16_t is_ambiguous = 0;
+  VolumeId volume{};
+  uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
-  std::array<char, 128> peer_id{};
-  std::array<char, 80> tag{};
+  // The peer's identifier, a line feed, and its parent's.
+  std::array<char, 112> peer_ids{};
+  // In version 1, these three are the unused ends of the texts before them.
+  uint64_t owner_limit = 0;
+  uint64_t generation = 0;
+  std::array<char, 72> tag{};
+  Sequence sequence = 0;
 };
 static_assert(sizeof(StoredRecord) == kSlotBytes);
 
@@ -50,6 +58,42 @@ bool is_zero(ByteSpan bytes) {
   return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
 }
 
+StoredRecord encode_record(const SessionRecord& record) {
+  StoredRecord stored{.role = record.role,
+                      .is_process = static_cast<uint8_t>(record.is_process),
+                      .is_abandoned = static_cast<uint8_t>(record.is_abandoned),
+                      .is_ambiguous = static_cast<uint16_t>(record.is_ambiguous),
+                      .volume = record.volume,
+                      .owner = record.claim.owner,
+                      .owner_limit = record.claim.owner_limit,
+                      .generation = record.claim.generation,
+                      .sequence = record.claim.sequence};
+  encode_text(record.volume_name, stored.volume_name);
+  encode_text(record.peer_id + '\n' + record.parent_id, stored.peer_ids);
+  encode_text(record.tag, stored.tag);
+  return seal_record(stored);
+}
+
+SessionRecord decode_record(const StoredRecord& stored) {
+  const std::string peer_ids = decode_text(stored.peer_ids);
+  const size_t separator = peer_ids.find('\n');
+  // Version 1 has only the owner number, which was valid until a higher one attached.
+  const WriteClaim claim =
+      stored.version == 1
+          ? WriteClaim{.owner = stored.owner, .owner_limit = stored.owner, .sequence = kMaxSequence}
+          : WriteClaim{stored.owner, stored.owner_limit, stored.generation, stored.sequence};
+  return {.volume_name = decode_text(stored.volume_name),
+          .peer_id = peer_ids.substr(0, separator),
+          .parent_id = separator == std::string::npos ? "" : peer_ids.substr(separator + 1),
+          .is_process = stored.is_process != 0,
+          .tag = decode_text(stored.tag),
+          .volume = stored.volume,
+          .claim = claim,
+          .role = stored.role,
+          .is_abandoned = stored.is_abandoned != 0,
+          .is_ambiguous = stored.is_ambiguous != 0};
+}
+
 }  // namespace
 
 SessionFile::SessionFile(Runtime& runtime, std::string path, std::unique_ptr<File> file,
@@ -72,12 +116,7 @@ size_t SessionFile::allocate_slot() {
 }
 
 void SessionFile::store_record(size_t slot, const SessionRecord& record) {
-  StoredRecord stored{
-      .role = record.role, .is_process = record.is_process ? 1U : 0U, .token = record.token};
-  encode_text(record.volume_name, stored.volume_name);
-  encode_text(record.peer_id, stored.peer_id);
-  encode_text(record.tag, stored.tag);
-  set_slot(slot, encode_struct(seal_record(stored)));
+  set_slot(slot, encode_struct(encode_record(record)));
 }
 
 void SessionFile::free_slot(size_t slot) {
@@ -114,7 +153,7 @@ Result<SessionFile::RecordMap> SessionFile::decode_image() {
   StoredRecord stored;
   for (size_t slot = 0; consume_struct(bytes, stored); ++slot) {
     const bool is_valid = stored.checksum == compute_record_checksum(stored) &&
-                          stored.version == kVersion && stored.role <= SessionRole::kRevoked;
+                          stored.version <= kVersion && stored.role <= SessionRole::kRevoked;
     if (!is_valid && !is_zero(encode_struct(stored))) {
       return make_error(ErrorCode::kDamaged,
                         "record {} of {} is damaged or of another version; stop the clients that "
@@ -125,12 +164,7 @@ Result<SessionFile::RecordMap> SessionFile::decode_image() {
       free_slots_.insert(slot);
       continue;
     }
-    records[slot] = {.volume_name = decode_text(stored.volume_name),
-                     .peer_id = decode_text(stored.peer_id),
-                     .is_process = stored.is_process != 0,
-                     .tag = decode_text(stored.tag),
-                     .token = stored.token,
-                     .role = stored.role};
+    records[slot] = decode_record(stored);
   }
   return records;
 }

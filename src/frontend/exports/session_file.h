@@ -15,25 +15,41 @@ namespace buddy {
 
 // The values are stored: append, never renumber.
 enum class SessionRole : uint16_t {
+  // The client has been told that the export is read-only.
   kReader = 1,
+  // The client has written.
   kWriter,
-  // Becomes the writer with its first write.
-  kStandby,
-  // Another client has become the writer through the same attachment.
+  // Becomes a writer with its first write, if its claim is still valid.
+  kClaimant,
+  // Another client has written, or may have, under the same claim.
   kRevoked,
 };
 
 inline constexpr size_t kMaxSessionNameBytes = 271;
 
 struct SessionRecord {
+  void set_peer(const PeerIdentity& peer) {
+    peer_id = peer.id;
+    parent_id = peer.parent_id;
+    is_process = peer.is_process;
+  }
+
   std::string volume_name;
-  // PeerIdentity::id and is_process.
+  // As in PeerIdentity.
   std::string peer_id;
+  std::string parent_id;
   bool is_process = false;
-  // From the export name. It tells apart the clients that share a peer_id.
+  // From the export name.
   std::string tag;
-  ResumeToken token;
+  VolumeId volume{};
+  // For a snapshot, `owner` is its sequence.
+  WriteClaim claim;
   SessionRole role{};
+  // The peer has closed or ended, or the claim is void, so no writer is expected to reconnect.
+  bool is_abandoned = false;
+  // A connection that may have been another client's has continued the session and written, so the
+  // original client may still reconnect with an outdated view of the volume.
+  bool is_ambiguous = false;
 };
 
 class SessionFile {

@@ -5,12 +5,16 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "frontend/exports/client_matcher.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kCleanupInterval = 10s;
+// Shorter than the time for which `volume delete` waits for a client that has just ended.
+constexpr Duration kRetentionInterval = 500ms;
+constexpr Duration kRefreshInterval = 5s;
 
 // A socket's directory lasts as long as the processes that can reconnect to it. A client on another
 // host also outlasts a reboot of this one.
@@ -20,18 +24,26 @@ std::string get_file_path(const GatewayOptions& options, const std::string& list
          (options.loop_index == 0 ? "" : fmt::format(".{}", options.loop_index)) + ".sessions";
 }
 
+void abandon_session(Session& session) {
+  session.record.is_abandoned = true;
+  session.store_record();
+  session.retained_export.reset();
+}
+
 }  // namespace
 
-SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options,
+SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
                            std::function<void()> on_loaded)
     : runtime_(runtime),
       options_(options),
+      exports_(exports),
       on_loaded_(std::move(on_loaded)),
       cleanup_timer_(runtime.create_timer([this] {
         cleanup_timer_->start(kCleanupInterval);
         remove_ended_processes();
         verify_files();
-      })) {}
+      })),
+      retention_timer_(runtime.create_timer([this] { update_retained_exports(); })) {}
 
 Result<SessionFile*> SessionTable::open_file(const std::string& listen_address) {
   const std::string path = get_file_path(options_, listen_address);
@@ -64,31 +76,20 @@ std::shared_ptr<Session> SessionTable::add_session(SessionFile& file, SessionRec
   return session;
 }
 
-void SessionTable::set_role(Session& session, SessionRole role) {
-  session.record.role = role;
-  if (session.file != nullptr) session.file->store_record(session.slot, session.record);
-}
-
 void SessionTable::remove_session(Session& session) {
   if (session.file == nullptr) return;
   std::exchange(session.file, nullptr)->free_slot(session.slot);
+  session.retained_export.reset();
   const auto [first, end] = sessions_.equal_range(session.record.volume_name);
   sessions_.erase(
       std::find_if(first, end, [&](const auto& entry) { return entry.second.get() == &session; }));
 }
 
-bool SessionTable::has_writer(const std::string& volume_name, const ResumeToken& token) const {
-  return std::ranges::any_of(list_sessions(volume_name),
-                             [&](const auto& session) { return session->is_writer_of(token); });
-}
-
-void SessionTable::revoke_writers(const std::string& volume_name, const ResumeToken& token) const {
-  if (is_bug_seeded("replaced_local_writer_resumes")) return;
+void SessionTable::close_connections(const std::string& volume_name) const {
   for (const auto& session : list_sessions(volume_name)) {
-    if (!session->is_writer_of(token)) continue;
-    set_role(*session, SessionRole::kRevoked);
     for (NbdSocket* socket : std::vector(session->sockets)) {
-      socket->close_with_error(fmt::format("volume '{}' has been handed over", volume_name));
+      socket->close_with_error(
+          fmt::format("volume '{}' asks its clients to reconnect", volume_name));
     }
   }
 }
@@ -108,13 +109,18 @@ void SessionTable::handle_records(SessionFile& file, Result<SessionFile::RecordM
     load_result_ = tl::unexpected(records.error());
   } else if (!is_bug_seeded("restart_forgets_sessions")) {
     for (const auto& [slot, record] : *records) {
-      sessions_.emplace(record.volume_name,
-                        std::make_shared<Session>(Session{
-                            .record = record, .file = &file, .slot = slot, .is_broken = true}));
+      sessions_.emplace(record.volume_name, std::make_shared<Session>(Session{.record = record,
+                                                                              .file = &file,
+                                                                              .slot = slot,
+                                                                              .is_durable = true,
+                                                                              .is_broken = true}));
     }
   }
   if (--loading_count_ > 0) return;
-  if (load_result_) cleanup_timer_->start(kCleanupInterval);
+  if (load_result_) {
+    cleanup_timer_->start(kCleanupInterval);
+    update_retained_exports();
+  }
   on_loaded_();
 }
 
@@ -128,13 +134,61 @@ void SessionTable::wait_for_files(std::list<SessionFile>::iterator first,
 }
 
 void SessionTable::remove_ended_processes() {
+  std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     Session& session = *(next++)->second;
-    if (session.is_broken && session.sockets.empty() && session.record.is_process &&
-        !options_.is_process_running(session.record.peer_id)) {
+    if (session.is_broken && session.sockets.empty() && session.record.tag.empty() &&
+        has_client_ended(session.record)) {
       remove_session(session);
     }
   }
+}
+
+void SessionTable::update_retained_exports() {
+  retention_timer_->start(kRetentionInterval);
+  for (const auto& [name, session] : sessions_) {
+    const SessionRecord& record = session->record;
+    if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
+    if (record.role == SessionRole::kReader || has_client_ended(record)) {
+      abandon_session(*session);
+    } else if (runtime_.get_time() >= session->next_refresh_time) {
+      session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
+      refresh_session(session);
+    }
+  }
+}
+
+void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
+  // The client and the export own these callbacks, which must therefore not own the session.
+  const std::weak_ptr<Session> weak = session;
+  const auto check_claim = [weak](const Result<AttachmentStatus>& status) {
+    const std::shared_ptr<Session> checked = weak.lock();
+    if (checked == nullptr || !checked->sockets.empty()) return;
+    if (!status && !is_retryable(status.error().code)) return abandon_session(*checked);
+    if (!status || checked->retained_export == nullptr) return;
+    const VolumeInfo info = checked->retained_export->data->get_info();
+    if (!is_same_export(checked->record, info) || !checked->may_write(info)) {
+      abandon_session(*checked);
+    }
+  };
+  const auto inspect = [this, weak, check_claim](const Result<std::shared_ptr<Export>>& target) {
+    if (!target) return check_claim(tl::unexpected(target.error()));
+    const std::shared_ptr<Session> opened = weak.lock();
+    if (opened == nullptr || opened->record.is_abandoned) return;
+    opened->retained_export = *target;
+    const bool is_idle =
+        std::ranges::all_of(list_sessions(opened->record.volume_name),
+                            [](const auto& other) { return other->sockets.empty(); });
+    (*target)->volume->inspect_attachment(is_idle, check_claim);
+  };
+  if (session->retained_export != nullptr) return inspect(session->retained_export);
+  exports_.open_export(session->record.volume_name, inspect);
+}
+
+bool SessionTable::has_client_ended(const SessionRecord& record) const {
+  return record.is_process && options_.multi_connection_policy != MultiConnectionPolicy::kNever &&
+         !options_.is_process_running(record.peer_id) &&
+         (record.parent_id.empty() || !options_.is_process_running(record.parent_id));
 }
 
 }  // namespace buddy

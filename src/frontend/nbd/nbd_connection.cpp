@@ -24,7 +24,7 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
 
 void NbdConnection::continue_handshake(const MovedConnection& moved) {
   handshake_.skip_replies(moved.answered_option_count);
-  socket_.inject_input(moved.input);
+  socket_.inject_input(moved.input, moved.peer);
 }
 
 void NbdConnection::shut_down() {
@@ -54,6 +54,7 @@ void NbdConnection::try_move() {
   if (!move || !socket_.is_open() || socket_.get_unsent_bytes() > 0) return;
   const bool has_moved = socket_.try_move_stream([&](Stream& stream, ByteSpan input) {
     MovedConnection moved = *move;
+    moved.peer = socket_.get_peer();
     moved.address_index = address_index_;
     moved.input.insert(moved.input.end(), input.begin(), input.end());
     return context_.options.loop_group->try_move_connection(context_.options.loop_index, stream,
@@ -68,8 +69,7 @@ void NbdConnection::handle_drained() {
 }
 
 void NbdConnection::handle_close() {
-  const bool is_proxied = context_.options.multi_connection_policy == MultiConnectionPolicy::kNever;
-  if (transmission_) transmission_->handle_close(socket_.has_peer_shut_down() && !is_proxied);
+  if (transmission_) transmission_->handle_close();
   finish_if_idle();
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "frontend/exports/client_matcher.h"
 #include "frontend/gateway.h"
 #include "rpc/lineage.h"
 
@@ -163,14 +164,7 @@ void NbdHandshake::handle_info_or_go() {
       data.size() != request_count * sizeof(nbd::Big16)) {
     return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
   }
-  if (request_move(name)) return;
-  if (option_.option == nbd::kOptionGo) return open_export(name);
-  context_.exports.look_up_export(
-      get_volume_name(name),
-      wait_for_cluster<VolumeInfo>(
-          [this, is_snapshot = is_snapshot_path(get_volume_name(name))](const VolumeInfo& info) {
-            send_export_info(describe_export(info.size_bytes, is_snapshot));
-          }));
+  if (!request_move(name)) open_export(name);
 }
 
 void NbdHandshake::handle_structured_reply() {
@@ -215,15 +209,16 @@ void NbdHandshake::send_meta_contexts(const std::vector<std::string>& names) {
 }
 
 void NbdHandshake::open_export(const std::string& name) {
-  const auto finish_handshake = [this, name](std::shared_ptr<ExportHandle> handle) {
+  const auto finish_handshake = [this, name](OpenedExport opened) {
+    auto& [size_bytes, is_read_only, handle] = opened;
+    const nbd::ExportDescription description = describe_export(size_bytes, is_read_only);
+    if (handle == nullptr) return send_export_info(description);
     if (name != context_export_name_) context_names_.clear();
     auto contexts = resolve_meta_contexts(handle->get_volume(), context_names_);
     if (!contexts) {
-      handle->leave_session(/*is_voluntary=*/true);
+      handle->leave_session(ConnectionEnd::kDisconnectCommand);
       return send_cluster_error(contexts.error());
     }
-    const uint64_t size_bytes = handle->get_volume().get_info().size_bytes;
-    const nbd::ExportDescription description = describe_export(size_bytes, handle->is_read_only());
     if (option_.option == nbd::kOptionGo) {
       send_export_info(description);
     } else {
@@ -241,12 +236,12 @@ void NbdHandshake::open_export(const std::string& name) {
   const auto is_waiting = [this, lifetime = Lifetime::Observer(lifetime_)] {
     return !lifetime.has_ended() && socket_.is_accepting_input();
   };
-  context_.opener.open_export(
-      {.export_name = name,
-       .socket = &socket_,
-       .is_waiting = is_waiting,
-       .file = &session_file_,
-       .callback = wait_for_cluster<std::shared_ptr<ExportHandle>>(finish_handshake)});
+  context_.opener.open_export({.export_name = name,
+                               .is_query = option_.option == nbd::kOptionInfo,
+                               .socket = &socket_,
+                               .is_waiting = is_waiting,
+                               .file = &session_file_,
+                               .callback = wait_for_cluster<OpenedExport>(finish_handshake)});
 }
 
 nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes, bool is_read_only) const {

@@ -34,9 +34,9 @@ TEST_F(NbdHandshakeTest, ContinuesAfterRefusedOptions) {
             nbd::kReplyInvalid);
   EXPECT_THAT(client.request_export("missing"),
               ElementsAre(FieldsAre(nbd::kReplyUnknown, "no such volume")));
-  cluster.attach_error = {ErrorCode::kAttachedElsewhere, "in use"};
+  cluster.claim_error = {ErrorCode::kAttachedElsewhere, "in use"};
   EXPECT_THAT(client.request_export("disk"), ElementsAre(FieldsAre(nbd::kReplyPolicy, "in use")));
-  cluster.attach_error.reset();
+  cluster.claim_error.reset();
   EXPECT_EQ(client.request_export("disk").back().type, nbd::kReplyAck);
 }
 

@@ -7,10 +7,10 @@
 namespace buddy {
 
 NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
-    : stream_(std::move(stream)), handlers_(std::move(handlers)), peer_(stream_->identify_peer()) {
+    : stream_(std::move(stream)), handlers_(std::move(handlers)) {
   stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
                          .on_drained = [this] { handle_drained(); },
-                         .on_closed = [this](const Error&) { handle_close(); },
+                         .on_closed = [this](const Error& error) { handle_close(error); },
                          .get_destination = [this] { return get_destination(); }});
 }
 
@@ -65,6 +65,7 @@ void NbdSocket::close_with_error(std::string_view reason) {
 }
 
 void NbdSocket::handle_data(ByteSpan bytes) {
+  if (!std::exchange(has_received_, true)) peer_ = stream_->identify_peer();
   if (backlog_.empty() && !is_input_stopped_) handlers_.consume_input(bytes);
   if (bytes.empty() || is_input_stopped_) return;
   backlog_.insert(backlog_.end(), bytes.begin(), bytes.end());
@@ -76,7 +77,8 @@ void NbdSocket::handle_drained() {
   handlers_.on_drained();
 }
 
-void NbdSocket::handle_close() {
+void NbdSocket::handle_close(const Error& error) {
+  has_peer_closed_ = error.code == ErrorCode::kConnectionClosed;
   has_peer_shut_down_ = stream_->has_peer_shut_down() && !is_input_stopped_ && backlog_.empty() &&
                         get_unsent_bytes() == 0;
   close();

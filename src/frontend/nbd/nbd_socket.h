@@ -38,8 +38,12 @@ class NbdSocket {
 
   // Not from inside consume_input.
   void resume_input();
-  // As if the bytes had arrived. Call it before any have.
-  void inject_input(ByteSpan bytes) { handle_data(bytes); }
+  // As if the bytes had arrived from `peer`. Call it before any have.
+  void inject_input(ByteSpan bytes, const PeerIdentity& peer) {
+    peer_ = peer;
+    has_received_ = true;
+    handle_data(bytes);
+  }
   // Calls try_move(stream, unconsumed input) with the stream paused, and closes if it returns true.
   bool try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move);
   // Discards all further input.
@@ -52,27 +56,31 @@ class NbdSocket {
 
   bool is_open() const { return stream_ != nullptr; }
   bool is_accepting_input() const { return !is_input_stopped_; }
+  // The sender of the first bytes.
   const PeerIdentity& get_peer() const { return peer_; }
   // Whether the socket has closed because the peer shut down, with nothing unread or unsent.
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   // As in Stream. The socket is open.
   Duration probe_peer() { return stream_->probe_peer(); }
-  bool has_peer_closed() const { return is_open() && stream_->has_peer_closed(); }
+  // Once the socket is closed: whether the peer closed or reset it first.
+  bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
 
  private:
   void handle_data(ByteSpan bytes);
   void handle_drained();
-  void handle_close();
+  void handle_close(const Error& error);
   Buffer get_destination() const;
 
   std::unique_ptr<Stream> stream_;
   const Handlers handlers_;
-  const PeerIdentity peer_;
+  PeerIdentity peer_;
+  bool has_received_ = false;
   std::vector<std::byte> backlog_;
   size_t consumed_backlog_bytes_ = 0;
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
+  bool has_peer_closed_ = false;
   bool has_peer_shut_down_ = false;
 };
 

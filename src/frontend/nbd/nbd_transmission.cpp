@@ -70,24 +70,24 @@ void NbdTransmission::release_sent_replies() {
   reply_bytes_ = retained_bytes;
 }
 
-void NbdTransmission::handle_close(bool is_orderly) {
-  // A client that abandons a request may resend it on a new connection.
+void NbdTransmission::handle_close() {
   const bool has_request =
       !is_idle() || state_ != State::kHeader || partial_read_.get_filled_bytes() > 0;
-  negotiated_.handle->leave_session(/*is_voluntary=*/is_orderly && !has_request);
+  ConnectionEnd end = socket_.has_peer_closed() ? ConnectionEnd::kAbort : ConnectionEnd::kBreak;
+  if (socket_.has_peer_shut_down() && !has_request) end = ConnectionEnd::kIdleClose;
+  negotiated_.handle->leave_session(end);
 }
 
 bool NbdTransmission::consume_message(ByteSpan& input) {
   if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
     handle_header();
-  } else if (state_ == State::kWaitingForWriteAccess && negotiated_.handle->try_become_writer()) {
-    state_ = State::kWaitingForMemory;
   } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
   } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {
+    state_ = State::kReceived;
+  } else if (state_ == State::kReceived && try_execute_command()) {
     state_ = State::kHeader;
-    execute_command();
     payload_ = {};
   } else {
     return false;
@@ -96,8 +96,7 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
 }
 
 void NbdTransmission::handle_header() {
-  state_ =
-      is_modification(header_.command) ? State::kWaitingForWriteAccess : State::kWaitingForMemory;
+  state_ = State::kWaitingForMemory;
   negotiated_.handle->confirm_connection();
   if (header_.magic != nbd::kRequestMagic) {
     socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
@@ -105,29 +104,39 @@ void NbdTransmission::handle_header() {
     socket_.close_with_error(fmt::format("write length_bytes={} exceeds {}",
                                          header_.length_bytes.value(), kMaxNbdPayloadBytes));
   } else if (header_.command == nbd::kDisconnect) {
-    negotiated_.handle->leave_session(/*is_voluntary=*/true);
+    negotiated_.handle->leave_session(ConnectionEnd::kDisconnectCommand);
     socket_.stop_input();
     if (is_idle()) on_idle_();
   }
 }
 
-void NbdTransmission::execute_command() {
+bool NbdTransmission::try_execute_command() {
+  nbd::ErrorNumber error = validate_command();
+  std::optional<Result<>> access = Result<>();
+  if (error == nbd::kSuccess && is_modification(header_.command)) {
+    access = negotiated_.handle->check_write_access();
+    if (!access) return false;
+    if (!*access) error = nbd::kNotPermitted;
+  }
   ++counters_.request_count;
-  const nbd::ErrorNumber error = validate_command();
-  if (error == nbd::kSuccess && header_.command != nbd::kFlush) return submit_command();
+  if (error == nbd::kSuccess && header_.command != nbd::kFlush) {
+    submit_command();
+    return true;
+  }
   if (error == nbd::kSuccess) {
     send_result(header_);
+  } else if (!*access && negotiated_.handle->is_fenced()) {
+    handle_failure(header_, access->error());
   } else {
     send_error(
         header_, error,
-        fmt::format(
-            "{}: command={} flags={:#x} offset_bytes={} "
-            "length_bytes={} size_bytes={}",
-            error == nbd::kNotPermitted ? "another client had the export open" : "invalid request",
-            header_.command.value(), header_.flags.value(), header_.offset_bytes.value(),
-            header_.length_bytes.value(), negotiated_.size_bytes));
+        fmt::format("{}: command={} flags={:#x} offset_bytes={} length_bytes={} size_bytes={}",
+                    *access ? "invalid request" : access->error().message, header_.command.value(),
+                    header_.flags.value(), header_.offset_bytes.value(),
+                    header_.length_bytes.value(), negotiated_.size_bytes));
   }
   account_for_reply(header_);
+  return true;
 }
 
 nbd::ErrorNumber NbdTransmission::validate_command() const {
@@ -135,7 +144,6 @@ nbd::ErrorNumber NbdTransmission::validate_command() const {
   const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, negotiated_);
   if (!allowed_flags || (header_.flags & ~*allowed_flags) != 0) return nbd::kInvalidArgument;
   if (command == nbd::kFlush) return nbd::kSuccess;
-  if (is_modification(command) && negotiated_.handle->is_read_only()) return nbd::kNotPermitted;
   if (header_.offset_bytes > negotiated_.size_bytes ||
       header_.length_bytes > negotiated_.size_bytes - header_.offset_bytes) {
     const bool is_write = command == nbd::kWrite || command == nbd::kWriteZeroes;
@@ -159,6 +167,8 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
       handle_failure(*command, result.error());
     } else if constexpr (std::is_void_v<Value>) {
       send_result(*command);
+    } else if (negotiated_.handle->is_fenced()) {
+      handle_failure(*command, {ErrorCode::kFenced, "another client has taken the volume"});
     } else {
       send_result(*command, std::move(*result));
     }
@@ -190,7 +200,8 @@ void NbdTransmission::submit_command() {
 }
 
 void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Error& error) {
-  if (is_retryable(error.code) || negotiated_.handle->get_volume().get_info().is_closed) {
+  if (is_retryable(error.code) || error.code == ErrorCode::kFenced ||
+      negotiated_.handle->get_volume().get_info().is_closed) {
     // An error reply would reach the guest, whereas a client may reconnect after a close.
     if (socket_.is_open()) ++counters_.aborted_connection_count;
     return socket_.close_with_error(error.message);

@@ -29,16 +29,16 @@ class NbdTransmission {
   Buffer get_missing_payload() const;
   // Releases the memory of replies that have left the socket's queue.
   void release_sent_replies();
-  // `is_orderly`: the client has closed the socket itself.
-  void handle_close(bool is_orderly);
+  void handle_close();
   bool is_idle() const { return commands_.empty(); }
 
  private:
-  enum class State { kHeader, kWaitingForWriteAccess, kWaitingForMemory, kPayload };
+  enum class State { kHeader, kWaitingForMemory, kPayload, kReceived };
 
   bool consume_message(ByteSpan& input);
   void handle_header();
-  void execute_command();
+  // Returns false while a write waits for access.
+  bool try_execute_command();
   nbd::ErrorNumber validate_command() const;
   void submit_command();
 

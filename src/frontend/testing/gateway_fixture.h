@@ -157,6 +157,11 @@ class GatewayFixture : public testing::Test {
     return client;
   }
 
+  static uint32_t write_text(NbdTestClient& client, const std::string& text) {
+    client.send_write(0, text);
+    return client.receive_simple_reply();
+  }
+
   double get_metric(const std::string& name) const {
     MetricList metrics;
     gateway->collect_metrics(metrics);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "client/client.h"
@@ -16,15 +17,17 @@ struct MemoryCluster {
   std::vector<std::byte> data;
   // Requests to the volume of this name wait.
   std::string stalled_name;
-  // The result of every request, or of every attach.
+  // The result of every request, or of every request for a claim.
   std::optional<Error> request_error;
-  std::optional<Error> attach_error;
-  // Raising it fences the attachment of "disk", as another gateway's attach would.
-  uint64_t owner = 0;
+  std::optional<Error> claim_error;
+  // By name. A new number from generate_owner fences the writer, as another gateway's would.
+  std::map<std::string, uint64_t> owners;
+  uint64_t last_owner = 0;
   bool is_handover_allowed = false;
 
+  uint64_t generate_owner() { return ++last_owner; }
+
   std::vector<bool> attach_force_flags;
-  size_t resume_count = 0;
   uint64_t provisioned_bytes = 0;
   std::function<void()> on_reconnect;
   size_t detach_count = 0;
@@ -56,18 +59,18 @@ class SerialExecutor {
   std::unique_ptr<Timer> timer_;
 };
 
-class MemoryVolume final : public AttachedVolume {
+class MemoryVolume final : public OpenVolume {
  public:
   MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name)
       : cluster_(cluster),
-        owner_(cluster.owner),
-        is_fenceable_(name == "disk"),
+        owner_(cluster.owners[name]),
+        id_(VolumeId{std::hash<std::string>()(name)}),
         executor_(runtime,
                   [&cluster, name] { return !name.empty() && cluster.stalled_name == name; }),
         control_executor_(runtime, [] { return false; }) {}
 
   VolumeInfo get_info() const override {
-    return {.size_bytes = cluster_.data.size(), .is_closed = is_closed_, .owner = owner_};
+    return {.id = id_, .size_bytes = cluster_.data.size(), .owner = known_owner_};
   }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
@@ -112,11 +115,35 @@ class MemoryVolume final : public AttachedVolume {
     });
   }
 
-  void claim_handover(Callback<void> callback) override {
-    control_executor_.post([this, callback] {
-      if (check_fence()) return callback(make_error(ErrorCode::kFenced, "fenced"));
-      if (std::exchange(cluster_.is_handover_allowed, false)) return callback({});
-      callback(make_error(ErrorCode::kAttachedElsewhere, "no handover is allowed"));
+  void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) override {
+    control_executor_.post([=, this] {
+      if (cluster_.claim_error) return callback(tl::unexpected(*cluster_.claim_error));
+      known_owner_ = owner_;
+      const bool is_granted = cluster_.is_handover_allowed || !is_in_use(options);
+      callback(WriteClaim{.owner = cluster_.generate_owner(),
+                          .owner_limit = is_granted ? owner_ + 1 : 0,
+                          .sequence = cluster_.is_handover_allowed ? kMaxSequence : 0});
+    });
+  }
+
+  void attach(const WriteClaim& claim, const ClaimOptions& options,
+              Callback<void> callback) override {
+    cluster_.attach_force_flags.push_back(options.is_forced);
+    control_executor_.post([=, this] {
+      known_owner_ = owner_;
+      if (!claim.is_current(owner_)) return callback(make_error(ErrorCode::kFenced, "fenced"));
+      if (is_in_use(options) && !claim.is_handover()) {
+        return callback(make_error(ErrorCode::kAttachedElsewhere, "in use"));
+      }
+      known_owner_ = attached_owner_ = owner_ = claim.owner;
+      callback({});
+    });
+  }
+
+  void inspect_attachment(bool /*is_idle*/, Callback<AttachmentStatus> callback) override {
+    control_executor_.post([=, this] {
+      known_owner_ = owner_;
+      callback(AttachmentStatus{});
     });
   }
 
@@ -139,18 +166,24 @@ class MemoryVolume final : public AttachedVolume {
     CHECK_LE(length_bytes, cluster_.data.size() - offset_bytes);
     ++cluster_.request_count;
     executor_.post([=, this] {
-      if (check_fence()) return callback(make_error(ErrorCode::kFenced, "fenced"));
+      known_owner_ = owner_;
+      if (std::is_void_v<Value> && attached_owner_ != owner_) {
+        return callback(make_error(ErrorCode::kFenced, "fenced"));
+      }
       if (cluster_.request_error) return callback(tl::unexpected(*cluster_.request_error));
       action(std::span(cluster_.data).subspan(offset_bytes, length_bytes));
     });
   }
 
-  bool check_fence() { return is_closed_ = is_fenceable_ && owner_ != cluster_.owner; }
+  bool is_in_use(const ClaimOptions& options) const {
+    return options.has_other_writer && attached_owner_ == owner_;
+  }
 
   MemoryCluster& cluster_;
-  const uint64_t owner_;
-  const bool is_fenceable_;
-  bool is_closed_ = false;
+  uint64_t& owner_;
+  const VolumeId id_;
+  uint64_t known_owner_ = 0;
+  uint64_t attached_owner_ = 0;
   SerialExecutor executor_;
   SerialExecutor control_executor_;
 };
@@ -160,22 +193,14 @@ class MemoryClient final : public Client {
   MemoryClient(Runtime& runtime, MemoryCluster& cluster)
       : runtime_(runtime), cluster_(cluster), executor_(runtime, [] { return false; }) {}
 
-  void attach_volume(const std::string& name, bool is_forced,
-                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    cluster_.attach_force_flags.push_back(is_forced);
-    look_up_volume(name, [=, this](const Result<VolumeInfo>& info) {
-      if (!info) return callback(tl::unexpected(info.error()));
-      if (cluster_.attach_error) return callback(tl::unexpected(*cluster_.attach_error));
-      if (name == "disk") ++cluster_.owner;
-      callback(std::make_shared<MemoryVolume>(runtime_, cluster_, name));
-    });
+  void attach_volume(const std::string&, bool, Callback<std::shared_ptr<AttachedVolume>>) override {
+    fail_check(__FILE__, __LINE__, "a gateway only opens volumes");
   }
 
-  void resume_volume(const std::string& name, const ResumeToken& token,
-                     Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    executor_.post([=, this] {
-      if (token.owner != cluster_.owner) return callback(make_error(ErrorCode::kFenced, "fenced"));
-      ++cluster_.resume_count;
+  void open_volume(const std::string& name,
+                   Callback<std::shared_ptr<OpenVolume>> callback) override {
+    look_up_volume(name, [=, this](const Result<VolumeInfo>& info) {
+      if (!info) return callback(tl::unexpected(info.error()));
       callback(std::make_shared<MemoryVolume>(runtime_, cluster_, name));
     });
   }

@@ -28,6 +28,11 @@ Attachment find_newest_attachment(const CopyState& copy) {
   return newest;
 }
 
+// The owner_limit of a claim that was granted under a permit.
+uint64_t get_permit_number(uint64_t owner) {
+  return owner - owner % kOwnerStride;
+}
+
 Attachment remove_permit(Attachment attachment) {
   attachment.handover_seconds = 0;
   return attachment;
@@ -37,7 +42,7 @@ Attachment remove_permit(Attachment attachment) {
 
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
-         (operation >= Operation::kInspect && operation <= Operation::kClaimHandover);
+         (operation >= Operation::kInspect && operation <= Operation::kRequestClaim);
 }
 
 AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirectory& clients)
@@ -46,15 +51,16 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
       clients_(clients),
       start_time_(runtime.get_time()),
       newest_(find_newest_attachment(copy)),
-      permit_deadline_(start_time_ + std::chrono::seconds(newest_.handover_seconds)) {}
+      permit_deadline_(start_time_ + std::chrono::seconds(newest_.handover_seconds)),
+      last_write_sequence_(copy.get_last_sequence()) {}
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
-  if (has_flag(header, kStandbyFlag)) {
-    return is_modification(header.operation) ? ReplyStatus::kInvalidRequest : check_owner(request);
-  }
   if (!is_holder(request, header.attach_generation) &&
       !is_bug_seeded("attach_generation_is_ignored")) {
+    if (has_flag(header, kReaderFlag | kStandbyFlag) && !is_modification(header.operation)) {
+      return get_rollback_snapshot() != 0 ? ReplyStatus::kRollingBack : admit_user(request);
+    }
     // kFenced is final, so it must rest on a committed entry.
     return header.attach_generation < copy_.attachment.generation ? ReplyStatus::kFenced
                                                                   : ReplyStatus::kUnavailable;
@@ -66,18 +72,24 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   return ReplyStatus::kOk;
 }
 
+bool AttachFence::may_append(Operation operation) const {
+  return operation != Operation::kInspect &&
+         (operation != Operation::kRequestClaim || newest_.last_owner == 0);
+}
+
 AttachFence::Decision AttachFence::decide_change(const PendingRequest& request) {
-  const ClientRequest& header = request.header;
-  if (header.operation == Operation::kInspect) {
-    return has_flag(header, kStandbyFlag) ? check_owner(request) : ReplyStatus::kOk;
-  }
+  const Operation operation = request.header.operation;
+  if (operation == Operation::kInspect) return admit_user(request);
   if (!record_change(request)) return ReplyStatus::kSuperseded;
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
   const Decision decision = decide_operation(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     if (attachment->generation != newest_.generation) highest_connection_number_ = 0;
     newest_ = *attachment;
-    standbys_.erase(standbys_.begin(), standbys_.upper_bound(newest_.owner));
+    std::erase_if(users_, [this](const auto& user) {
+      return user.second.owner != 0 ? get_permit_number(user.second.owner) <= newest_.owner
+                                    : clients_.get_presence(user.first) == ClientPresence::kAbsent;
+    });
   }
   return decision;
 }
@@ -93,10 +105,9 @@ Attachment AttachFence::expire_permit() {
 // Clients have odd identifiers, so an even one can name a snapshot.
 AttachFence::Decision AttachFence::begin_rollback(Sequence snapshot) {
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
-  if (const ReplyStatus status = check_other_users(ClientId{}); status != ReplyStatus::kOk)
-    return status;
+  if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk) return status;
   const uint64_t owner = generate_owner();
-  standbys_.clear();
+  std::erase_if(users_, [](const auto& user) { return user.second.owner != 0; });
   return newest_ = {.generation = newest_.generation + 1,
                     .client = ClientId{2 * snapshot},
                     .owner = owner,
@@ -114,24 +125,23 @@ Sequence AttachFence::get_rollback_snapshot() const {
   return client % 2 == 0 ? client / 2 : 0;
 }
 
-ClientReply AttachFence::make_reply(const ClientRequest& request, ReplyStatus status,
-                                    Epoch epoch) const {
-  const bool is_admission =
-      status == ReplyStatus::kHandoverOffered ||
-      (request.operation == Operation::kAttach && has_flag(request, kStandbyFlag));
+ClientReply AttachFence::make_reply(ReplyStatus status, Epoch epoch) const {
   const Attachment& attachment = copy_.attachment;
   return {.status = status,
           .epoch = epoch,
           .attach_generation = attachment.generation,
-          .owner = is_admission ? attachment.last_owner : attachment.owner};
+          .owner = attachment.owner};
 }
 
-Buffer AttachFence::make_report(const ClientRequest& request) const {
-  if (request.operation < Operation::kInspect || request.operation > Operation::kRequestReconnect) {
-    return {};
-  }
+Buffer AttachFence::make_report(const PendingRequest& request) const {
+  const Operation operation = request.header.operation;
+  const bool is_admission = operation == Operation::kAttach && request.data.empty() &&
+                            !is_holder(request, request.header.attach_generation + 1);
+  if (operation == Operation::kRequestClaim || is_admission)
+    return encode_claim(make_claim(request));
+  if (operation < Operation::kInspect) return {};
   const Attachment& attachment = copy_.attachment;
-  AttachmentReport report;
+  AttachmentReport report{.has_standbys = static_cast<uint16_t>(is_handover_pending())};
   std::string lines;
   if (attachment.client != ClientId{}) {
     report.has_holder = 1;
@@ -139,8 +149,8 @@ Buffer AttachFence::make_report(const ClientRequest& request) const {
         clients_.get_presence(attachment.client) == ClientPresence::kConnected ? 1 : 0;
     lines = clients_.describe_client(attachment.client) + '\n';
   }
-  for (const ClientId standby : list_standbys(attachment.owner)) {
-    lines += clients_.describe_client(standby) + '\n';
+  for (const auto& [client, user] : users_) {
+    if (client != attachment.client) lines += clients_.describe_client(client) + '\n';
   }
   if (has_permit()) {
     report.handover_seconds =
@@ -151,12 +161,29 @@ Buffer AttachFence::make_report(const ClientRequest& request) const {
   return payload;
 }
 
-ReplyStatus AttachFence::check_owner(const PendingRequest& request) {
-  const uint64_t owner = request.header.owner;
-  if (is_bug_seeded("replaced_owner_resumes")) return ReplyStatus::kOk;
-  if (owner < copy_.attachment.owner) return ReplyStatus::kFenced;
-  if (owner < newest_.owner || owner > newest_.last_owner) return ReplyStatus::kUnavailable;
-  if (owner > newest_.owner) standbys_[owner] = request.client;
+ReplyStatus AttachFence::admit_user(const PendingRequest& request) {
+  const ClientRequest& header = request.header;
+  if (has_flag(header, kStandbyFlag) && get_permit_number(header.owner) <= newest_.owner) {
+    // Its own takeover may have succeeded without a reply.
+    if (header.owner == newest_.owner) return ReplyStatus::kOk;
+    return is_change_in_flight() ? ReplyStatus::kUnavailable : ReplyStatus::kFenced;
+  }
+  if (!has_flag(header, kReaderFlag | kStandbyFlag)) return ReplyStatus::kOk;
+  if (const auto user = users_.find(request.client); user != users_.end()) {
+    user->second.is_idle = has_flag(header, kIdleFlag);
+    return ReplyStatus::kOk;
+  }
+  // An abandoned attempt must not undo its client's detach.
+  const auto change = std::ranges::find(last_changes_, request.client, &LastChange::client);
+  if (change != last_changes_.end() && header.connection_number < change->connection_number) {
+    return ReplyStatus::kSuperseded;
+  }
+  // The new reader may be an earlier one that has restarted.
+  std::erase_if(users_, [this](const auto& user) {
+    return user.second.owner == 0 &&
+           clients_.get_presence(user.first) != ClientPresence::kConnected;
+  });
+  users_[request.client] = {header.owner, has_flag(header, kIdleFlag)};
   return ReplyStatus::kOk;
 }
 
@@ -176,17 +203,21 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
   const ClientRequest& header = request.header;
   switch (header.operation) {
     case Operation::kAttach:
-      if (has_flag(header, kResumeFlag)) return decide_resume(request);
-      return has_flag(header, kStandbyFlag) ? admit_standby(request) : decide_attach(request);
+      if (const auto claim = decode_claim(request.data.span())) {
+        return decide_claimed_attach(request, *claim);
+      }
+      return decide_attach(request);
     case Operation::kAllowHandover:
       return allow_handover(header.length_bytes);
-    case Operation::kClaimHandover:
-      return claim_handover(request);
+    case Operation::kRequestClaim:
+      admit_user(request);
+      return decide_claim_request(request);
     case Operation::kRequestReconnect:
       request_reconnect(header);
       return ReplyStatus::kOk;
     default:
-      std::erase_if(standbys_, [&](const auto& entry) { return entry.second == request.client; });
+      users_.erase(request.client);
+      if (has_flag(header, kReaderFlag)) admit_user(request);
       if (!is_holder(request, header.attach_generation)) return ReplyStatus::kOk;
       Attachment detached = newest_;
       ++detached.generation;
@@ -195,42 +226,52 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
   }
 }
 
-AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) const {
-  if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
-  if (has_permit()) return ReplyStatus::kHandoverOffered;
-  if (!has_flag(request.header, kForceFlag)) {
-    const ReplyStatus status = check_other_users(request.client);
-    if (status != ReplyStatus::kOk) return status;
+AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& request) const {
+  if (newest_.last_owner == 0) {
+    Attachment numbered = newest_;
+    numbered.owner = numbered.last_owner = generate_owner();
+    return numbered;
   }
+  if (has_permit() || has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
+  const ReplyStatus status = check_other_writers(request);
+  if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kOk;
+  // An uncommitted write would void the claim.
+  return last_write_sequence_ > copy_.watermark ? ReplyStatus::kUnavailable : status;
+}
+
+AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) {
+  if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
+  const bool has_standby = std::ranges::any_of(users_, [&](const auto& user) {
+    return user.first != request.client && user.second.owner > newest_.last_owner &&
+           clients_.get_presence(user.first) != ClientPresence::kAbsent;
+  });
+  if (has_permit() && !has_standby) {
+    users_[request.client] = {generate_owner()};
+    return ReplyStatus::kOk;
+  }
+  if (const ReplyStatus status = check_other_writers(request); status != ReplyStatus::kOk)
+    return status;
   return replace_holder(request, generate_owner());
 }
 
-AttachFence::Decision AttachFence::decide_resume(const PendingRequest& request) {
-  const ClientRequest& header = request.header;
-  if (header.owner > newest_.last_owner) return ReplyStatus::kFenced;
-  if (const ReplyStatus status = check_owner(request); status != ReplyStatus::kOk) return status;
-  const bool is_standby = header.owner > newest_.owner;
-  if (is_standby ? !has_flag(header, kTakeOverFlag)
-                 : is_holder(request, header.attach_generation + 1)) {
-    return ReplyStatus::kOk;
+AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& request,
+                                                         const WriteClaim& claim) const {
+  if (claim.owner == newest_.owner) {
+    if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
+    return replace_holder(request, claim.owner);
   }
-  return replace_holder(request,
-                        is_bug_seeded("takeover_keeps_owner") ? newest_.owner : header.owner);
-}
-
-AttachFence::Decision AttachFence::admit_standby(const PendingRequest& request) {
-  // A retry finds the permit used, but a number issued since the offer and no other user of it.
-  const uint64_t offered_after = request.header.owner;
-  const auto is_requester = [&](ClientId client) { return client == request.client; };
-  const bool is_retry = newest_.owner <= offered_after && offered_after < newest_.last_owner &&
-                        std::ranges::all_of(list_standbys(offered_after), is_requester);
-  if (!has_permit() && !is_retry) return ReplyStatus::kAttachedElsewhere;
-  Attachment admitted = remove_permit(newest_);
-  standbys_.erase(standbys_.upper_bound(is_retry ? offered_after : admitted.last_owner),
-                  standbys_.end());
-  admitted.last_owner = generate_owner();
-  standbys_[admitted.last_owner] = request.client;
-  return admitted;
+  const bool is_unwritten = last_write_sequence_ <= claim.sequence ||
+                            claim.generation == newest_.generation ||
+                            is_bug_seeded("claim_survives_a_write");
+  const bool is_current =
+      claim.is_current(newest_.owner) && claim.owner_limit <= newest_.last_owner + 1;
+  if (!(is_current && is_unwritten) && !is_bug_seeded("replaced_owner_resumes"))
+    return ReplyStatus::kFenced;
+  const bool has_permit_claim =
+      is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0;
+  const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
+  if (status != ReplyStatus::kOk) return status;
+  return replace_holder(request, claim.owner);
 }
 
 AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
@@ -242,59 +283,70 @@ AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
                     .client = request.client,
                     .owner = owner,
                     .last_owner = std::max(newest_.last_owner, owner),
-                    .handover_seconds = newest_.handover_seconds};
+                    .handover_seconds = owner > newest_.last_owner ? 0 : newest_.handover_seconds};
 }
 
 AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
-  if (timeout_seconds == 0 || timeout_seconds > static_cast<uint64_t>(kMaxHandoverTimeout / 1s)) {
+  if (timeout_seconds > static_cast<uint64_t>(kMaxHandoverTimeout / 1s)) {
     return ReplyStatus::kInvalidRequest;
   }
+  if (timeout_seconds == 0 && !is_handover_pending()) return ReplyStatus::kOk;
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
-  if (newest_.handover_seconds == timeout_seconds) return ReplyStatus::kOk;
-  Attachment permitted = newest_;
-  permitted.handover_seconds = timeout_seconds;
-  return permitted;
-}
-
-AttachFence::Decision AttachFence::claim_handover(const PendingRequest& request) {
-  if (const ReplyStatus status = check_request(request); status != ReplyStatus::kOk) return status;
-  if (!has_permit()) return ReplyStatus::kAttachedElsewhere;
-  return remove_permit(newest_);
+  Attachment changed = newest_;
+  if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
+  changed.last_owner =
+      get_permit_number(changed.last_owner) + (timeout_seconds == 0 ? 1 : 2 * kOwnerStride);
+  changed.handover_seconds = timeout_seconds;
+  return changed;
 }
 
 void AttachFence::request_reconnect(const ClientRequest& request) {
   const ReconnectNotice notice{.volume = request.volume, .size_bytes = request.length_bytes};
-  clients_.send_notice(newest_.client, notice);
-  for (const ClientId standby : list_standbys(newest_.owner)) clients_.send_notice(standby, notice);
+  if (!users_.contains(newest_.client)) clients_.send_notice(newest_.client, notice);
+  for (const auto& [client, user] : users_) clients_.send_notice(client, notice);
 }
 
-ReplyStatus AttachFence::check_other_users(ClientId client) const {
-  std::vector<ClientId> users = list_standbys(newest_.owner);
-  if (newest_.client != ClientId{}) users.push_back(newest_.client);
-  std::erase(users, client);
+WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
+  WriteClaim claim{.owner = generate_owner(),
+                   .generation = newest_.client == ClientId{} ? newest_.generation : UINT64_MAX,
+                   .sequence = kMaxSequence};
+  if (has_permit() || request.header.operation == Operation::kAttach) {
+    claim.owner_limit = newest_.last_owner;
+  } else if (check_other_writers(request) == ReplyStatus::kOk) {
+    claim.owner_limit = newest_.owner + 1;
+    const bool is_forced = has_flag(request.header, kForceFlag) && newest_.client != ClientId{};
+    if (!is_forced) claim.sequence = copy_.watermark;
+  }
+  return claim;
+}
+
+ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) const {
+  if (newest_.client == request.client && has_flag(request.header, kOtherWriterFlag)) {
+    return ReplyStatus::kAttachedElsewhere;
+  }
+  if (has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
+  // A rollback, which has no client, must not change the data under a reader either.
+  const bool is_rollback = request.client == ClientId{};
+  std::vector<ClientId> writers;
+  for (const auto& [client, user] : users_) {
+    if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
+  }
+  if (newest_.client != ClientId{}) writers.push_back(newest_.client);
+  std::erase(writers, request.client);
   const bool is_discovering = runtime_.get_time() < start_time_ + kPrimaryDiscoveryTimeout;
-  bool may_be_alive = is_discovering && (!users.empty() || newest_.last_owner > newest_.owner);
-  for (const ClientId user : users) {
-    const ClientPresence presence = clients_.get_presence(user);
+  bool may_be_alive = is_discovering && (!writers.empty() || newest_.last_owner > newest_.owner);
+  for (const ClientId writer : writers) {
+    const ClientPresence presence = clients_.get_presence(writer);
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
     may_be_alive |= presence == ClientPresence::kRecentlyConnected;
   }
-  return may_be_alive ? ReplyStatus::kUnavailable : ReplyStatus::kOk;
-}
-
-std::vector<ClientId> AttachFence::list_standbys(uint64_t owner) const {
-  std::vector<ClientId> clients;
-  for (const auto& [number, client] : standbys_) {
-    if (number > owner && clients_.get_presence(client) != ClientPresence::kAbsent) {
-      clients.push_back(client);
-    }
-  }
-  return clients;
+  return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 
 uint64_t AttachFence::generate_owner() const {
-  // Other clusters use the same volume identifiers, so a random start keeps their owners out.
-  return (newest_.last_owner == 0 ? runtime_.generate_random() / 2 : newest_.last_owner) + 1;
+  const uint64_t random = runtime_.generate_random();
+  return newest_.last_owner + 1 +
+         (newest_.last_owner == 0 ? random / 2 : random % (kOwnerStride - 1));
 }
 
 bool AttachFence::is_holder(const PendingRequest& request, uint64_t generation) const {
@@ -302,7 +354,12 @@ bool AttachFence::is_holder(const PendingRequest& request, uint64_t generation) 
 }
 
 bool AttachFence::has_permit() const {
-  return newest_.handover_seconds != 0 && runtime_.get_time() < permit_deadline_;
+  return newest_.handover_seconds != 0 && runtime_.get_time() < permit_deadline_ &&
+         is_handover_pending();
+}
+
+bool AttachFence::is_handover_pending() const {
+  return newest_.last_owner > newest_.owner && newest_.last_owner % kOwnerStride == 0;
 }
 
 }  // namespace buddy

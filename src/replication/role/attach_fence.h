@@ -4,10 +4,14 @@
 // requests are outdated.
 //
 // Attachment::generation numbers every attach and detach, and fences requests. Attachment::owner
-// numbers only the attaches that start afresh, so it outlives a client process: whoever knows the
-// number can resume until a higher one has attached. Numbers above it, through last_owner, belong
-// to standbys. A standby may read, and becomes the holder before its first write. One is admitted
-// per permit, which is in force while handover_seconds is not 0.
+// names the client that attached last, and outlives its process. A client that only opens the
+// volume gets a WriteClaim with a random owner number above last_owner, and changes nothing. It may
+// attach with that claim unless another client has written since, and again until another has
+// attached.
+//
+// A permit raises last_owner to a multiple of kOwnerStride, above every number granted so far. That
+// is the owner_limit of the claims granted while handover_seconds is not 0, so earlier clients
+// cannot void them, and the first of them to attach voids all others.
 
 #include <map>
 #include <optional>
@@ -15,6 +19,7 @@
 #include <vector>
 
 #include "replication/replica_host.h"
+#include "rpc/write_claim.h"
 
 namespace buddy {
 
@@ -31,7 +36,10 @@ class AttachFence {
   // Records the request's connection number, and returns kOk if the request may take effect now.
   // A write is checked on arrival and again when it enters the log.
   ReplyStatus check_request(const PendingRequest& request);
+  void record_write(Sequence sequence) { last_write_sequence_ = sequence; }
 
+  // Whether decide_change can return an attachment.
+  bool may_append(Operation operation) const;
   Decision decide_change(const PendingRequest& request);
   // Whether expire_permit() is due.
   bool has_expired_permit() const;
@@ -46,36 +54,43 @@ class AttachFence {
   Sequence get_rollback_snapshot() const;
   bool is_change_in_flight() const { return newest_ != copy_.attachment; }
 
-  ClientReply make_reply(const ClientRequest& request, ReplyStatus status, Epoch epoch) const;
+  ClientReply make_reply(ReplyStatus status, Epoch epoch) const;
   // The payload of a successful reply to a control operation.
-  Buffer make_report(const ClientRequest& request) const;
+  Buffer make_report(const PendingRequest& request) const;
 
  private:
+  // A standby or a reader.
+  struct User {
+    uint64_t owner = 0;    // 0 for a reader.
+    bool is_idle = false;  // See kIdleFlag.
+  };
+
   struct LastChange {
     ClientId client{};
     uint64_t connection_number = 0;
   };
 
-  ReplyStatus check_owner(const PendingRequest& request);
+  // Records a reader or a standby, and returns kOk if it may read.
+  ReplyStatus admit_user(const PendingRequest& request);
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
   Decision decide_operation(const PendingRequest& request);
-  Decision decide_attach(const PendingRequest& request) const;
-  Decision decide_resume(const PendingRequest& request);
-  Decision admit_standby(const PendingRequest& request);
+  Decision decide_claim_request(const PendingRequest& request) const;
+  Decision decide_attach(const PendingRequest& request);
+  Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim) const;
   // Makes the client the holder as `owner`, if the request expects the current generation.
   Decision replace_holder(const PendingRequest& request, uint64_t owner) const;
   Decision allow_handover(uint64_t timeout_seconds);
-  Decision claim_handover(const PendingRequest& request);
   void request_reconnect(const ClientRequest& request);
 
-  // kOk unless a holder or a standby other than `client` may be alive.
-  ReplyStatus check_other_users(ClientId client) const;
-  // The standbys whose numbers exceed `owner`, and that may be alive.
-  std::vector<ClientId> list_standbys(uint64_t owner) const;
+  WriteClaim make_claim(const PendingRequest& request) const;
+  // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
+  ReplyStatus check_other_writers(const PendingRequest& request) const;
   uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
+  // The last permit has been neither used nor revoked. It may have expired.
+  bool is_handover_pending() const;
 
   Runtime& runtime_;
   const CopyState& copy_;
@@ -85,8 +100,11 @@ class AttachFence {
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_deadline_;
   uint64_t highest_connection_number_ = 0;
-  // By owner number. A standby announces itself in each epoch.
-  std::map<uint64_t, ClientId> standbys_;
+  // No later entry is a write. The log does not say which of an earlier epoch's entries were.
+  Sequence last_write_sequence_;
+  // They announce themselves in each epoch. An absent reader stays until another client comes,
+  // because it may be restarting.
+  std::map<ClientId, User> users_;
   // One per recent client, oldest first. The generation cannot fence an abandoned attach if the
   // client's later request changed nothing.
   std::vector<LastChange> last_changes_;

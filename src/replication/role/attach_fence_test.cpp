@@ -10,7 +10,7 @@ namespace {
 constexpr ClientId kClient{1};
 constexpr ClientId kOtherClient{2};
 constexpr ClientId kThirdClient{3};
-constexpr uint64_t kOwner = 8;  // Of the first attach.
+constexpr uint64_t kOwner = 7;
 
 class AttachFenceTest : public testing::Test, public ClientDirectory {
  protected:
@@ -19,12 +19,23 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
   void send_notice(ClientId, const ReconnectNotice&) override {}
 
   // Commits the decision at once.
-  ReplyStatus submit_request(ClientId client, ClientRequest header) {
+  ReplyStatus submit_request(ClientId client, ClientRequest header, Buffer data = {}) {
     header.attach_generation = copy.attachment.generation;
-    const auto decision = fence->decide_change({.header = header, .client = client});
-    if (const auto* status = std::get_if<ReplyStatus>(&decision)) return *status;
-    copy.attachment = std::get<Attachment>(decision);
-    return ReplyStatus::kOk;
+    const PendingRequest request{.header = header, .data = std::move(data), .client = client};
+    const auto decision = fence->decide_change(request);
+    const auto* status = std::get_if<ReplyStatus>(&decision);
+    if (status == nullptr) copy.attachment = std::get<Attachment>(decision);
+    report = fence->make_report(request);
+    return status == nullptr ? ReplyStatus::kOk : *status;
+  }
+
+  WriteClaim request_claim(ClientId client) {
+    EXPECT_EQ(submit_change(client, Operation::kRequestClaim, 0, kReaderFlag), ReplyStatus::kOk);
+    return decode_claim(report.span()).value();
+  }
+
+  ReplyStatus submit_claim(ClientId client, const WriteClaim& claim) {
+    return submit_request(client, {.operation = Operation::kAttach}, encode_claim(claim));
   }
 
   ReplyStatus submit_change(ClientId client, Operation operation, uint64_t connection_number,
@@ -33,9 +44,8 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
         client, {.connection_number = connection_number, .operation = operation, .flags = flags});
   }
 
-  ReplyStatus submit_attach(ClientId client, uint32_t flags = 0, uint64_t owner = 0) {
-    return submit_request(client,
-                          {.owner = owner, .operation = Operation::kAttach, .flags = flags});
+  ReplyStatus submit_attach(ClientId client, uint32_t flags = 0) {
+    return submit_request(client, {.operation = Operation::kAttach, .flags = flags});
   }
 
   ReplyStatus allow_handover(uint64_t timeout_seconds = 60) {
@@ -47,46 +57,79 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("server");
-  CopyState copy{.attachment = {.owner = kOwner - 1, .last_owner = kOwner - 1}};
+  CopyState copy{.attachment = {.owner = kOwner, .last_owner = kOwner}};
+  Buffer report;
   ClientPresence presence = ClientPresence::kConnected;
   std::optional<AttachFence> fence{std::in_place, host, copy, *this};
 };
 
-TEST_F(AttachFenceTest, OwnerResumesUntilAnotherAttaches) {
-  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kOtherClient, kResumeFlag, kOwner), ReplyStatus::kOk);
+TEST_F(AttachFenceTest, ClaimServesUntilAnotherClientAttaches) {
+  const WriteClaim claim = request_claim(kClient);
+  const WriteClaim other_claim = request_claim(kThirdClient);
+  ASSERT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
+  EXPECT_FALSE(request_claim(kThirdClient).is_granted());
+  EXPECT_EQ(submit_claim(kOtherClient, claim), ReplyStatus::kOk);
   EXPECT_EQ(submit_change(kOtherClient, Operation::kDetach, 0), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner), ReplyStatus::kOk);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);
+  EXPECT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
   EXPECT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kOk);
   EXPECT_EQ(submit_change(kThirdClient, Operation::kDetach, 0), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner), ReplyStatus::kFenced);
-  EXPECT_EQ(submit_attach(kClient, kResumeFlag, kOwner + 2), ReplyStatus::kFenced);
+  EXPECT_EQ(submit_claim(kClient, claim), ReplyStatus::kFenced);
 }
 
-TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoClientsAndItsRetryInALaterEpoch) {
+TEST_F(AttachFenceTest, ClaimYieldsToTheResumedOwnerAndEndsWithItsWrite) {
+  const WriteClaim claim = request_claim(kClient);
+  ASSERT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
+  ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
+  const WriteClaim other_claim = request_claim(kThirdClient);
+  ASSERT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kAttachedElsewhere);
+  fence->record_write(++copy.watermark);
+  ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);
+  start_epoch();
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);
+}
+
+TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kOtherClient, kForceFlag), ReplyStatus::kHandoverOffered);
-  EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kHandoverOffered);
-  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kThirdClient, kStandbyFlag, kOwner), ReplyStatus::kAttachedElsewhere);
-  start_epoch();
-  EXPECT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
+  const WriteClaim revoked_claim = request_claim(kThirdClient);
+  ASSERT_EQ(allow_handover(0), ReplyStatus::kOk);
+  EXPECT_EQ(submit_claim(kThirdClient, revoked_claim), ReplyStatus::kAttachedElsewhere);
+  EXPECT_FALSE(request_claim(kThirdClient).is_granted());
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  const WriteClaim claim = request_claim(kThirdClient);
+  world.run_for(61s);
+  copy.attachment = fence->expire_permit();
+  EXPECT_EQ(submit_claim(kThirdClient, claim), ReplyStatus::kOk);
+}
+
+TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoAttachesAndAForcedOneSurvivesItsExpiry) {
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kOtherClient, kForceFlag), ReplyStatus::kOk);
+  const WriteClaim claim = decode_claim(report.span()).value();
+  EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kAttachedElsewhere);
   EXPECT_EQ(copy.attachment.client, kClient);
+  start_epoch();
+  world.run_for(61s);
+  EXPECT_EQ(submit_claim(kOtherClient, claim), ReplyStatus::kOk);
 }
 
 TEST_F(AttachFenceTest, StandbyKeepsOthersOutAfterTheHolderHasDetached) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
-  ASSERT_EQ(submit_attach(kOtherClient, kStandbyFlag, kOwner), ReplyStatus::kOk);
+  ASSERT_EQ(submit_attach(kOtherClient), ReplyStatus::kOk);
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kAttachedElsewhere);
+  copy.attachment = fence->expire_permit();
   start_epoch();
-  EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kUnavailable);
+  EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kWaitingForWriter);
 }
 
 TEST_F(AttachFenceTest, PermitExpires) {
-  EXPECT_EQ(allow_handover(0), ReplyStatus::kInvalidRequest);
+  EXPECT_EQ(allow_handover(kMaxHandoverTimeout / 1s + 1), ReplyStatus::kInvalidRequest);
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
   EXPECT_FALSE(fence->has_expired_permit());

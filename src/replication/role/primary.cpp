@@ -19,7 +19,10 @@ bool is_query(Operation operation) {
 
 bool is_well_formed(const PendingRequest& request) {
   const ClientRequest& header = request.header;
-  if (request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
+  const bool has_claim =
+      header.operation == Operation::kAttach && request.data.size() == sizeof(WriteClaim);
+  if (!has_claim &&
+      request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
     return false;
   }
   if (header.snapshots.selected != 0 && !is_query(header.operation)) return false;
@@ -154,7 +157,7 @@ ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
 }
 
 void Primary::change_attachment(PendingRequest request) {
-  if (request.header.operation != Operation::kInspect && !log_.can_append(EntryKind::kAttach, 0)) {
+  if (fence_.may_append(request.header.operation) && !log_.can_append(EntryKind::kAttach, 0)) {
     return send_refusal(request, ReplyStatus::kUnavailable);
   }
   const auto decision = fence_.decide_change(request);
@@ -167,7 +170,7 @@ void Primary::change_attachment(PendingRequest request) {
   if (status != ReplyStatus::kOk && status < ReplyStatus::kAttachedElsewhere) {
     return send_refusal(request, status);
   }
-  Buffer report = fence_.make_report(request.header);
+  Buffer report = fence_.make_report(request);
   send_when_confirmed({std::move(request), log_.request_confirmation()}, status, std::move(report));
 }
 
@@ -203,6 +206,7 @@ bool Primary::try_append(PendingRequest& request) {
   merge_cache_.release(header);
   merge_cache_.apply_entry(entry);
   commit_queue_.push_back({{std::move(request)}, log_.append(std::move(entry))});
+  fence_.record_write(commit_queue_.back().sequence);
   return true;
 }
 
@@ -218,7 +222,7 @@ void Primary::finish_request(CommitWaiter waiter) {
   CHECK_EQ(view_.epoch, get_epoch());
   if (is_query(waiter.request.header.operation)) return start_query(std::move(waiter));
   host_.send_reply(waiter.request, make_reply(waiter.request, ReplyStatus::kOk),
-                   fence_.make_report(waiter.request.header));
+                   fence_.make_report(waiter.request));
 }
 
 void Primary::start_query(Waiter waiter) {
@@ -282,7 +286,7 @@ void Primary::send_refusal(const PendingRequest& request, ReplyStatus status) {
 }
 
 ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus status) const {
-  ClientReply reply = fence_.make_reply(request.header, status, get_epoch());
+  ClientReply reply = fence_.make_reply(status, get_epoch());
   const MonotonicTime now = host_.get_runtime().get_time();
   reply.server_time = now - request.arrival_time;
   reply.advice = host_.get_disk_scheduler().get_advice(request.header.volume, now);

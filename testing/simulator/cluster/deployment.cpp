@@ -98,7 +98,10 @@ void Deployment::add_gateways() {
   for (uint32_t index = 0; index < options_.gateway_count; ++index) {
     clients_
         .emplace_back(world_, fmt::format("guest-{}", index),
-                      GuestOptions{.gateway_addresses = addresses, .is_local = index % 2 == 0},
+                      GuestOptions{.gateway_addresses = addresses,
+                                   .is_local = index % 2 == 0,
+                                   .has_proxy = true,
+                                   .may_force = options_.is_gateway_forced},
                       observations_)
         .start();
   }

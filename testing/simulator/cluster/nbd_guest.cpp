@@ -14,10 +14,12 @@ namespace buddy {
 namespace {
 
 constexpr Duration kReconnectDelay = 1s;
+constexpr Duration kPathOutageDuration = 6s;
 constexpr Duration kSilenceTimeout = 4s;
 constexpr Duration kOpenTimeout = 30s;
 constexpr int kMaxRefusalCount = 8;
 constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
+constexpr auto kReadOnlyMessage = "read-only";
 constexpr uint64_t kKeepaliveCookie = 0;
 
 [[noreturn]] void fail_unsupported() {
@@ -41,7 +43,11 @@ class GuestVolume final : public AttachedVolume {
       : host_(host),
         address_(
             options.gateway_addresses[host.generate_random() % options.gateway_addresses.size()]),
-        process_id_(options.is_local ? fmt::format("process-{:x}", host.generate_random()) : ""),
+        is_reader_(options.is_reader || is_snapshot_path(name)),
+        is_proxied_(options.has_proxy && host.generate_random() % 3 == 0),
+        process_id_(options.is_local && !is_proxied_
+                        ? fmt::format("process-{:x}", host.generate_random())
+                        : ""),
         export_name_(host.generate_random() % 4 == 0
                          ? fmt::format("{}+{:x}", name, host.generate_random())
                          : name),
@@ -99,8 +105,6 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void provision_zeroes(uint64_t, uint64_t, Callback<void>) override { fail_unsupported(); }
-  void claim_handover(Callback<void>) override { fail_unsupported(); }
-  void set_reconnect_handler(std::function<void()>) override { fail_unsupported(); }
 
  private:
   struct Request {
@@ -135,7 +139,8 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void connect() {
-    host_.set_process_id(process_id_);
+    host_.set_process_id(is_proxied_ ? fmt::format("proxy>{:x}", host_.generate_random())
+                                     : process_id_);
     connection_ = std::make_unique<NbdClientConnection>(
         host_.connect(address_), export_name_,
         NbdClientConnection::Handlers{
@@ -150,9 +155,9 @@ class GuestVolume final : public AttachedVolume {
     log_event(LogLevel::kInfo, "guest_connected", "address={} export={} is_reconnect={}", address_,
               export_name_, on_opened_ == nullptr);
     silence_timer_->start(kSilenceTimeout);
-    if ((description.flags & nbd::kReadOnly) != 0 && !is_snapshot_path(export_name_)) {
+    if ((description.flags & nbd::kReadOnly) != 0 && !is_reader_) {
       return callbacks_.push([this] {
-        handle_close({ErrorCode::kAttachedElsewhere, "read-only"});
+        handle_close({ErrorCode::kAttachedElsewhere, kReadOnlyMessage});
       });
     }
     is_refused_ = false;
@@ -191,19 +196,30 @@ class GuestVolume final : public AttachedVolume {
     silence_timer_->start(kSilenceTimeout);
     Result<Buffer> result = Buffer::copy_from(data);
     if (reply.error != nbd::kSuccess) {
-      result = make_error(reply.error == nbd::kNoSpace   ? ErrorCode::kNoSpace
-                          : reply.error == nbd::kIoError ? ErrorCode::kDamaged
-                                                         : ErrorCode::kProtocolViolation,
+      result = make_error(reply.error == nbd::kNoSpace        ? ErrorCode::kNoSpace
+                          : reply.error == nbd::kNotPermitted ? ErrorCode::kFenced
+                          : reply.error == nbd::kIoError      ? ErrorCode::kDamaged
+                                                              : ErrorCode::kProtocolViolation,
                           "NBD error {}", reply.error.value());
     }
     finish_request(find_request(reply.cookie), result);
     send_ready_requests();
+    if (is_proxied_ && host_.generate_random() % 20 == 0)
+      callbacks_.push([this] { lose_idle_path(); });
+  }
+
+  // The proxy then closes its connection to the gateway in an orderly way.
+  void lose_idle_path() {
+    if (!requests_.empty()) return;
+    connection_.reset();
+    reconnect_timer_->start(add_jitter(host_, kPathOutageDuration));
   }
 
   void handle_silence() {
     silence_timer_->start(kSilenceTimeout);
     if (connection_ == nullptr || (connection_->is_open() && requests_.empty())) return;
     if (process_id_.empty() || !connection_->is_open()) {
+      has_abandoned_connection_ = true;
       return handle_close({ErrorCode::kTimeout, "the gateway does not answer"});
     }
     // Stands for the close that a local process gets when its gateway's host loses power.
@@ -212,15 +228,20 @@ class GuestVolume final : public AttachedVolume {
 
   void handle_close(const Error& error) {
     connection_.reset();
+    const bool has_identity = !process_id_.empty() || export_name_.find('+') != std::string::npos;
+    CHECK(!(has_identity && is_identity_refusal(error)));
     if (on_opened_) {
       return callbacks_.push([callback = std::exchange(on_opened_, nullptr), error] {
         callback(tl::unexpected(error));
       });
     }
     if (error.code == ErrorCode::kAttachedElsewhere &&
-        error.message.find("cannot resume") != std::string::npos &&
+        (error.message == kReadOnlyMessage ||
+         error.message.find("cannot resume") != std::string::npos) &&
         ++refusal_count_ == kMaxRefusalCount) {
-      return close({ErrorCode::kFenced, error.message});
+      return close({ErrorCode::kFenced,
+                    error.message +
+                        (is_proxied_ || has_abandoned_connection_ ? kUncertainGuestSuffix : "")});
     }
     is_refused_ = error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kNotFound;
     if (requests_.empty()) return;
@@ -241,6 +262,8 @@ class GuestVolume final : public AttachedVolume {
 
   SimulatedHost& host_;
   const std::string address_;
+  const bool is_reader_;
+  const bool is_proxied_;
   const std::string process_id_;
   const std::string export_name_;
   Callback<void> on_opened_;  // Null once the first handshake has ended.
@@ -250,6 +273,7 @@ class GuestVolume final : public AttachedVolume {
   uint64_t last_cookie_ = 0;
   int refusal_count_ = 0;
   bool is_refused_ = false;
+  bool has_abandoned_connection_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;
@@ -272,8 +296,7 @@ class NbdGuest final : public Client {
         });
   }
 
-  void resume_volume(const std::string&, const ResumeToken&,
-                     Callback<std::shared_ptr<AttachedVolume>>) override {
+  void open_volume(const std::string&, Callback<std::shared_ptr<OpenVolume>>) override {
     fail_unsupported();
   }
   void control_attachment(const std::string&, const AttachmentCommand&,
@@ -291,6 +314,10 @@ class NbdGuest final : public Client {
 };
 
 }  // namespace
+
+bool is_identity_refusal(const Error& error) {
+  return error.message.find("cannot be told from") != std::string::npos;
+}
 
 std::unique_ptr<Client> create_nbd_guest(SimulatedHost& host, GuestOptions options) {
   return std::make_unique<NbdGuest>(host, std::move(options));

@@ -10,6 +10,8 @@
 namespace buddy {
 
 inline constexpr auto kNbdPort = "10809";
+// Ends the error of a refused guest that is behind the proxy, or has abandoned a connection itself.
+inline constexpr auto kUncertainGuestSuffix = " (after an uncertain reconnect)";
 
 struct GuestOptions {
   // Each attach opens its export on one of these.
@@ -17,7 +19,18 @@ struct GuestOptions {
   // Each attachment is a process that the gateway can identify. Otherwise the gateway sees only the
   // host, and the guest also abandons a connection that does not answer.
   bool is_local = true;
+  // Some attachments connect through a forking proxy, which all guests share, and sometimes lose
+  // their path to it.
+  bool has_proxy = false;
+  // A gateway has force_attach.
+  bool may_force = false;
+  // The guest accepts a read-only export.
+  bool is_reader = false;
 };
+
+// The gateway cannot tell the guest from an earlier client of its address or proxy. A guest with a
+// tag or a known process treats that as a violation.
+bool is_identity_refusal(const Error& error);
 
 // Reaches volumes through a gateway as QEMU does: after a close it reconnects by name and resends
 // its unanswered requests, until the gateway's policy has refused it several times. It ignores

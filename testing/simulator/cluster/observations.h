@@ -67,6 +67,8 @@ struct Observations {
   std::map<VolumeId, std::string> deleted_volumes;
   // The volumes for which a handover has ever been requested.
   std::set<VolumeId> handover_volumes;
+  // By volume name: how often a guest has begun to open it, to read or to write.
+  std::map<std::string, uint64_t> guest_open_counts;
   // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
   bool was_control_plane_wiped = false;
   // Those that had a copy on a lost disk at that time, which no view lists.

@@ -77,15 +77,47 @@ void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bo
   attachments_[volume].number = number;
   log_event(LogLevel::kInfo, "attach_begun", "client={} volume={} attachment={} is_forced={}",
             get_name(), volume, number, is_forced);
-  const auto finish = [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
-    finish_attach(volume, std::move(handle), callback);
-  };
+  if (is_guest()) ++observations_.guest_open_counts[name];
   client_->attach_volume(
       name, is_forced, [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
-        if (!handle || !observations_.handover_volumes.contains(volume))
-          return finish(std::move(handle));
-        attachments_.at(volume).standby_phase = std::make_unique<StandbyPhase>(
-            host_, observations_, volume, std::move(*handle), /*may_abandon=*/!callback, finish);
+        if (handle && (is_guest() || observations_.handover_volumes.contains(volume))) {
+          return start_standby_phase(volume, std::move(*handle), callback);
+        }
+        finish_attach(volume, std::move(handle), callback);
+      });
+}
+
+void SimulatedClient::start_standby_phase(VolumeId volume, std::shared_ptr<AttachedVolume> handle,
+                                          const Callback& callback) {
+  const auto finish = [=, this, first_number = observations_.histories[volume].get_request_count()](
+                          Result<std::shared_ptr<AttachedVolume>> writer) {
+    if (writer && !observations_.handover_volumes.contains(volume) &&
+        !std::get<GuestOptions>(options_).may_force &&
+        observations_.histories[volume].has_acknowledged_write(first_number)) {
+      record_check(
+          volume,
+          make_violation(
+              "one writer: {} wrote although another client had written since it opened the volume",
+              get_name()));
+    }
+    finish_attach(volume, std::move(writer), callback);
+  };
+  attachments_.at(volume).standby_phase = std::make_unique<StandbyPhase>(
+      host_, observations_, volume, std::move(handle),
+      callback ? StandbyPhase::Takeover::kAlways : StandbyPhase::Takeover::kMostly, finish);
+}
+
+void SimulatedClient::start_reader(VolumeId volume, const std::string& name) {
+  ++observations_.guest_open_counts[name];
+  reader_client_->attach_volume(
+      name, /*is_forced=*/false, [=, this](Result<std::shared_ptr<AttachedVolume>> handle) {
+        // After a deletion, the name may have opened another volume.
+        if (!handle || observations_.deleted_volumes.contains(volume)) return;
+        ++observations_.counters["client.reader"];
+        const auto entry = readers_.emplace(readers_.end());
+        *entry = std::make_unique<StandbyPhase>(
+            host_, observations_, volume, std::move(*handle), StandbyPhase::Takeover::kNever,
+            [this, entry](const auto&) { readers_.erase(entry); });
       });
 }
 
@@ -146,10 +178,16 @@ void SimulatedClient::drop_attachment(VolumeId volume) {
 void SimulatedClient::create_program() {
   client_ = is_guest() ? create_nbd_guest(host_, std::get<GuestOptions>(options_))
                        : create_client(host_, std::get<ClientOptions>(options_));
+  if (!is_guest()) return;
+  GuestOptions reader_options = std::get<GuestOptions>(options_);
+  reader_options.is_reader = true;
+  reader_client_ = create_nbd_guest(host_, std::move(reader_options));
 }
 
 void SimulatedClient::destroy_program() {
   while (!attachments_.empty()) drop_attachment(attachments_.begin()->first);
+  readers_.clear();
+  reader_client_.reset();
   client_.reset();
 }
 
@@ -204,7 +242,7 @@ void SimulatedClient::finish_request(const PendingRequest& pending, const Result
   Attachment& attachment = attachments_.at(volume);
   attachment.remove_request(number, result, world_.get_time());
   if (!result) {
-    record_check(volume, check_error(volume, result.error()));
+    record_check(volume, check_error(volume, result.error(), attachment.number));
     const ErrorCode code = result.error().code;
     const bool is_closed = code == ErrorCode::kFenced || code == ErrorCode::kNotFound;
     // The library must fail the other requests too. Dropping the handle would cancel their
@@ -219,21 +257,25 @@ void SimulatedClient::record_check(VolumeId volume, const Result<>& result) {
   observations_.record_result(make_violation("{} (volume {})", result.error().message, volume));
 }
 
-Result<> SimulatedClient::check_error(VolumeId volume, const Error& error) const {
+Result<> SimulatedClient::check_error(VolumeId volume, const Error& error,
+                                      uint64_t attachment) const {
   const bool is_contention =
       error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
-  // A remote guest counts as the broken client of its address, whose volume may have had this name.
-  const auto is_refused_name = [&](const auto& deleted) {
-    return error.message.find(fmt::format("export '{}' cannot resume", deleted.second)) !=
-           std::string::npos;
+  // For the gateway, such a guest's own earlier reconnect may have been another client's.
+  if (is_identity_refusal(error) && error.message.ends_with(kUncertainGuestSuffix)) return {};
+  const auto is_shared_name = [&](const auto& entry) {
+    return entry.second > 1 &&
+           error.message.find(fmt::format("export '{}'", entry.first)) != std::string::npos;
   };
-  if (is_guest() && error.code == ErrorCode::kAttachedElsewhere &&
-      std::ranges::any_of(observations_.deleted_volumes, is_refused_name)) {
+  if (is_identity_refusal(error) &&
+      std::ranges::any_of(observations_.guest_open_counts, is_shared_name)) {
     return {};
   }
+  const VolumeHistory& history = observations_.histories[volume];
+  const bool has_competitor =
+      attachment == 0 ? history.has_competing_attaches() : history.may_be_fenced(attachment);
   if (is_retryable(error.code) || observations_.expected_errors.contains(error.code) ||
-      observations_.deleted_volumes.contains(volume) ||
-      (is_contention && observations_.histories[volume].has_competing_attaches())) {
+      observations_.deleted_volumes.contains(volume) || (is_contention && has_competitor)) {
     return {};
   }
   return make_violation("client error: no fault justifies \"{}\"", error.message);

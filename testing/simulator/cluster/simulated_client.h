@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -60,6 +61,8 @@ class SimulatedClient final : public SimulatedProcess {
   // The process is responsive, and has no attachment of `volume`.
   void attach_volume(VolumeId volume, const std::string& name, bool is_forced,
                      Callback callback = {});
+  // Of a responsive guest: another process opens the volume, reads for a while and disconnects.
+  void start_reader(VolumeId volume, const std::string& name);
   // These two need a usable attachment. Callbacks do not run once the attachment is removed.
   void detach_volume(VolumeId volume);
   void submit_request(VolumeId volume, VolumeHistory::Kind kind, uint64_t first_sector,
@@ -80,6 +83,8 @@ class SimulatedClient final : public SimulatedProcess {
 
   void create_program() override;
   void destroy_program() override;
+  void start_standby_phase(VolumeId volume, std::shared_ptr<AttachedVolume> handle,
+                           const Callback& callback);
   void finish_attach(VolumeId volume, Result<std::shared_ptr<AttachedVolume>> handle,
                      const Callback& callback);
   void send_request(AttachedVolume& handle, const VolumeHistory::Request& request,
@@ -90,12 +95,15 @@ class SimulatedClient final : public SimulatedProcess {
                                                   RecordSuccess record_success);
   void finish_request(const PendingRequest& pending, const Result<>& result);
   void record_check(VolumeId volume, const Result<>& result);
-  Result<> check_error(VolumeId volume, const Error& error) const;
+  // `attachment` is 0 for the error of an attach.
+  Result<> check_error(VolumeId volume, const Error& error, uint64_t attachment = 0) const;
 
   Options options_;
   Observations& observations_;
   std::unique_ptr<Client> client_;
+  std::unique_ptr<Client> reader_client_;
   std::map<VolumeId, Attachment> attachments_;
+  std::list<std::unique_ptr<StandbyPhase>> readers_;
 };
 
 }  // namespace buddy

@@ -10,13 +10,13 @@ constexpr Duration kMaxStepDelay = 600ms;
 }  // namespace
 
 StandbyPhase::StandbyPhase(Runtime& runtime, Observations& observations, VolumeId volume,
-                           std::shared_ptr<AttachedVolume> handle, bool may_abandon,
+                           std::shared_ptr<AttachedVolume> handle, Takeover takeover,
                            Client::Callback<std::shared_ptr<AttachedVolume>> on_finished)
     : runtime_(runtime),
       observations_(observations),
       volume_(volume),
       handle_(std::move(handle)),
-      may_abandon_(may_abandon),
+      takeover_(takeover),
       on_finished_(std::move(on_finished)),
       timer_(runtime.create_timer([this] { take_next_step(); })) {
   timer_->start(0s);
@@ -24,7 +24,12 @@ StandbyPhase::StandbyPhase(Runtime& runtime, Observations& observations, VolumeI
 
 void StandbyPhase::take_next_step() {
   if (runtime_.generate_random() % 3 != 0) return read_block();
-  if (may_abandon_ && runtime_.generate_random() % 4 == 0) {
+  if (takeover_ == Takeover::kNever) {
+    return handle_->detach([this](const Result<>&) {
+      finish_phase(make_error(ErrorCode::kCancelled, "the reader has finished"));
+    });
+  }
+  if (takeover_ == Takeover::kMostly && runtime_.generate_random() % 4 == 0) {
     return finish_phase(make_error(ErrorCode::kCancelled, "the migration has failed"));
   }
   ++observations_.counters["client.takeover"];

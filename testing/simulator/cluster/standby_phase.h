@@ -7,13 +7,16 @@
 
 namespace buddy {
 
-// Completes an attach that a handover may have admitted as a standby. It reads for a while beside
-// the holder, and then takes the volume over by zeroing a sector that no workload writes.
+// What a client does between opening a volume and owning it, as a standby or as a guest. It reads
+// for a while beside the holder, and then takes the volume by zeroing a sector that no workload
+// writes.
 class StandbyPhase {
  public:
-  // With `may_abandon`, it sometimes fails with kCancelled before it writes, as a failed migration.
+  // A phase that ends without a write, as a reader or a failed migration, fails with kCancelled.
+  enum class Takeover { kAlways, kMostly, kNever };
+
   StandbyPhase(Runtime& runtime, Observations& observations, VolumeId volume,
-               std::shared_ptr<AttachedVolume> handle, bool may_abandon,
+               std::shared_ptr<AttachedVolume> handle, Takeover takeover,
                Client::Callback<std::shared_ptr<AttachedVolume>> on_finished);
 
  private:
@@ -26,7 +29,7 @@ class StandbyPhase {
   Observations& observations_;
   const VolumeId volume_;
   const std::shared_ptr<AttachedVolume> handle_;
-  const bool may_abandon_;
+  const Takeover takeover_;
   Client::Callback<std::shared_ptr<AttachedVolume>> on_finished_;
   std::unique_ptr<Timer> timer_;
 };

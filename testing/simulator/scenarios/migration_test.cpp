@@ -39,6 +39,12 @@ class MigrationTest : public ScenarioTest {
     });
   }
 
+  Handle start_writer(size_t gateway_index) {
+    Handle handle = open_export(gateway_index).value();
+    EXPECT_TRUE(write_sector(handle, 's'));
+    return handle;
+  }
+
   Result<AttachmentStatus> send_command(const AttachmentCommand& command) {
     return wait_for<AttachmentStatus>([&](auto callback) {
       cluster->get_control_client().control_attachment(cluster->get_volume(volume).name, command,
@@ -108,13 +114,13 @@ TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
 }
 
 TEST_F(MigrationTest, SecondGuestOfAGatewayCannotWrite) {
-  const Handle first = open_export(0).value();
+  const Handle first = start_writer(0);
   EXPECT_FALSE(open_export(0));
   EXPECT_TRUE(write_sector(first, 'a'));
 }
 
 TEST_F(MigrationTest, FirstWriteTakesOverWithoutTheControlPlaneOrANewEpoch) {
-  const Handle source = open_export(1).value();
+  const Handle source = start_writer(1);
   allow_handover();
   const Handle destination = open_export(0).value();
   EXPECT_TRUE(write_sector(source, 'a'));
@@ -130,7 +136,7 @@ TEST_F(MigrationTest, FirstWriteTakesOverWithoutTheControlPlaneOrANewEpoch) {
 }
 
 TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
-  const Handle source = open_export(0).value();
+  const Handle source = start_writer(0);
   allow_handover();
   fail_primary();
   const Handle destination = open_export(1).value();
@@ -138,25 +144,59 @@ TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
   ASSERT_TRUE(wait_until_synchronized());
   restart_gateway(0);
   restart_gateway(1);
-  EXPECT_EQ(read_sector(destination), 0);
+  EXPECT_EQ(read_sector(destination), 's');
   EXPECT_TRUE(write_sector(source, 'a'));
   cluster->isolate_process(get_primary());
   EXPECT_TRUE(write_sector(destination, 'b'));
   expect_fenced(source);
 }
 
-TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndUsesThePermit) {
-  const Handle source = open_export(0).value();
+TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndThePermitInForce) {
+  const Handle source = start_writer(0);
   allow_handover();
-  EXPECT_EQ(read_sector(open_export(1).value()), 0);
+  EXPECT_EQ(read_sector(open_export(1).value()), 's');
   cluster->run_for(1s);
   EXPECT_TRUE(write_sector(source, 'a'));
-  EXPECT_FALSE(open_export(1));
   EXPECT_TRUE(send_command({})->standbys.empty());
+  EXPECT_TRUE(write_sector(open_export(1).value(), 'b'));
+}
+
+TEST_F(MigrationTest, PermitLetsOneOfTwoDestinationsWrite) {
+  const Handle source = start_writer(1);
+  allow_handover();
+  const Handle first = open_export(1).value();
+  const Handle second = open_export(0).value();
+  EXPECT_TRUE(write_sector(second, 'a'));
+  expect_fenced(first);
+  EXPECT_EQ(read_sector(first), 'a');
+  EXPECT_FALSE(open_export(1));
+}
+
+TEST_F(MigrationTest, GuestThatHasNotWrittenKeepsItsClaimThroughLogEntriesAndAFailover) {
+  const Handle guest = open_export(1).value();
+  allow_handover(1s);
+  cluster->run_for(2s);
+  fail_primary();
+  restart_gateway(1);
+  cluster->run_for(5s);
+  EXPECT_EQ(send_command({})->standbys.size(), 1);
+  EXPECT_TRUE(write_sector(guest, 'a'));
+}
+
+TEST_F(MigrationTest, WriteOfAHolderThatWasSilentAtTheOpenVoidsTheClaim) {
+  Handle first = start_writer(0);
+  cluster->get_gateways()[0].get_host().pause();
+  cluster->run_for(10s);
+  const Handle second = open_export(1).value();
+  cluster->get_gateways()[0].get_host().resume();
+  EXPECT_TRUE(write_sector(first, 'a'));
+  first.reset();
+  cluster->run_for(1s);
+  expect_fenced(second);
 }
 
 TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
-  const Handle source = open_export(0).value();
+  const Handle source = start_writer(0);
   allow_handover(5s);
   cluster->run_for(6s);
   fail_primary();
@@ -164,15 +204,14 @@ TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
   EXPECT_TRUE(write_sector(source, 'a'));
 }
 
-TEST_F(MigrationTest, DestinationThatHasNotWrittenHoldsTheVolumeAndMigratesAgain) {
-  Handle source = open_export(0).value();
+TEST_F(MigrationTest, DestinationThatHasNotWrittenCountsAsAttachedAndMigratesAgain) {
+  Handle source = start_writer(0);
   allow_handover();
   const Handle first = open_export(1).value();
   source.reset();
   fail_primary();
   cluster->run_for(10s);
-  EXPECT_EQ(cluster->attach_volume(volume, 1, /*is_forced=*/false).error().code,
-            ErrorCode::kAttachedElsewhere);
+  EXPECT_EQ(send_command({})->standbys.size(), 1);
   allow_handover();
   const Handle second = open_export(0).value();
   EXPECT_TRUE(write_sector(first, 'a'));

@@ -53,6 +53,15 @@ FaultRepair start_competing_guest(const FaultTarget& target) {
   return {};
 }
 
+FaultRepair start_readers(const FaultTarget& target) {
+  const Volume* volume = select_volume(target);
+  if (volume == nullptr || !volume->has_started()) return {};
+  for (SimulatedClient& client : target.cluster.get_clients()) {
+    if (client.is_guest() && client.is_responsive()) client.start_reader(volume->id, volume->name);
+  }
+  return {};
+}
+
 // None of them can stall a native client.
 constexpr FaultKind kFaults[] = {
     {"gateway_stop", 2, interrupt_gateway<shut_down_gateway>, false},
@@ -60,6 +69,7 @@ constexpr FaultKind kFaults[] = {
     {"gateway_power_loss", 2, interrupt_gateway<cut_gateway_power>, false},
     {"gateway_pause", 3, pause_gateway, false},
     {"competing_guest", 5, start_competing_guest, false},
+    {"readers", 5, start_readers, false},
     {"reconnect_request", 1, request_reconnect, false},
 };
 

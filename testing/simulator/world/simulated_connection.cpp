@@ -38,7 +38,11 @@ class SimulatedConnection::OpenStream final : public Stream {
   PeerIdentity identify_peer() const override {
     const std::string& process_id = connection_->client_process_id_;
     const std::string& id = process_id.empty() ? end_.peer.host.get_name() : process_id;
-    return {.id = id, .description = id, .is_process = !process_id.empty()};
+    const size_t separator = id.find('>');
+    return {.id = id.substr(separator + 1),
+            .description = id,
+            .is_process = !process_id.empty(),
+            .parent_id = separator == std::string::npos ? "" : id.substr(0, separator)};
   }
   Duration probe_peer() override {
     const bool is_answering =

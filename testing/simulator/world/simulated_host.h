@@ -40,6 +40,7 @@ class SimulatedHost final : public Runtime {
 
   // Peers identify the connections that this host opens from now on as those of a local process
   // with this identifier. If it is empty, they see only the host's name.
+  // "PARENT>CHILD" is a forked process.
   void set_process_id(std::string id) { process_id_ = std::move(id); }
   const std::string& get_process_id() const { return process_id_; }
 

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "frontend/exports/export_table.h"
+#include "frontend/exports/session_file.h"
+#include "frontend/nbd/nbd_socket.h"
+
+namespace buddy {
+
+// One client's use of one export, from its first connection until it has certainly ended. NBD
+// reconnects by name alone, so the session is what ties a reconnect to the claim that the client
+// got when it first opened the export.
+struct Session {
+  // These two judge by the latest owner that `info` knows.
+  bool may_write(const VolumeInfo& info) const {
+    return record.role != SessionRole::kReader && !is_fenced(info) &&
+           record.claim.is_current(info.owner);
+  }
+  // The client has written, and another has taken the volume since.
+  bool is_fenced(const VolumeInfo& info) const {
+    return record.role == SessionRole::kRevoked ||
+           (record.role == SessionRole::kWriter && record.claim.owner != info.owner);
+  }
+  // Starts to write `record`.
+  void store_record() const {
+    if (file != nullptr) file->store_record(slot, record);
+  }
+
+  SessionRecord record;
+  SessionFile* file = nullptr;  // Null once the session has been removed.
+  size_t slot = 0;
+  bool is_durable = false;
+  // The connections that accept commands.
+  std::vector<NbdSocket*> sockets;
+  // A connection has ended without ending the session, and none has replaced it.
+  bool is_broken = false;
+  // Counts the connections that have replaced a broken one.
+  uint64_t resume_count = 0;
+  // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
+  std::shared_ptr<Export> retained_export;
+  MonotonicTime next_refresh_time{};
+};
+
+using SessionList = std::vector<std::shared_ptr<Session>>;
+
+}  // namespace buddy

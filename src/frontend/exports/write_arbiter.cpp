@@ -1,0 +1,93 @@
+#include "frontend/exports/write_arbiter.h"
+
+#include "frontend/exports/client_matcher.h"
+
+namespace buddy {
+
+WriteArbiter::WriteArbiter(Runtime& runtime, const GatewayOptions& options,
+                           const SessionTable& sessions, std::function<void()> on_finished)
+    : runtime_(runtime),
+      options_(options),
+      sessions_(sessions),
+      on_finished_(std::move(on_finished)),
+      retries_(runtime) {}
+
+ClaimOptions WriteArbiter::get_claim_options(const std::string& volume_name,
+                                             const Export& target) const {
+  return {.is_forced = options_.is_attach_forced,
+          .has_other_writer = !list_writers(volume_name, target).empty()};
+}
+
+void WriteArbiter::attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
+                                 Client::Callback<void> callback) {
+  Attach attach{std::move(session), std::move(target), std::move(callback), runtime_.get_time()};
+  retries_.push([this, attach = std::move(attach)] { start_attach(attach); });
+  retries_.retry_now();
+}
+
+void WriteArbiter::start_attach(const Attach& attach) {
+  if (attach.session->sockets.empty()) return;
+  const SessionRecord& record = attach.session->record;
+  Export& target = *attach.target;
+  if (target.writing_owner == record.claim.owner) return attach.callback({});
+  bool is_ready = !target.is_attaching;
+  if (!record.claim.is_handover()) {
+    for (const auto& writer : list_writers(record.volume_name, target)) {
+      is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time);
+    }
+  }
+  if (!is_ready) return retries_.push([this, attach] { start_attach(attach); });
+
+  const ClaimOptions options = get_claim_options(record.volume_name, target);
+  // The previous writer's later writes must not execute under the new attachment.
+  const uint64_t previous_owner = std::exchange(target.writing_owner, 0);
+  target.is_attaching = target.needs_detach = true;
+  // The volume owns this callback, which must therefore own neither the export nor the session.
+  target.volume->attach(record.claim, options,
+                        [this, entry = busy_exports_.insert(busy_exports_.end(), attach.target),
+                         previous_owner, owner = record.claim.owner, name = record.volume_name,
+                         callback = attach.callback](const Result<>& result) {
+                          const std::shared_ptr<Export> attached = std::move(*entry);
+                          busy_exports_.erase(entry);
+                          attached->is_attaching = false;
+                          if (result) {
+                            attached->writing_owner = owner;
+                          } else if (!is_retryable(result.error().code)) {
+                            attached->writing_owner = previous_owner;
+                          }
+                          retries_.retry_now();
+                          callback(result);
+                          detach_if_unused(name, attached);
+                          on_finished_();
+                        });
+}
+
+void WriteArbiter::detach_if_unused(const std::string& volume_name,
+                                    const std::shared_ptr<Export>& target) {
+  if (is_retaining_ || target->is_attaching || !target->needs_detach ||
+      !list_writers(volume_name, *target).empty()) {
+    return;
+  }
+  target->writing_owner = 0;
+  target->needs_detach = false;
+  target->volume->detach(
+      [this, volume_name,
+       entry = busy_exports_.insert(busy_exports_.end(), target)](const Result<>& result) {
+        const std::shared_ptr<Export> detached = std::move(*entry);
+        busy_exports_.erase(entry);
+        detached->needs_detach |= !result && is_retryable(result.error().code);
+        detach_if_unused(volume_name, detached);
+        on_finished_();
+      });
+}
+
+SessionList WriteArbiter::list_writers(const std::string& volume_name, const Export& target) const {
+  SessionList sessions = sessions_.list_sessions(volume_name);
+  std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
+    return session->sockets.empty() || session->record.claim.owner != target.writing_owner ||
+           !session->may_write(target.data->get_info());
+  });
+  return sessions;
+}
+
+}  // namespace buddy

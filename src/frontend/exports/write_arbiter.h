@@ -1,0 +1,50 @@
+#pragma once
+
+#include "frontend/exports/retry_queue.h"
+#include "frontend/exports/session_table.h"
+
+namespace buddy {
+
+// Attaches a volume for the session that writes, and detaches it when that session has no
+// connection. The primary decides whether a session's claim is valid, so clients of one gateway and
+// of different gateways are under the same rule.
+class WriteArbiter {
+ public:
+  // `on_finished` runs after each attach or detach, and must not destroy the arbiter.
+  WriteArbiter(Runtime& runtime, const GatewayOptions& options, const SessionTable& sessions,
+               std::function<void()> on_finished);
+
+  ClaimOptions get_claim_options(const std::string& volume_name, const Export& target) const;
+  // On success, the session's owner is `target`'s writing_owner. `callback` never runs inside this
+  // call, nor if the session has no connection left by its turn.
+  void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
+                     Client::Callback<void> callback);
+  void detach_if_unused(const std::string& volume_name, const std::shared_ptr<Export>& target);
+
+  // Leaves every volume attached from now on.
+  void retain_attachments() { is_retaining_ = true; }
+  bool has_unfinished_change() const { return !busy_exports_.empty(); }
+
+ private:
+  struct Attach {
+    std::shared_ptr<Session> session;
+    std::shared_ptr<Export> target;
+    Client::Callback<void> callback;
+    MonotonicTime start_time;
+  };
+
+  void start_attach(const Attach& attach);
+  // The connected sessions that may submit writes.
+  SessionList list_writers(const std::string& volume_name, const Export& target) const;
+
+  Runtime& runtime_;
+  const GatewayOptions& options_;
+  const SessionTable& sessions_;
+  const std::function<void()> on_finished_;
+  bool is_retaining_ = false;
+  // One entry per unfinished attach or detach.
+  std::list<std::shared_ptr<Export>> busy_exports_;
+  RetryQueue retries_;
+};
+
+}  // namespace buddy
