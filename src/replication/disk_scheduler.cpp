@@ -12,6 +12,7 @@ namespace {
 // Added to the bytes of an operation. A read is a device operation, whereas writes share one.
 constexpr uint64_t kReadCost = 28 * kKiB;
 constexpr uint64_t kWriteCost = 1 * kKiB;
+constexpr uint64_t kBackgroundCostFactor = 4;
 // What an idle flow may use without waiting.
 constexpr uint64_t kBurstCost = 128 * kKiB;
 
@@ -80,7 +81,8 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
   const Duration latency = now - operation.start_time;
   UnloadedLatency& unloaded = unloaded_latencies_[static_cast<size_t>(operation.direction)];
   if (operation.is_disk_unloaded) {
-    unloaded.add_sample(latency);
+    // A scan consists of many device operations.
+    if (operation.work_class == Class::kForeground) unloaded.add_sample(latency);
     is_draining_ = false;
     next_drain_time_ = now + std::max(kMinDrainInterval, kLatenciesPerDrain * latency);
   }
@@ -117,11 +119,12 @@ DiskScheduler::Permit::~Permit() {
 }
 
 DiskScheduler::Flow::Flow(DiskScheduler& scheduler, VolumeId volume, Direction direction,
-                          std::function<void()> on_ready)
+                          std::function<void()> on_ready, Class work_class)
     : scheduler_(scheduler),
       volume_(volume),
       direction_(direction),
-      on_ready_(std::move(on_ready)) {}
+      on_ready_(std::move(on_ready)),
+      class_(work_class) {}
 
 bool DiskScheduler::Flow::check_turn(uint64_t size_bytes) {
   if (is_bug_seeded("disk_serves_in_arrival_order")) return true;
@@ -143,18 +146,24 @@ DiskScheduler::Permit DiskScheduler::Flow::start_operation(uint64_t size_bytes) 
   const bool was_idle = std::exchange(scheduler_.was_idle_, is_idle);
   const Permit::Operation operation{.volume = volume_,
                                     .direction = direction_,
+                                    .work_class = class_,
                                     .cost = get_cost(size_bytes),
                                     .start_time = scheduler_.runtime_.get_time(),
                                     .is_disk_unloaded = is_idle && was_idle};
-  scheduler_.contention_.record_activity(volume_, operation.start_time);
+  if (class_ != Class::kBackground)
+    scheduler_.contention_.record_activity(volume_, operation.start_time);
   scheduler_.running_cost_ += operation.cost;
   scheduler_.virtual_time_ = std::max(scheduler_.virtual_time_, virtual_time_);
-  virtual_time_ += operation.cost;
+  virtual_time_ += get_virtual_cost(operation.cost);
   return {scheduler_, operation};
 }
 
 uint64_t DiskScheduler::Flow::get_cost(uint64_t size_bytes) const {
   return size_bytes + (direction_ == Direction::kRead ? kReadCost : kWriteCost);
+}
+
+uint64_t DiskScheduler::Flow::get_virtual_cost(uint64_t cost) const {
+  return class_ == Class::kBackground ? kBackgroundCostFactor * cost : cost;
 }
 
 void DiskScheduler::Flow::enter_queue(FlowQueue& queue) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Shares one disk among volumes by self-clocked fair queueing.
+// Shares one disk among volumes, fills and the scrub by self-clocked fair queueing.
 //
 // The store and the device serve in arrival order, so the scheduler gives them only as much as
 // keeps their latency near that of an unloaded disk. The rest waits with its volume. A volume that
@@ -22,10 +22,17 @@ namespace buddy {
 class DiskScheduler {
  public:
   enum class Direction { kRead, kWrite };
+  enum class Class {
+    kForeground,
+    // A fill that replaces a lost copy has the share of a volume.
+    kRebuild,
+    // Other fills and the scrub have a quarter of that, and do not make the disk contended.
+    kBackground,
+  };
 
   // Holds part of the disk's limit from the start of an operation until destruction.
   class Permit;
-  // The operations of one volume in one direction.
+  // The operations of one volume, fill or scrub in one direction.
   class Flow;
 
   explicit DiskScheduler(Runtime& runtime);
@@ -96,6 +103,7 @@ class DiskScheduler::Permit {
   struct Operation {
     VolumeId volume{};
     Direction direction{};
+    Class work_class{};
     uint64_t cost = 0;
     MonotonicTime start_time{};
     bool is_disk_unloaded = false;
@@ -112,11 +120,12 @@ class DiskScheduler::Flow {
  public:
   // `on_ready` runs from a timer when a refused operation is worth repeating.
   Flow(DiskScheduler& scheduler, VolumeId volume, Direction direction,
-       std::function<void()> on_ready);
+       std::function<void()> on_ready, Class work_class = Class::kForeground);
   Flow(const Flow&) = delete;
   Flow& operator=(const Flow&) = delete;
   ~Flow() { leave_queue(); }
 
+  void set_class(Class work_class) { class_ = work_class; }
   // Whether an operation that transfers `size_bytes` may start now. If not, on_ready will run.
   bool check_turn(uint64_t size_bytes);
   // The store has refused the operation. on_ready runs, in this flow's turn, after its progress.
@@ -127,8 +136,11 @@ class DiskScheduler::Flow {
  private:
   friend DiskScheduler;
 
-  bool is_within_share() const { return virtual_time_ + next_cost_ <= scheduler_.virtual_time_; }
+  bool is_within_share() const {
+    return virtual_time_ + get_virtual_cost(next_cost_) <= scheduler_.virtual_time_;
+  }
   uint64_t get_cost(uint64_t size_bytes) const;
+  uint64_t get_virtual_cost(uint64_t cost) const;
   void enter_queue(FlowQueue& queue);
   void leave_queue();
 
@@ -136,11 +148,16 @@ class DiskScheduler::Flow {
   const VolumeId volume_;
   const Direction direction_;
   const std::function<void()> on_ready_;
+  Class class_;
   // At which the flow's next operation starts.
   uint64_t virtual_time_ = 0;
   uint64_t next_cost_ = 0;
   FlowQueue* queue_ = nullptr;
   FlowQueue::iterator position_;
 };
+
+constexpr DiskScheduler::Class get_fill_class(bool is_rebuild) {
+  return is_rebuild ? DiskScheduler::Class::kRebuild : DiskScheduler::Class::kBackground;
+}
 
 }  // namespace buddy

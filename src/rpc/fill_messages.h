@@ -33,7 +33,9 @@ struct FillData {
   Epoch number{};
   uint64_t first_block = 0;
   uint64_t next_block = 0;
-  uint64_t range_count = 0;
+  uint32_t range_count = 0;
+  // See FlowRate. It selects the class in the target's DiskScheduler.
+  uint32_t is_rebuild = 0;
 };
 
 struct FillReply {

@@ -35,7 +35,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
       fill_receiver_(*this, statistics_),
-      scrubber_(*this, baseline_.get_limits(), control_.get_scrub_position(),
+      scrubber_(*this, control_.get_scrub_position(),
                 [this](ScrubPosition position) { control_.save_scrub_position(position); }),
       copy_reporter_(*this),
       acceptor_(runtime, options.credential,

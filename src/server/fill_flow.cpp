@@ -185,7 +185,7 @@ void FillFlow::advance_fills() {
     can_send = can_send && advance_fill(key, fill);
     if (fill.source && fill.source->can_read()) {
       fill.read_start_time = now;
-      fill.source->read_chunk(get_chunk_bytes());
+      fill.source->read_chunk(get_chunk_bytes(), get_fill_class(is_rebuild_));
     }
     const bool is_finished = fill.source && fill.source->is_finished();
     if (!is_finished && ++open_count == kMaxOpenFills) break;
@@ -207,7 +207,9 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
     fill.source->discard_chunk();
     return true;
   }
-  if (!try_send(key, fill, chunk->header, chunk->payload)) return false;
+  FillData header = chunk->header;
+  header.is_rebuild = is_rebuild_ ? 1 : 0;
+  if (!try_send(key, fill, header, chunk->payload)) return false;
   fill.sent_bytes += chunk->data_bytes;
   context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());
   fill.source->advance();

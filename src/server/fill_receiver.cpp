@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/disk_scheduler.h"
 #include "replication/fill/fill_target.h"
 
 namespace buddy {
@@ -55,6 +56,10 @@ class FillReceiver::Source final : private Connection::Handler {
       waiting_bytes_ -= requests_.front().size_bytes;
       requests_.pop_front();
     }
+    send_durable_replies();
+  }
+
+  void send_durable_replies() {
     while (!replies_.empty() && replies_.front().position <= store_.get_durable_position()) {
       send_reply(replies_.front());
       replies_.pop_front();
@@ -75,6 +80,7 @@ class FillReceiver::Source final : private Connection::Handler {
     StorePosition position = 0;
     bool finishes_fill = false;
     uint64_t received_bytes = 0;
+    std::optional<DiskScheduler::Permit> permit;
   };
 
   void handle_frame(Connection& /*connection*/, Frame& frame) override { receive_frame(frame); }
@@ -88,9 +94,10 @@ class FillReceiver::Source final : private Connection::Handler {
     if (request.is_open) {
       FillOpen open;
       if (!frame.decode_header(open) || open.target != store_.get_disk_id()) return std::nullopt;
-      request.header = {.volume = open.volume,
-                        .number = open.number,
-                        .range_count = frame.payload.size() / sizeof(SequenceRange)};
+      request.header = {
+          .volume = open.volume,
+          .number = open.number,
+          .range_count = static_cast<uint32_t>(frame.payload.size() / sizeof(SequenceRange))};
     } else if (frame.type != FrameType::kFillData || !frame.decode_header(request.header)) {
       return std::nullopt;
     }
@@ -100,12 +107,13 @@ class FillReceiver::Source final : private Connection::Handler {
     return request;
   }
 
-  // Returns false if the store cannot take the data yet.
+  // Returns false if the disk cannot take the data yet.
   bool try_apply(Request& request) {
     const FillData& header = request.header;
     const uint64_t data_bytes = count_data_bytes(request.payload.extents);
     const proto::ServerCondition condition = owner_.host_.get_condition();
     Reply reply{header.volume, {header.number, header.next_block, /*is_refused=*/1}};
+    flow_.set_class(get_fill_class(header.is_rebuild != 0));
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK) {
       // The controller plans the fill again.
     } else if (request.is_open) {
@@ -113,20 +121,25 @@ class FillReceiver::Source final : private Connection::Handler {
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
       reply.header = {header.number, block.value_or(0), block ? 0U : 1U};
       received_bytes_.erase(header.volume);
+    } else if (!flow_.check_turn(data_bytes)) {
+      return false;
     } else if (!store_.can_write(data_bytes)) {
+      flow_.wait_for_store();
       return false;
     } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload))) {
+      reply.permit.emplace(flow_.start_operation(data_bytes));
       reply.header.is_refused = 0;
       if (!is_bug_seeded("fill_is_reported_before_durable")) reply.position = store_.get_position();
       reply.finishes_fill = header.next_block == kMaxVolumeBlocks;
       reply.received_bytes = received_bytes_[header.volume] += data_bytes;
       if (reply.finishes_fill) received_bytes_.erase(header.volume);
     }
-    replies_.push_back(reply);
+    replies_.push_back(std::move(reply));
     return true;
   }
 
   void send_reply(Reply& reply) {
+    if (reply.permit) reply.permit->record_completion();
     if (!owner_.is_gate_open()) close_connection();
     reply.header.is_idle =
         owner_.statistics_.is_idle(owner_.host_.get_runtime().get_time()) ? 1 : 0;
@@ -148,6 +161,8 @@ class FillReceiver::Source final : private Connection::Handler {
   uint64_t waiting_bytes_ = 0;
   std::deque<Reply> replies_;
   std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
+  DiskScheduler::Flow flow_{owner_.host_.get_disk_scheduler(), VolumeId{},
+                            DiskScheduler::Direction::kWrite, [this] { advance(); }};
 };
 
 FillReceiver::FillReceiver(ReplicaHost& host, const TrafficStatistics& statistics)
@@ -163,7 +178,7 @@ void FillReceiver::accept_connection(std::unique_ptr<Connection> connection, Fra
 }
 
 void FillReceiver::handle_store_progress() {
-  for (Source& source : sources_) source.advance();
+  for (Source& source : sources_) source.send_durable_replies();
 }
 
 void FillReceiver::update_gate(bool is_budget_available) {

@@ -61,20 +61,25 @@ Buffer FillSource::encode_ranges(const proto::FillOrder& order) {
   return encode_fill_payload(decode_ranges(order.ranges()), {});
 }
 
-void FillSource::read_chunk(uint64_t max_data_bytes) {
+void FillSource::read_chunk(uint64_t max_data_bytes, DiskScheduler::Class work_class) {
   // The target has every block already, and an empty last frame makes it report that again.
   if (next_block_ == kMaxVolumeBlocks) scan_ = {.next_block = kMaxVolumeBlocks};
   if (scan_) return set_chunk(max_data_bytes);
   is_reading_ = true;
-  host_.get_store().scan_blocks(
-      source_volume_,
-      {.versions = parent_snapshot_ ? SequenceRanges::make_complete() : ranges_,
-       .first_block = next_block_,
-       .max_data_bytes = max_data_bytes,
-       .as_of = parent_snapshot_},
-      lifetime_.guard([this, max_data_bytes](ScanResult result) {
+  const ScanRequest request{
+      .versions = parent_snapshot_ ? SequenceRanges::make_complete() : ranges_,
+      .first_block = next_block_,
+      .max_data_bytes = max_data_bytes,
+      .as_of = parent_snapshot_};
+  reads_.set_class(work_class);
+  reads_.submit(
+      max_data_bytes,
+      [this, request](auto on_finished) {
+        host_.get_store().scan_blocks(source_volume_, request, std::move(on_finished));
+      },
+      [this, max_data_bytes](ScanResult result) {
         handle_scan(std::move(result), max_data_bytes);
-      }));
+      });
 }
 
 void FillSource::advance() {
@@ -130,7 +135,8 @@ void FillSource::set_chunk(uint64_t max_data_bytes) {
     const CopyState& copy = *host_.get_store().find_copy(volume_);
     snapshots = {copy.snapshots, copy.watermark};
   }
-  chunk_ = Chunk{{volume_, number_, next_block_, next_block, ranges_.get_ranges().size()},
+  chunk_ = Chunk{{volume_, number_, next_block_, next_block,
+                  static_cast<uint32_t>(ranges_.get_ranges().size())},
                  encode_fill_payload(ranges_, extents, snapshots),
                  data_bytes};
   on_chunk_ready_();

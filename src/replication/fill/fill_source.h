@@ -3,8 +3,8 @@
 #include <functional>
 #include <optional>
 
-#include "common/lifetime.h"
 #include "replication/replica_host.h"
+#include "replication/role/read_queue.h"
 #include "rpc/fill_messages.h"
 #include "rpc/range_codec.h"
 
@@ -34,7 +34,7 @@ class FillSource {
   // No chunk is being read or is ready, and one remains.
   bool can_read() const { return !is_reading_ && !chunk_ && !is_finished_; }
   // Starts reading the next chunk. Requires can_read().
-  void read_chunk(uint64_t max_data_bytes);
+  void read_chunk(uint64_t max_data_bytes, DiskScheduler::Class work_class);
   const std::optional<Chunk>& get_chunk() const { return chunk_; }
   // The chunk has been sent; the next one follows it.
   void advance();
@@ -63,7 +63,7 @@ class FillSource {
   bool is_scan_partly_sent_ = false;
   size_t chunk_extent_count_ = 0;
   std::optional<Chunk> chunk_;
-  Lifetime lifetime_;
+  ReadQueue reads_{host_.get_disk_scheduler(), VolumeId{}};
 };
 
 }  // namespace buddy

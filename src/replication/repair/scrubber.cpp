@@ -14,16 +14,13 @@ constexpr uint64_t kChunkBytes = 128 * kKiB;
 constexpr Duration kMinimumPassDuration = 10min;
 constexpr uint64_t kMinimumRate = 32 * kKiB;
 constexpr Duration kIdleInterval = 10s;
-// A busy disk still gives the scrub this part of its rate.
-constexpr uint64_t kBusyRateDivisor = 8;
 constexpr Duration kSaveInterval = 30s;
 
 }  // namespace
 
-Scrubber::Scrubber(ReplicaHost& host, const BackgroundLimits& limits, ScrubPosition position,
+Scrubber::Scrubber(ReplicaHost& host, ScrubPosition position,
                    std::function<void(ScrubPosition)> save_position)
     : host_(host),
-      limits_(limits),
       position_(position),
       save_position_(std::move(save_position)),
       timer_(host.get_runtime().create_timer([this] { scan_next_chunk(); })),
@@ -49,12 +46,20 @@ void Scrubber::scan_next_chunk() {
     save_time_ = now;
     save_position_(position_);
   }
-  host_.get_store().scan_blocks(
-      position_.volume,
-      {.versions = SequenceRanges::make_complete(),
-       .first_block = position_.next_block,
-       .max_data_bytes = kChunkBytes},
-      lifetime_.guard([this, now](const ScanResult& result) { handle_scan(result, now); }));
+  reads_.submit(
+      kChunkBytes, [this](const auto& on_finished) { start_scan(on_finished); },
+      [this, now](const ScanResult& result) { handle_scan(result, now); });
+}
+
+void Scrubber::start_scan(const std::function<void(ScanResult)>& on_finished) {
+  // The copy may have been released while the scan awaited its turn.
+  const CopyState* copy = host_.get_store().find_copy(position_.volume);
+  if (copy == nullptr || !copy->exists) return on_finished({.next_block = kMaxVolumeBlocks});
+  host_.get_store().scan_blocks(position_.volume,
+                                {.versions = SequenceRanges::make_complete(),
+                                 .first_block = position_.next_block,
+                                 .max_data_bytes = kChunkBytes},
+                                on_finished);
 }
 
 void Scrubber::handle_scan(const ScanResult& result, MonotonicTime start_time) {
@@ -74,17 +79,9 @@ void Scrubber::schedule_next_chunk(uint64_t scanned_bytes, MonotonicTime start_t
       std::max<uint64_t>(used_bytes / (kMinimumPassDuration / 1s), kMinimumRate), rate_limit_);
   if (rate == 0) return timer_->start(kIdleInterval);
   const MonotonicTime now = host_.get_runtime().get_time();
-  window_.record_send(scanned_bytes, start_time);
-  // The delays of short chunks would make every whole one seem late. The foreground's median is no
-  // base either, since the scrub always runs and so is part of it.
-  if (scanned_bytes > kChunkBytes / 2) {
-    window_.record_reply(
-        scanned_bytes, now - start_time,
-        {.allowed_delay = limits_.allowed_delay, .min_bytes_per_second = rate / kBusyRateDivisor});
-  }
   const MonotonicTime paced_time =
       start_time + from_seconds(static_cast<double>(scanned_bytes) / static_cast<double>(rate));
-  timer_->start(std::max(paced_time - now, window_.get_send_delay(0, now)));
+  timer_->start(std::max(paced_time - now, Duration::zero()));
 }
 
 }  // namespace buddy

@@ -3,9 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "common/lifetime.h"
-#include "replication/background_window.h"
 #include "replication/replica_host.h"
+#include "replication/role/read_queue.h"
 
 namespace buddy {
 
@@ -15,12 +14,11 @@ struct ScrubPosition {
   uint64_t next_block = 0;
 };
 
-// Reads every stored block in turn, so that damage is repaired while the other copy is intact. It
-// slows down when its reads have to queue.
+// Reads every stored block in turn, so that damage is repaired while the other copy is intact.
 class Scrubber {
  public:
-  // `limits` must outlive it. `save_position` makes a position durable, for the next process.
-  Scrubber(ReplicaHost& host, const BackgroundLimits& limits, ScrubPosition position,
+  // `save_position` makes a position durable, for the next process.
+  Scrubber(ReplicaHost& host, ScrubPosition position,
            std::function<void(ScrubPosition)> save_position);
 
   // An upper limit: a small store is read more slowly. 0 pauses the scrub.
@@ -31,16 +29,15 @@ class Scrubber {
   // Moves the position to an existing copy. Returns false, and rewinds it, at the end of a pass.
   bool find_next_copy();
   void scan_next_chunk();
+  void start_scan(const std::function<void(ScanResult)>& on_finished);
   void handle_scan(const ScanResult& result, MonotonicTime start_time);
   void schedule_next_chunk(uint64_t scanned_bytes, MonotonicTime start_time);
 
   ReplicaHost& host_;
-  const BackgroundLimits& limits_;
   ScrubPosition position_;
   std::function<void(ScrubPosition)> save_position_;
   std::unique_ptr<Timer> timer_;
-  Lifetime lifetime_;
-  BackgroundWindow window_;
+  ReadQueue reads_{host_.get_disk_scheduler(), VolumeId{}, DiskScheduler::Class::kBackground};
   uint64_t rate_limit_ = 0;
   MonotonicTime save_time_;
   uint64_t scrubbed_bytes_ = 0;

@@ -12,8 +12,13 @@ namespace buddy {
 // cancels the callbacks.
 class ReadQueue {
  public:
-  ReadQueue(DiskScheduler& scheduler, VolumeId volume)
-      : flow_(scheduler, volume, DiskScheduler::Direction::kRead, [this] { start_queries(); }) {}
+  ReadQueue(DiskScheduler& scheduler, VolumeId volume,
+            DiskScheduler::Class work_class = DiskScheduler::Class::kForeground)
+      : flow_(
+            scheduler, volume, DiskScheduler::Direction::kRead, [this] { start_queries(); },
+            work_class) {}
+
+  void set_class(DiskScheduler::Class work_class) { flow_.set_class(work_class); }
 
   // Calls start(on_finished), where on_finished passes its argument to `callback`.
   template <typename Start, typename Callback>
