@@ -62,8 +62,7 @@ DiskAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
               std::max(std::bit_floor(max_running_cost_ / kPartsPerLimit), kMinPartBytes))};
 }
 
-bool DiskScheduler::has_capacity(Class work_class) const {
-  if (work_class == Class::kBackground && running_cost_ >= max_background_cost_) return false;
+bool DiskScheduler::has_capacity() const {
   return running_cost_ < (is_draining_ ? kMinRunningCost : max_running_cost_);
 }
 
@@ -90,11 +89,6 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
   const bool is_shared = contention_.is_contended(operation.volume, now);
   const Duration target =
       unloaded.get_estimate() * 5 / 4 + (is_shared ? kContendedQueueDelay : kUncontendedQueueDelay);
-  if (operation.work_class != Class::kForeground) {
-    max_background_cost_ = std::clamp(
-        latency <= target ? max_background_cost_ * 17 / 16 : max_background_cost_ * 7 / 8,
-        kBlockBytes, kMaxRunningCost);
-  }
   if (latency <= target) {
     if (!waiting_flows_.empty() && !is_draining_) {
       max_running_cost_ = std::min(max_running_cost_ + operation.cost / 4, kMaxRunningCost);
@@ -111,7 +105,7 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
 void DiskScheduler::resume_flows() {
   while (!waiting_flows_.empty()) {
     Flow& flow = *waiting_flows_.begin()->second;
-    if (!has_capacity(flow.class_) && !flow.is_within_share()) return;
+    if (!has_capacity() && !flow.is_within_share()) return;
     flow.leave_queue();
     flow.on_ready_();
   }
@@ -138,11 +132,10 @@ bool DiskScheduler::Flow::check_turn(uint64_t size_bytes) {
   if (queue_ == &scheduler_.waiting_flows_ && next_cost_ == get_cost(size_bytes)) return false;
   leave_queue();
   next_cost_ = get_cost(size_bytes);
-  virtual_time_ = std::max(
-      virtual_time_, scheduler_.virtual_time_ - (class_ == Class::kBackground ? 0 : kBurstCost));
+  virtual_time_ = std::max(virtual_time_, scheduler_.virtual_time_ - kBurstCost);
   const FlowQueue& waiting = scheduler_.waiting_flows_;
   const bool is_first = waiting.empty() || virtual_time_ <= waiting.begin()->first;
-  if (is_within_share() || (is_first && scheduler_.has_capacity(class_))) return true;
+  if (is_within_share() || (is_first && scheduler_.has_capacity())) return true;
   enter_queue(scheduler_.waiting_flows_);
   return false;
 }

@@ -45,13 +45,6 @@ class DiskScheduler {
   // Call it when the store may accept writes again.
   void handle_store_progress();
   DiskAdvice get_advice(VolumeId volume, MonotonicTime now) const;
-  Duration get_write_latency() const {
-    return unloaded_latencies_[static_cast<size_t>(Direction::kWrite)].get_estimate();
-  }
-  // The most block data that one operation of the background class should have.
-  uint64_t get_background_part_bytes() const {
-    return std::max(max_background_cost_ / 2, kBlockBytes);
-  }
 
  private:
   // The latencies of the latest operations that found the disk unloaded.
@@ -69,7 +62,7 @@ class DiskScheduler {
 
   using FlowQueue = std::multimap<uint64_t, Flow*>;
 
-  bool has_capacity(Class work_class) const;
+  bool has_capacity() const;
   void release_cost(uint64_t cost);
   void adjust_limit(const Permit& permit);
   void resume_flows();
@@ -82,8 +75,6 @@ class DiskScheduler {
   uint64_t virtual_time_;
   uint64_t running_cost_ = 0;
   uint64_t max_running_cost_;
-  // The background class starts operations only while less than this is running.
-  uint64_t max_background_cost_ = kBlockBytes;
   // Both by the flow's virtual time: those that wait for capacity, and those that the store
   // refused.
   FlowQueue waiting_flows_;
@@ -146,8 +137,7 @@ class DiskScheduler::Flow {
   friend DiskScheduler;
 
   bool is_within_share() const {
-    return (class_ != Class::kBackground || queue_ != nullptr) &&
-           virtual_time_ + get_virtual_cost(next_cost_) <= scheduler_.virtual_time_;
+    return virtual_time_ + get_virtual_cost(next_cost_) <= scheduler_.virtual_time_;
   }
   uint64_t get_cost(uint64_t size_bytes) const;
   uint64_t get_virtual_cost(uint64_t cost) const;

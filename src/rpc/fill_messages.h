@@ -43,12 +43,9 @@ struct FillReply {
   Epoch number{};
   // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
   uint64_t next_block = 0;
-  uint8_t is_refused = 0;
+  uint32_t is_refused = 0;
   // The target has no foreground requests that the flow could delay.
-  uint8_t is_idle = 0;
-  // The advice of the target's DiskScheduler, and the time from the frame's arrival to this reply.
-  uint16_t max_block_count = 0;
-  uint32_t disk_microseconds = 0;
+  uint32_t is_idle = 0;
   // The target's monotonic clock, in nanoseconds.
   int64_t target_time = 0;
 };

@@ -68,17 +68,13 @@ void FillFlow::check_target_expiry() {
   }
 }
 
-void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
-  // A longer wait for the target's disk counts, which bounds what waits there.
-  const Duration disk_delay = std::min<Duration>(1us * reply.disk_microseconds, 20ms);
-  const Duration delay = runtime_.get_time() - sent.send_time - disk_delay;
-  target_part_bytes_ = std::max<uint64_t>(reply.max_block_count, 1) * kBlockBytes;
+void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
+  // The source's disk and the path to the target's disk each delay other foreground requests.
+  const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
   BackgroundLimits limits = context_.baseline.get_limits();
-  limits.base_delay -=
-      std::min(limits.base_delay, context_.host.get_disk_scheduler().get_write_latency());
   limits.min_bytes_per_second = min_bytes_per_second_;
   limits.is_competing = is_rebuild_;
-  const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
+  const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle || is_urgent_) limits.min_request_bytes = 0;
   if (is_idle) {
     limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
@@ -95,10 +91,7 @@ void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
 
 uint64_t FillFlow::get_chunk_bytes() const {
   const uint64_t paced_bytes = pacer_.get_chunk_bytes(runtime_.get_time());
-  const uint64_t window_bytes =
-      std::max(std::min({window_.get_request_bytes(), target_part_bytes_,
-                         context_.host.get_disk_scheduler().get_background_part_bytes()}),
-               min_chunk_bytes_);
+  const uint64_t window_bytes = std::max(window_.get_request_bytes(), min_chunk_bytes_);
   return context_.is_feedback_enabled ? std::min(paced_bytes, window_bytes) : paced_bytes;
 }
 
@@ -130,7 +123,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
-  if (!sent.is_open) record_delay(sent, reply);
+  if (!sent.is_open) record_delay(sent, reply.is_idle != 0);
   schedule_advance();
 
   const auto found = fills_.find(sent.key);

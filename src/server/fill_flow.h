@@ -72,7 +72,7 @@ class FillFlow : private Connection::Handler {
   void close_connection();
   void check_target_expiry();
   void schedule_advance(Duration delay = Duration::zero());
-  void record_delay(const SentFrame& sent, const FillReply& reply);
+  void record_delay(const SentFrame& sent, bool is_target_idle);
   uint64_t get_chunk_bytes() const;
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
@@ -99,7 +99,6 @@ class FillFlow : private Connection::Handler {
   BackgroundWindow window_;
   uint64_t min_bytes_per_second_ = 0;
   uint64_t min_chunk_bytes_ = 0;
-  uint64_t target_part_bytes_ = kBlockBytes;
   bool is_rebuild_ = false;
   bool is_urgent_ = false;
 };

@@ -46,7 +46,6 @@ class FillReceiver::Source final : private Connection::Handler {
       return close_connection();
     }
     owner_.has_received_data_ = true;
-    request->arrival_time = owner_.host_.get_runtime().get_time();
     waiting_bytes_ += request->size_bytes;
     requests_.push_back(std::move(*request));
     advance();
@@ -73,7 +72,6 @@ class FillReceiver::Source final : private Connection::Handler {
     FillData header;
     FillPayload payload;
     uint64_t size_bytes = 0;
-    MonotonicTime arrival_time{};
   };
 
   struct Reply {
@@ -83,7 +81,6 @@ class FillReceiver::Source final : private Connection::Handler {
     bool finishes_fill = false;
     uint64_t received_bytes = 0;
     std::optional<DiskScheduler::Permit> permit;
-    MonotonicTime arrival_time{};
   };
 
   void handle_frame(Connection& /*connection*/, Frame& frame) override { receive_frame(frame); }
@@ -122,7 +119,7 @@ class FillReceiver::Source final : private Connection::Handler {
     } else if (request.is_open) {
       const auto block =
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
-      reply.header = {header.number, block.value_or(0), static_cast<uint8_t>(block ? 0 : 1)};
+      reply.header = {header.number, block.value_or(0), block ? 0U : 1U};
       received_bytes_.erase(header.volume);
     } else if (!flow_.check_turn(data_bytes)) {
       return false;
@@ -137,7 +134,6 @@ class FillReceiver::Source final : private Connection::Handler {
       reply.received_bytes = received_bytes_[header.volume] += data_bytes;
       if (reply.finishes_fill) received_bytes_.erase(header.volume);
     }
-    reply.arrival_time = request.arrival_time;
     replies_.push_back(std::move(reply));
     return true;
   }
@@ -147,10 +143,6 @@ class FillReceiver::Source final : private Connection::Handler {
     if (!owner_.is_gate_open()) close_connection();
     reply.header.is_idle =
         owner_.statistics_.is_idle(owner_.host_.get_runtime().get_time()) ? 1 : 0;
-    reply.header.max_block_count = static_cast<uint16_t>(
-        owner_.host_.get_disk_scheduler().get_background_part_bytes() / kBlockBytes);
-    reply.header.disk_microseconds =
-        static_cast<uint32_t>((owner_.host_.get_runtime().get_time() - reply.arrival_time) / 1us);
     reply.header.target_time = owner_.host_.get_runtime().get_time().time_since_epoch().count();
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
