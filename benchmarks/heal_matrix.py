@@ -1,6 +1,6 @@
 """Runs `buddy simulate-heal` for each bottleneck, and compares it with the best fixed budget.
 
-Usage: python3 benchmarks/heal_matrix.py [--jobs N] [--seed N] [--match REGEX] [--no-search]
+Usage: python3 benchmarks/heal_matrix.py [--jobs N] [--seeds N...] [--match REGEX] [--no-search]
 """
 
 import argparse
@@ -22,22 +22,29 @@ PROFILES: dict[str, list[str]] = {
     "small": [],
     "mixed": ["--mixed", "--rate=800"],
     "boot": ["--boot-storm"],
+    # The load per server and the network of the reference run on separate machines.
+    "machines": ["--jitter", "--volumes=900", "--rate=3200"],
 }
 COLUMNS = [
     "case",
-    *(f"p99 ms, {run}" for run in ("fault-free", "re-copy paused", "default")),
-    *(f"over the goal from {run}" for run in ("fault-free", "the higher of both")),
+    "seed",
+    *(f"p99 ms, {period}" for period in ("fault-free", "hold-down", "after the heal")),
+    "p99 over its goal",
     "suspicions",
     "heal s",
+    "primaries back s",
     "best fixed budget s",
 ]
-# By use in percent. After a 3 s outage, most volumes would heal before the measurement.
-OUTAGE_SECONDS = {30: 15, 70: 8}
-P99_TARGET_MS = 5
+# The profiles and the outage in seconds, by use in percent. A boot storm doubles the load, which
+# would exceed the capacity at 70%.
+LOADS = {30: (("small", "mixed", "boot"), 15), 70: (("small", "mixed"), 8)}
+WINDOW_SECONDS = 10
 MAX_P99_RATIO = 1.2
-# Bisecting this range of budgets 6 times finds the best one to within 11%.
-BUDGET_RANGE = (2.0**17, 2.0**27)
-BISECTION_COUNT = 6
+MAX_P99_INCREASE_MS = 1
+MAX_HEAL_RATIO = 1.5
+# Bisecting this range of budgets 5 times finds the best one to within 19%.
+BUDGET_RANGE = (2.0**19, 2.0**27)
+BISECTION_COUNT = 5
 
 Report = dict[str, Any]
 
@@ -47,6 +54,8 @@ class Case:
     bottleneck: str
     use_percent: int
     profile: str
+    outage_seconds: int
+    seed: int
 
     def get_name(self) -> str:
         return f"{self.bottleneck}-{self.use_percent}-{self.profile}"
@@ -54,9 +63,9 @@ class Case:
 
 def run_simulation(options: argparse.Namespace, case: Case, arguments: list[str]) -> Report:
     """Runs with `arguments` are the references, which options.cache may hold."""
-    command = ["simulate-heal", "--json", f"--seed={options.seed}", *PROFILES[case.profile]]
+    command = ["simulate-heal", "--json", f"--seed={case.seed}", *PROFILES[case.profile]]
     command += [f"--bottleneck={case.bottleneck}", f"--use-percent={case.use_percent}"]
-    command += [f"--outage={OUTAGE_SECONDS[case.use_percent]}", *arguments]
+    command += [f"--outage={case.outage_seconds}", *arguments]
     path = None
     if options.cache and arguments:
         path = options.cache / hashlib.sha256(" ".join(command).encode()).hexdigest()
@@ -68,36 +77,39 @@ def run_simulation(options: argparse.Namespace, case: Case, arguments: list[str]
     return dict(json.loads(output))
 
 
-def get_worst_p99(run: Report, key: str, report: Report) -> float:
-    """Returns the worst window of `run` within the time that `report` covers."""
-    return float(max(run["timeline"][key][: len(report["timeline"][key])]))
+def make_timeout_argument(report: Report) -> str:
+    """Makes another run cover the same time as `report`."""
+    return f"--timeout={len(report['timeline'][GROUP_KEYS[0]]) + WINDOW_SECONDS - 1}"
 
 
-def compute_p99_excess(report: Report, references: list[Report]) -> float:
-    """Returns the worse group's p99 over its goal, so that a calm run has at most 1."""
-
-    def get_goal(key: str) -> float:
-        reference_p99 = max(get_worst_p99(run, key, report) for run in references)
-        return max(P99_TARGET_MS, MAX_P99_RATIO * reference_p99)
-
-    return max(float(report[key]) / get_goal(key) for key in GROUP_KEYS)
+def compute_p99_goal(fault_free_ms: float) -> float:
+    return max(MAX_P99_RATIO * fault_free_ms, fault_free_ms + MAX_P99_INCREASE_MS)
 
 
-def find_best_heal(options: argparse.Namespace, case: Case, references: list[Report]) -> float:
-    """Returns the shortest calm heal with a fixed budget in seconds, or infinity."""
+def find_best_heal(options: argparse.Namespace, case: Case, report: Report,
+                   goals: dict[str, float]) -> str:
+    """Describes the shortest heal with a fixed budget that meets `goals` or equals `report`."""
     scope = case.bottleneck if case.bottleneck in ("zone", "rack") else "server"
+
+    def run_with_budget(budget: float) -> Report:
+        return run_simulation(options, case, [
+            f"--set={scope}_bytes_per_second={budget:.0f}",
+            "--set=is_latency_feedback_enabled=false", make_timeout_argument(report)])
+
     low, high = BUDGET_RANGE
+    fastest_seconds = run_with_budget(high)["heal_seconds"] or 0
+    if (report["heal_seconds"] or math.inf) <= MAX_HEAL_RATIO * fastest_seconds:
+        return f"at least {fastest_seconds}"
     best_seconds = math.inf
     for _ in range(BISECTION_COUNT):
         budget = math.sqrt(low * high)
-        settings = [f"{scope}_bytes_per_second={budget:.0f}", "is_latency_feedback_enabled=false"]
-        report = run_simulation(options, case, [f"--set={setting}" for setting in settings])
-        if compute_p99_excess(report, references) > 1:
+        run = run_with_budget(budget)
+        if any(run[key] > max(goals[key], report[key]) for key in GROUP_KEYS):
             high = budget
         else:
             low = budget
-            best_seconds = min(best_seconds, report["heal_seconds"] or math.inf)
-    return best_seconds
+            best_seconds = min(best_seconds, run["heal_seconds"] or math.inf)
+    return "none" if best_seconds == math.inf else str(best_seconds)
 
 
 def format_row(cells: list[str]) -> str:
@@ -105,19 +117,19 @@ def format_row(cells: list[str]) -> str:
 
 
 def measure_case(options: argparse.Namespace, case: Case) -> str:
-    fault_free = run_simulation(options, case, ["--fault-free"])
-    # The primaries stay in two zones until the heal has ended, which no budget can change.
-    paused = run_simulation(options, case, ["--set=server_bytes_per_second=0"])
-    references = [fault_free, paused]
     report = run_simulation(options, case, [])
-    runs = (fault_free, paused, report)
+    fault_free = run_simulation(options, case, ["--fault-free", make_timeout_argument(report)])
+    goals = {key: compute_p99_goal(fault_free[key]) for key in GROUP_KEYS}
+    worse_key = max(GROUP_KEYS, key=lambda key: float(report[key]) / goals[key])
     cells = [
         case.get_name(),
-        *(f"{max(get_worst_p99(run, key, report) for key in GROUP_KEYS):.1f}" for run in runs),
-        *(f"{compute_p99_excess(report, runs):.2f}" for runs in ([fault_free], references)),
+        str(case.seed),
+        *(f"{p99:.1f}"
+          for p99 in (fault_free[worse_key], report["hold_down_p99_ms"], report[worse_key])),
+        f"{report[worse_key] / goals[worse_key]:.2f}",
         str(report["false_suspicions"]),
-        str(report["heal_seconds"] or math.inf),
-        "" if options.no_search else str(find_best_heal(options, case, references)),
+        *(str(report[key] or math.inf) for key in ("heal_seconds", "primary_return_seconds")),
+        "" if options.no_search else find_best_heal(options, case, report, goals),
     ]
     return format_row(cells)
 
@@ -126,17 +138,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--buddy", default=Path(__file__).parents[1] / "build/release/buddy")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--match", default="", help="only the cases whose name matches")
     parser.add_argument("--no-search", action="store_true", help="skip the fixed budgets")
     parser.add_argument("--cache", type=Path, help="a directory that keeps the reference runs")
     options = parser.parse_args()
     cases = [
-        Case(bottleneck, use_percent, profile)
-        for bottleneck, use_percent, profile in product(BOTTLENECKS, OUTAGE_SECONDS, PROFILES)
-        # A boot storm doubles the load, which would exceed the capacity at 70%.
-        if (use_percent, profile) != (70, "boot")
+        Case(bottleneck, use_percent, profile, outage_seconds, seed)
+        for seed, bottleneck in product(options.seeds, BOTTLENECKS)
+        for use_percent, (profiles, outage_seconds) in LOADS.items() for profile in profiles
     ]
+    cases += [Case("processor", 50, "machines", 40, seed) for seed in options.seeds]
     cases = [case for case in cases if re.search(options.match, case.get_name())]
     print(format_row(COLUMNS), format_row(["---"] * len(COLUMNS)), sep="\n")
     with ThreadPoolExecutor(options.jobs) as pool:

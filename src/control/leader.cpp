@@ -58,7 +58,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
     volume_statistics_.add_reports(*sender, message, context_.runtime.get_time());
   }
   if (message.has_statistics()) {
-    traffic_.add_report(sender->id, message.statistics(), context_.runtime.get_time());
+    traffic_.add_report(*sender, message.statistics(), context_.runtime.get_time());
   }
 }
 

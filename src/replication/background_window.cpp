@@ -86,10 +86,13 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
                                    : std::min(latest_delay_, target_delay_ + kFloorQueueDelay);
   const bool is_below_floor = window_bytes_ < min_rate_ * to_seconds(floor_delay) &&
                               latest_delay_ < target_delay_ + kMaxQueueDelay;
-  if (latest_delay_ > target_delay_ && !is_below_floor) {
+  const bool is_above_maximum =
+      limits.max_bytes_per_second > 0 &&
+      window_bytes_ > static_cast<double>(limits.max_bytes_per_second) * to_seconds(latest_delay_);
+  if ((latest_delay_ > target_delay_ || is_above_maximum) && !is_below_floor) {
     timely_reply_streak_ = 0;
     const double step_count =
-        std::min(kMaxDecreaseSteps, to_seconds(latest_delay_) / to_seconds(target_delay_));
+        std::clamp(to_seconds(latest_delay_) / to_seconds(target_delay_), 1.0, kMaxDecreaseSteps);
     window_bytes_ *= std::exp(-weight * step_count * kStep);
   } else if (std::exchange(is_limiting_, false)) {
     const double step_count = std::clamp(

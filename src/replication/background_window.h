@@ -16,6 +16,8 @@ struct BackgroundLimits {
   uint64_t min_bytes_per_second = 0;
   // It keeps that rate behind a queue of up to 200 ms.
   bool is_competing = false;
+  // Above its floor, it seeks no higher rate than this, unless this is 0.
+  uint64_t max_bytes_per_second = 0;
   // It sends requests of this size instead of more and smaller ones, if that leaves 4 per second.
   uint64_t min_request_bytes = 0;
 };

@@ -104,6 +104,12 @@ TEST_F(BackgroundWindowTest, FloorAboveTheCapacityKeepsTheQueueBounded) {
   EXPECT_LT(queue_delays.get_quantile(1), 400ms);
 }
 
+TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {
+  limits.max_bytes_per_second = 10 * kMiB;
+  run_for(2s);
+  EXPECT_NEAR(run_for(1s), 10 * kMiB, kMiB);
+}
+
 TEST_F(BackgroundWindowTest, UsesAPathThatIsSlowerThanTheBaseline) {
   path_delay = 10ms;
   run_for(10s);

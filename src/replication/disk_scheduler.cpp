@@ -62,12 +62,39 @@ DiskAdvice DiskScheduler::get_advice(VolumeId volume, MonotonicTime now) const {
               std::max(std::bit_floor(max_running_cost_ / kPartsPerLimit), kMinPartBytes))};
 }
 
+// A device that works in parallel is busy long before it is saturated, and a noisy one is slow
+// without a queue. So the result is the lower of the busy share and of the utilization at which an
+// M/D/1 queue has the measured wait.
+double DiskScheduler::measure_utilization() {
+  const MonotonicTime now = runtime_.get_time();
+  if (running_cost_ > 0) add_busy_time(now);
+  const UtilizationSample sample = std::exchange(sample_, {now});
+  Duration total_time{};
+  Duration service_time{};
+  for (size_t direction = 0; direction < unloaded_latencies_.size(); ++direction) {
+    const LatencySum& idle = sample.idle_operations[direction];
+    total_time += sample.all_operations[direction].total;
+    service_time +=
+        sample.all_operations[direction].count *
+        (idle.count > 0 ? idle.total / idle.count : unloaded_latencies_[direction].get_estimate());
+  }
+  if (total_time <= service_time || now == sample.start_time) return 0;
+  const double wait_seconds = to_seconds(total_time - service_time);
+  return std::min(to_seconds(sample.busy_time) / to_seconds(now - sample.start_time),
+                  wait_seconds / (wait_seconds + to_seconds(service_time) / 2));
+}
+
+void DiskScheduler::add_busy_time(MonotonicTime now) {
+  sample_.busy_time += now - std::exchange(busy_start_time_, now);
+}
+
 bool DiskScheduler::has_capacity() const {
   return running_cost_ < (is_draining_ ? kMinRunningCost : max_running_cost_);
 }
 
 void DiskScheduler::release_cost(uint64_t cost) {
   running_cost_ -= cost;
+  if (running_cost_ == 0) add_busy_time(runtime_.get_time());
   if (!waiting_flows_.empty() && !resume_timer_->is_started()) {
     resume_timer_->start(Duration::zero());
   }
@@ -85,6 +112,11 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
     if (operation.work_class == Class::kForeground) unloaded.add_sample(latency);
     is_draining_ = false;
     next_drain_time_ = now + std::max(kMinDrainInterval, kLatenciesPerDrain * latency);
+  }
+  if (operation.work_class == Class::kForeground) {
+    const auto direction = static_cast<size_t>(operation.direction);
+    sample_.all_operations[direction].add_sample(latency);
+    if (operation.is_disk_idle) sample_.idle_operations[direction].add_sample(latency);
   }
   const bool is_shared = contention_.is_contended(operation.volume, now);
   const Duration target =
@@ -149,9 +181,11 @@ DiskScheduler::Permit DiskScheduler::Flow::start_operation(uint64_t size_bytes) 
                                     .work_class = class_,
                                     .cost = get_cost(size_bytes),
                                     .start_time = scheduler_.runtime_.get_time(),
-                                    .is_disk_unloaded = is_idle && was_idle};
+                                    .is_disk_unloaded = is_idle && was_idle,
+                                    .is_disk_idle = scheduler_.running_cost_ == 0};
   if (class_ != Class::kBackground)
     scheduler_.contention_.record_activity(volume_, operation.start_time);
+  if (scheduler_.running_cost_ == 0) scheduler_.busy_start_time_ = operation.start_time;
   scheduler_.running_cost_ += operation.cost;
   scheduler_.virtual_time_ = std::max(scheduler_.virtual_time_, virtual_time_);
   virtual_time_ += get_virtual_cost(operation.cost);

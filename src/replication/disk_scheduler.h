@@ -45,6 +45,8 @@ class DiskScheduler {
   // Call it when the store may accept writes again.
   void handle_store_progress();
   DiskAdvice get_advice(VolumeId volume, MonotonicTime now) const;
+  // Estimates the share of the disk's capacity that was in use since the previous call.
+  double measure_utilization();
 
  private:
   // The latencies of the latest operations that found the disk unloaded.
@@ -60,9 +62,29 @@ class DiskScheduler {
     Duration estimate_{};
   };
 
+  struct LatencySum {
+    Duration total{};
+    int64_t count = 0;
+
+    void add_sample(Duration latency) {
+      total += latency;
+      ++count;
+    }
+  };
+
+  struct UtilizationSample {
+    MonotonicTime start_time;
+    // With at least one operation running.
+    Duration busy_time{};
+    // By direction: the completed foreground operations, and those that found the disk idle.
+    std::array<LatencySum, 2> all_operations{};
+    std::array<LatencySum, 2> idle_operations{};
+  };
+
   using FlowQueue = std::multimap<uint64_t, Flow*>;
 
   bool has_capacity() const;
+  void add_busy_time(MonotonicTime now);
   void release_cost(uint64_t cost);
   void adjust_limit(const Permit& permit);
   void resume_flows();
@@ -85,6 +107,9 @@ class DiskScheduler {
   MonotonicTime next_drain_time_{};
   bool was_idle_ = true;  // When the latest operation started.
   bool is_draining_ = false;
+
+  UtilizationSample sample_{runtime_.get_time()};
+  MonotonicTime busy_start_time_;
 };
 
 class DiskScheduler::Permit {
@@ -107,6 +132,7 @@ class DiskScheduler::Permit {
     uint64_t cost = 0;
     MonotonicTime start_time{};
     bool is_disk_unloaded = false;
+    bool is_disk_idle = false;
   };
 
   Permit(DiskScheduler& scheduler, const Operation& operation)

@@ -105,6 +105,12 @@ class IoUringLoop final : public EventLoop {
     }
   }
 
+  Duration get_busy_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1s * time.tv_sec + 1ns * time.tv_nsec - polling_time_;
+  }
+
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override {
     return context_.timers.create_timer(std::move(callback));
   }
@@ -176,9 +182,11 @@ class IoUringLoop final : public EventLoop {
       ring.submit();
       if (ring.has_pending_completions()) return true;
     }
-    while (!ring.has_pending_completions()) {
-      if (read_clock() >= deadline) return false;
+    for (MonotonicTime now = read_clock(); !ring.has_pending_completions();) {
+      if (now >= deadline) return false;
       std::this_thread::yield();
+      const MonotonicTime previous_time = std::exchange(now, read_clock());
+      polling_time_ += std::min(now, deadline) - previous_time;
     }
     ring.submit();
     return true;
@@ -224,6 +232,7 @@ class IoUringLoop final : public EventLoop {
   Resolver resolver_;
   std::mt19937_64 random_;
   PollingPolicy polling_policy_;
+  Duration polling_time_{};
   MonotonicTime iteration_time_;
   std::optional<MonotonicTime> timer_hold_deadline_;
   LoopContext context_;  // Declared last, because its requests refer to the members above.

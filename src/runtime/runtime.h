@@ -130,6 +130,9 @@ class Runtime {
   // Unpredictable in production, seeded in the simulator.
   virtual void generate_secret(std::span<std::byte> destination) = 0;
 
+  // The total time for which the event loop has worked instead of waiting, or 0 if it is unknown.
+  virtual Duration get_busy_time() { return {}; }
+
   virtual std::unique_ptr<Timer> create_timer(std::function<void()> callback) = 0;
 
   // An address is "host:port", "[IPv6]:port" or "unix:/path".

@@ -228,9 +228,13 @@ void DiskService::run_periodic_work() {
   if (!is_second_tick) return;
 
   const LatencyHistogram& latencies = statistics_.finish_interval();
-  const bool is_recovering = fill_receiver_.update_sources() || fill_sender_.has_flows() ||
-                             !links_.list_unreachable_peers().empty();
-  baseline_.record_latencies(latencies, is_recovering);
+  using enum ForegroundBaseline::Phase;
+  if (fill_receiver_.update_sources() || fill_sender_.has_flows()) {
+    baseline_.record_latencies(latencies, kFilling);
+  } else {
+    baseline_.record_latencies(latencies,
+                               links_.list_unreachable_peers().empty() ? kNormal : kOutage);
+  }
   fill_sender_.update_flows();
   acceptor_.close_silent_connections();
   fill_acceptor_.close_silent_connections();
@@ -246,6 +250,11 @@ void DiskService::report_statistics() {
   if (control_.get_session() == 0) return;
   proto::Statistics& report = *control_.get_batch().mutable_statistics();
   statistics_.write_report(report, repairer_.get_repaired_count(), runtime_.get_time());
+  const Duration previous_busy_time = std::exchange(reported_busy_time_, runtime_.get_busy_time());
+  const Duration interval = 1us * std::max<uint64_t>(report.interval_microseconds(), 1);
+  report.set_event_loop_utilization(static_cast<float>(std::clamp(
+      to_seconds(reported_busy_time_ - previous_busy_time) / to_seconds(interval), 0.0, 1.0)));
+  report.set_disk_utilization(static_cast<float>(disk_scheduler_.measure_utilization()));
   for (const DiskId peer : links_.list_linked_peers()) report.add_linked_peers(to_integer(peer));
 }
 

@@ -78,6 +78,7 @@ class DiskService final : private ReplicaHost {
   bool is_stopping_ = false;
   bool is_recopy_paused_ = true;
   uint64_t tick_count_ = 0;
+  Duration reported_busy_time_ = runtime_.get_busy_time();
 
   AddressBook addresses_;
   DiskMonitor disk_monitor_;

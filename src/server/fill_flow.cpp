@@ -54,8 +54,7 @@ void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
 
 void FillFlow::set_lease(const proto::FlowRate& rate, MonotonicTime expiry,
                          MonotonicTime target_expiry) {
-  min_bytes_per_second_ = rate.min_bytes_per_second();
-  is_rebuild_ = rate.is_rebuild();
+  lease_ = rate;
   pacer_.set_lease(rate.bytes_per_second(), expiry, runtime_.get_time());
   target_expiry_ = target_expiry;
   check_target_expiry();
@@ -72,20 +71,22 @@ void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
   // The source's disk and the path to the target's disk each delay other foreground requests.
   const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
   BackgroundLimits limits = context_.baseline.get_limits();
-  limits.min_bytes_per_second = min_bytes_per_second_;
-  limits.is_competing = is_rebuild_;
+  limits.min_bytes_per_second = lease_.min_bytes_per_second();
+  limits.is_competing = lease_.is_rebuild();
   const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle || is_urgent_) limits.min_request_bytes = 0;
   if (is_idle) {
     limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
     limits.min_bytes_per_second = std::max(limits.min_bytes_per_second, kIdleMinBytesPerSecond);
+  } else {
+    limits.max_bytes_per_second = lease_.sufficient_bytes_per_second();
   }
   if (is_urgent_) limits.allowed_delay = std::max(limits.allowed_delay, kUrgentAllowedDelay);
   // A fill reads one chunk at a time, so a slow read must be large enough for the floor.
   const double floor_bytes =
-      static_cast<double>(min_bytes_per_second_) * to_seconds(sent.read_delay);
+      static_cast<double>(lease_.min_bytes_per_second()) * to_seconds(sent.read_delay);
   min_chunk_bytes_ =
-      is_rebuild_ ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
+      lease_.is_rebuild() ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
@@ -185,7 +186,7 @@ void FillFlow::advance_fills() {
     can_send = can_send && advance_fill(key, fill);
     if (fill.source && fill.source->can_read()) {
       fill.read_start_time = now;
-      fill.source->read_chunk(get_chunk_bytes(), get_fill_class(is_rebuild_));
+      fill.source->read_chunk(get_chunk_bytes(), get_fill_class(lease_.is_rebuild()));
     }
     const bool is_finished = fill.source && fill.source->is_finished();
     if (!is_finished && ++open_count == kMaxOpenFills) break;
@@ -208,7 +209,7 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
     return true;
   }
   FillData header = chunk->header;
-  header.is_rebuild = is_rebuild_ ? 1 : 0;
+  header.is_rebuild = lease_.is_rebuild() ? 1 : 0;
   if (!try_send(key, fill, header, chunk->payload)) return false;
   fill.sent_bytes += chunk->data_bytes;
   context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());

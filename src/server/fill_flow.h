@@ -97,9 +97,8 @@ class FillFlow : private Connection::Handler {
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
   BackgroundWindow window_;
-  uint64_t min_bytes_per_second_ = 0;
+  proto::FlowRate lease_;
   uint64_t min_chunk_bytes_ = 0;
-  bool is_rebuild_ = false;
   bool is_urgent_ = false;
 };
 

@@ -25,16 +25,17 @@ constexpr double kP99Quantile = 0.8;
 // writes exceed the usual p99 by kTailFactor times the allowed delay.
 constexpr double kTailFactor = 1.5;
 constexpr double kMaxLateShare = 0.01;
-constexpr double kScaleStep = 0.05;
-constexpr double kMaxDecreaseSteps = 3;
-constexpr double kMinScale = 0.5;
+constexpr double kScaleStep = 0.03;
+constexpr double kMaxDecreaseSteps = 5;
+constexpr double kMinScale = 0.4;
 
 double compute_late_share(const LatencyHistogram& latencies, Duration limit) {
   uint64_t late_count = 0;
   for (size_t index = 0; index < LatencyHistogram::kBucketCount; ++index) {
     if (LatencyHistogram::get_upper_bound(index) > limit) late_count += latencies.get_bucket(index);
   }
-  return static_cast<double>(late_count) / static_cast<double>(latencies.get_count());
+  return static_cast<double>(late_count) /
+         static_cast<double>(std::max<uint64_t>(latencies.get_count(), 1));
 }
 
 // Returns the new `quantile` of `history`, which neither a stall nor a burst moves.
@@ -52,11 +53,10 @@ Duration append_to_history(std::deque<Duration>& history, Duration value, double
 
 ForegroundBaseline::ForegroundBaseline() : limits_{.allowed_delay = kMinAllowedDelay} {}
 
-void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, bool is_recovering) {
-  unfinished_group_.merge(latencies);
-  if (unfinished_group_.get_count() < kMinGroupSampleCount) return;
-  const LatencyHistogram group = std::exchange(unfinished_group_, {});
-  if (!is_recovering) {
+void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, Phase phase) {
+  if (phase == Phase::kNormal) unfinished_group_.merge(latencies);
+  if (unfinished_group_.get_count() >= kMinGroupSampleCount) {
+    const LatencyHistogram group = std::exchange(unfinished_group_, {});
     median_ = append_to_history(medians_, group.get_quantile(0.5), 0.5);
     p99_ = append_to_history(p99s_, group.get_quantile(0.99), kP99Quantile);
   }
@@ -64,9 +64,10 @@ void ForegroundBaseline::record_latencies(const LatencyHistogram& latencies, boo
   const Duration allowed_delay =
       std::max(from_seconds(kP99Share * to_seconds(p99_)), kMinAllowedDelay);
   const double late_share =
-      compute_late_share(group, p99_ + from_seconds(kTailFactor * to_seconds(allowed_delay)));
+      compute_late_share(latencies, p99_ + from_seconds(kTailFactor * to_seconds(allowed_delay)));
   const double step_count = std::max(1 - late_share / kMaxLateShare, -kMaxDecreaseSteps);
   scale_ = std::clamp(scale_ + step_count * kScaleStep, kMinScale, 1.0);
+  if (phase == Phase::kOutage) scale_ = kMinScale;
   limits_.base_delay = from_seconds(scale_ * to_seconds(median_));
   limits_.allowed_delay = from_seconds(scale_ * to_seconds(allowed_delay));
   limits_.min_request_bytes =

@@ -11,11 +11,18 @@ namespace buddy {
 // background work from that.
 class ForegroundBaseline {
  public:
+  enum class Phase {
+    kNormal,
+    // The server misses a partner. The heal will start with the lowest limits.
+    kOutage,
+    // It sends or receives fills.
+    kFilling,
+  };
+
   ForegroundBaseline();
 
   // Of about one second of the small writes that the server served as the primary.
-  // `is_recovering`: it has sent or received fills, or misses a partner.
-  void record_latencies(const LatencyHistogram& latencies, bool is_recovering);
+  void record_latencies(const LatencyHistogram& latencies, Phase phase);
   const BackgroundLimits& get_limits() const { return limits_; }
 
  private:

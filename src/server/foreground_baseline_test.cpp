@@ -5,12 +5,14 @@
 namespace buddy {
 namespace {
 
+using Phase = ForegroundBaseline::Phase;
+
 class ForegroundBaselineTest : public testing::Test {
  protected:
-  void observe_seconds(int count, Duration delay, bool is_recovering = false) {
+  void observe_seconds(int count, Duration delay, Phase phase = Phase::kNormal) {
     LatencyHistogram latencies;
     for (int index = 0; index < 100; ++index) latencies.record(delay);
-    for (int index = 0; index < count; ++index) baseline.record_latencies(latencies, is_recovering);
+    for (int index = 0; index < count; ++index) baseline.record_latencies(latencies, phase);
   }
   double get_base_ms() const { return baseline.get_limits().base_delay / 1.0ms; }
   double get_allowed_ms() const { return baseline.get_limits().allowed_delay / 1.0ms; }
@@ -35,10 +37,12 @@ TEST_F(ForegroundBaselineTest, IgnoresShortBursts) {
 
 TEST_F(ForegroundBaselineTest, LimitsShrinkWhileRecoveryRaisesTheP99) {
   observe_seconds(20, 1ms);
-  observe_seconds(600, 2ms, /*is_recovering=*/true);
-  EXPECT_NEAR(get_base_ms(), 0.5, 0.04);
-  observe_seconds(10, 1ms, /*is_recovering=*/true);
+  observe_seconds(600, 2ms, Phase::kFilling);
+  EXPECT_NEAR(get_base_ms(), 0.4, 0.04);
+  observe_seconds(20, 1ms, Phase::kFilling);
   EXPECT_NEAR(get_base_ms(), 1, 0.07);
+  observe_seconds(1, 1ms, Phase::kOutage);
+  EXPECT_NEAR(get_base_ms(), 0.4, 0.04);
 }
 
 }  // namespace

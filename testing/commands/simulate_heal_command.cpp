@@ -28,7 +28,6 @@ Result<BottleneckKind> parse_bottleneck(const std::string& name) {
 void print_report(const heal::HealReport& report, bool is_json) {
   nlohmann::ordered_json summary = {{"heal_seconds", nullptr},
                                     {"primary_return_seconds", nullptr},
-                                    {"replay_bytes", report.replay_bytes},
                                     {"hold_down_p99_ms", report.hold_down_p99 / 1.0ms},
                                     {"max_latency_ms", report.max_latency / 1.0ms},
                                     {"false_suspicions", report.false_suspicion_count}};
@@ -36,7 +35,8 @@ void print_report(const heal::HealReport& report, bool is_json) {
   if (report.primary_return_time) {
     summary["primary_return_seconds"] = to_seconds(*report.primary_return_time);
   }
-  nlohmann::ordered_json timeline = {{"degraded_volumes", report.degraded_counts}};
+  nlohmann::ordered_json timeline = {{"degraded_volumes", report.degraded_counts},
+                                     {"replay_bytes", report.replay_bytes}};
   for (size_t group = 0; group < kGroupNames.size(); ++group) {
     std::vector<double> p99s_ms;
     for (const Duration p99 : report.window_p99s[group]) p99s_ms.push_back(p99 / 1.0ms);

@@ -94,7 +94,6 @@ class HealSimulation {
     world_.run_for(scenario_.outage);
     deployment_.get_network().heal_partitions();
     measure_latencies(observe_heal(primary_count));
-    report_.replay_bytes = deployment_.get_state().replay_bytes;
     for (const Load* load : {&load_, &boot_storm_}) {
       if (load->result.is_correct()) continue;
       return make_error(ErrorCode::kDamaged, "{}", format_bench_summary(load->result));
@@ -165,7 +164,10 @@ class HealSimulation {
       const size_t degraded_count =
           std::ranges::count_if(deployment_.get_state().volumes,
                                 [](const auto& entry) { return !is_synchronized(entry.second); });
-      if (elapsed % 1s == 0s) report_.degraded_counts.push_back(degraded_count);
+      if (elapsed % 1s == 0s) {
+        report_.degraded_counts.push_back(degraded_count);
+        report_.replay_bytes.push_back(deployment_.get_state().replay_bytes);
+      }
       if (degraded_count == 0 && !report_.heal_time && !scenario_.is_fault_free) {
         report_.heal_time = elapsed;
       }

@@ -51,7 +51,7 @@ struct HealReport {
   std::array<std::vector<Duration>, 2> window_p99s;
   // At each second from the heal.
   std::vector<size_t> degraded_counts;
-  uint64_t replay_bytes = 0;
+  std::vector<uint64_t> replay_bytes;  // Cumulative.
   uint64_t false_suspicion_count = 0;
 };
 

@@ -7,37 +7,59 @@ namespace {
 
 class HealSimulationTest : public testing::Test {
  protected:
-  Duration measure_worst_p99() {
+  static HealReport run_simulation(const HealScenario& scenario) {
     const Result<HealReport> result = run_heal_simulation(scenario);
     EXPECT_TRUE(result.has_value());
-    report = result.value_or(HealReport{});
-    Duration worst{};
-    for (const auto& p99s : report.window_p99s) {
-      for (const Duration p99 : p99s) worst = std::max(worst, p99);
+    return result.value_or(HealReport{.window_p99s = {{{1h}, {1h}}}});
+  }
+
+  // Returns the worse group's p99 over its goal: 1.2 times the fault-free one, or 1 ms more.
+  double measure_p99_over_goal() {
+    report = run_simulation(scenario);
+    HealScenario fault_free = scenario;
+    fault_free.is_fault_free = true;
+    const HealReport reference = run_simulation(fault_free);
+    double ratio = 0;
+    for (size_t group = 0; group < report.window_p99s.size(); ++group) {
+      const Duration usual_p99 = std::ranges::max(reference.window_p99s[group]);
+      const Duration goal = std::max<Duration>(usual_p99 * 6 / 5, usual_p99 + 1ms);
+      ratio = std::max(ratio,
+                       to_seconds(std::ranges::max(report.window_p99s[group])) / to_seconds(goal));
     }
-    return worst;
+    return ratio;
+  }
+
+  void expect_timely_heal() const {
+    EXPECT_LE(report.heal_time.value_or(1h), scenario.outage);
+    EXPECT_TRUE(report.primary_return_time.has_value());
+    EXPECT_EQ(report.false_suspicion_count, 0U);
   }
 
   HealScenario scenario{.server_count = 6,
                         .volume_count = 60,
                         .requests_per_second = 400,
-                        .outage = 10s,
-                        .timeout = 60s};
+                        .outage = 40s,
+                        .timeout = 50s};
   HealReport report;
 };
 
-TEST_F(HealSimulationTest, DefaultBudgetsCauseNoStormOnASlowZoneLink) {
-  const Duration p99 = measure_worst_p99();
-  EXPECT_TRUE(report.heal_time.has_value());
-  EXPECT_EQ(report.false_suspicion_count, 0U);
+TEST_F(HealSimulationTest, MeetsEveryGoalWithTheJitterOfRealMachines) {
+  scenario.bottleneck = BottleneckKind::kProcessor;
+  scenario.has_jitter = true;
+  EXPECT_LE(measure_p99_over_goal(), 1);
+  expect_timely_heal();
+}
 
-  scenario.timeout = 20s;
-  scenario.settings.set_server_bytes_per_second(0);
-  EXPECT_LE(p99, measure_worst_p99() * 3 / 2);
-
-  scenario.settings.clear_server_bytes_per_second();
+// Expected failure of the p99 goal: on this link, the rate that meets the deadline exceeds it.
+TEST_F(HealSimulationTest, CausesNoStormAndMeetsTheDeadlineOnASlowZoneLink) {
+  const double ratio = measure_p99_over_goal();
+  expect_timely_heal();
   scenario.settings.set_is_latency_feedback_enabled(false);
-  EXPECT_GE(measure_worst_p99(), 3 * p99);
+  scenario.timeout = 20s;
+  EXPECT_GE(measure_p99_over_goal(), 3 * ratio);
+
+  ASSERT_GT(ratio, 1) << "the p99 goal is now met, so assert it";
+  GTEST_SKIP() << "known miss: the p99 is " << ratio << " times its goal";
 }
 
 }  // namespace

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <span>
 
+#include <fmt/format.h>
+
+#include "control/admin/verdict.h"
+
 namespace buddy {
 namespace {
 
@@ -10,24 +14,30 @@ constexpr size_t kRecopyReportCount = 3;
 constexpr Duration kReportLifetime = 2500ms;
 // By then every server with a session has reported once.
 constexpr Duration kFirstReportDelay = 1500ms;
+// With fewer, a zone outage is under way, or would leave no second zone for the buddies.
+constexpr size_t kMinHeadroomZoneCount = 3;
 
 }  // namespace
 
-void FleetStatistics::add_report(DiskId sender, const proto::Statistics& statistics,
+void FleetStatistics::add_report(const Disk& sender, const proto::Statistics& statistics,
                                  MonotonicTime now) {
   const int64_t second = (now - start_time_) / 1s;
   Interval& interval = intervals_[static_cast<size_t>(second) % intervals_.size()];
   if (interval.second != second) interval = {.second = second};
-  DiskReports& disk = disks_[sender];
+  DiskReports& disk = disks_[sender.id];
+  disk.zone_index = sender.server->zone_index;
   disk.time = now;
   disk.version = statistics.version();
   disk.linked_peers.assign(statistics.linked_peers().begin(), statistics.linked_peers().end());
   std::shift_right(disk.increments.begin(), disk.increments.end(), 1);
   // The first report to a new leader also covers the time without one.
   const std::chrono::microseconds length(statistics.interval_microseconds());
-  disk.increments[0] = {length > 0s ? to_seconds(length) : 1, statistics.read_count(),
+  disk.increments[0] = {length > 0s ? to_seconds(length) : 1,
+                        statistics.read_count(),
                         statistics.write_count(),
-                        statistics.replay_bytes() + statistics.full_copy_bytes()};
+                        statistics.replay_bytes() + statistics.full_copy_bytes(),
+                        statistics.event_loop_utilization(),
+                        statistics.disk_utilization()};
   const int bucket_count =
       std::min(statistics.write_latency_buckets_size(), statistics.write_latency_counts_size());
   for (int index = 0; index < bucket_count; ++index) {
@@ -72,6 +82,32 @@ void FleetStatistics::describe_traffic(MonotonicTime now, proto::ClusterStatus& 
   traffic.set_writes_per_second(compute_rate(&Increments::write_count, kReportCount));
   traffic.set_write_p50_seconds(to_seconds(latencies.get_quantile(0.5)));
   traffic.set_write_p99_seconds(to_seconds(latencies.get_quantile(0.99)));
+  // Re-copy takes spare capacity on purpose.
+  if (compute_rate(&Increments::recopy_bytes, kReportCount) > 0) return;
+  check_headroom(now, &Increments::event_loop_utilization, "event loops", status);
+  check_headroom(now, &Increments::disk_utilization, "disks", status);
+}
+
+void FleetStatistics::check_headroom(MonotonicTime now, double Increments::*utilization,
+                                     std::string_view resource,
+                                     proto::ClusterStatus& status) const {
+  std::map<uint32_t, double> disk_counts_by_zone;
+  double largest_zone_disk_count = 0;
+  double disk_count = 0;
+  double load = 0;
+  for (const auto& [id, disk] : disks_) {
+    if (now - disk.time > kReportLifetime) continue;
+    ++disk_count;
+    largest_zone_disk_count =
+        std::max(largest_zone_disk_count, ++disk_counts_by_zone[disk.zone_index]);
+    for (const Increments& report : disk.increments) load += report.*utilization / kReportCount;
+  }
+  const double remaining_disk_count = disk_count - largest_zone_disk_count;
+  if (disk_counts_by_zone.size() < kMinHeadroomZoneCount || load <= remaining_disk_count) return;
+  add_finding(
+      status, proto::VERDICT_WARNING, "load_high",
+      fmt::format("the {} are {:.0f}% busy, and would need {:.0f}% in a zone outage: add servers",
+                  resource, 100 * load / disk_count, 100 * load / remaining_disk_count));
 }
 
 const std::string* FleetStatistics::find_version(DiskId disk) const {

@@ -8,6 +8,7 @@
 #include "common/latency_histogram.h"
 #include "common/units.h"
 #include "control/control_log.pb.h"
+#include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
 
 namespace buddy {
@@ -17,7 +18,7 @@ class FleetStatistics {
  public:
   explicit FleetStatistics(MonotonicTime now) : start_time_(now) {}
 
-  void add_report(DiskId sender, const proto::Statistics& statistics, MonotonicTime now);
+  void add_report(const Disk& sender, const proto::Statistics& statistics, MonotonicTime now);
   // Returns the increments of the cumulative counters since the last call.
   proto::CounterEntry take_counters() { return std::exchange(counters_, {}); }
   void describe_traffic(MonotonicTime now, proto::ClusterStatus& status) const;
@@ -35,10 +36,13 @@ class FleetStatistics {
     uint64_t read_count = 0;
     uint64_t write_count = 0;
     uint64_t recopy_bytes = 0;
+    double event_loop_utilization = 0;
+    double disk_utilization = 0;
   };
 
   struct DiskReports {
     MonotonicTime time;
+    uint32_t zone_index = 0;
     std::string version;
     std::vector<uint64_t> linked_peers;
     std::array<Increments, kReportCount> increments;  // The latest first.
@@ -48,6 +52,10 @@ class FleetStatistics {
     int64_t second = -1;
     LatencyHistogram write_latencies;
   };
+
+  // Warns if the other zones could not carry the load of the largest one too.
+  void check_headroom(MonotonicTime now, double Increments::*utilization, std::string_view resource,
+                      proto::ClusterStatus& status) const;
 
   MonotonicTime start_time_;
   // One for each whole second of the window, and one for the current second.

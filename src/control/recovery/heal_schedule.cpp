@@ -16,6 +16,8 @@ constexpr double kMaxCatchUpFactor = 2;
 constexpr double kShareGain = 1.0 / 3;
 // Framing, and the sawtooth of the window, leave a flow somewhat below its floor.
 constexpr double kShareFactor = 1.25;
+// Small replays then still finish soon after their rejoin.
+constexpr double kMinSufficientRate = 64 * kKiB;
 constexpr double kRateDecay = 0.7;
 constexpr double kMinReportCount = 2;
 
@@ -51,8 +53,8 @@ void HealSchedule::record_progress(FlowId flow, uint64_t added_bytes) {
   flows_[flow].sent_bytes += static_cast<double>(added_bytes);
 }
 
-void HealSchedule::update(MonotonicTime now) {
-  if (now < next_update_time_) return;
+void HealSchedule::update(MonotonicTime now, Duration rejoin_time) {
+  rejoin_seconds_ = to_seconds(rejoin_time);
   next_update_time_ = now + kUpdateInterval;
   const std::vector<FlowBacklog> backlogs = queue_.list_backlogs();
   std::vector<LinkTotals> totals(usage_.get_links().get_link_count());
@@ -151,6 +153,9 @@ void HealSchedule::add_floors(DiskId source, proto::RateLease& lease) const {
     rate.set_min_bytes_per_second(static_cast<uint64_t>(
         std::min(flow->second.floor_rate, static_cast<double>(rate.bytes_per_second()))));
     rate.set_is_rebuild(flow->second.is_rebuild);
+    if (rejoin_seconds_ == 0 || flow->second.is_rebuild) continue;
+    rate.set_sufficient_bytes_per_second(static_cast<uint64_t>(std::max(
+        static_cast<double>(flow->second.remaining_bytes) / rejoin_seconds_, kMinSufficientRate)));
   }
 }
 

@@ -24,8 +24,9 @@ class HealSchedule {
       : context_(context), disks_(disks), queue_(queue), usage_(usage) {}
 
   void record_progress(FlowId flow, uint64_t added_bytes);
-  // Recomputes the floors and the rates if that is due.
-  void update(MonotonicTime now);
+  bool is_update_due(MonotonicTime now) const { return now >= next_update_time_; }
+  // Recomputes the floors and the rates. The queued rejoins need `rejoin_time`.
+  void update(MonotonicTime now, Duration rejoin_time);
   void add_floors(DiskId source, proto::RateLease& lease) const;
 
   // For all of its requests, at its measured rate. Empty until it has run for long enough.
@@ -78,6 +79,7 @@ class HealSchedule {
   std::vector<double> link_shares_;
   double cluster_share_ = 0;
   double total_seconds_ = 0;
+  double rejoin_seconds_ = 0;
   MonotonicTime next_update_time_;
 };
 

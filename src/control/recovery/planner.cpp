@@ -150,7 +150,7 @@ class Planner final : public RecoveryPlanner {
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
-    schedule_.update(now);
+    if (schedule_.is_update_due(now)) schedule_.update(now, executor_.estimate_rejoin_time());
     allocator_.update_leases(now);
     usage_.update_rates(now);
 

@@ -14,6 +14,9 @@ constexpr uint64_t kChunkBytes = 128 * kKiB;
 constexpr Duration kMinimumPassDuration = 10min;
 constexpr uint64_t kMinimumRate = 32 * kKiB;
 constexpr Duration kIdleInterval = 10s;
+// A chunk cannot be interrupted, so a slow or busy disk gets fewer of them.
+constexpr int kScanTimeFactor = 10;
+constexpr int kMaxSlowdownFactor = 8;
 constexpr Duration kSaveInterval = 30s;
 
 }  // namespace
@@ -79,9 +82,12 @@ void Scrubber::schedule_next_chunk(uint64_t scanned_bytes, MonotonicTime start_t
       std::max<uint64_t>(used_bytes / (kMinimumPassDuration / 1s), kMinimumRate), rate_limit_);
   if (rate == 0) return timer_->start(kIdleInterval);
   const MonotonicTime now = host_.get_runtime().get_time();
-  const MonotonicTime paced_time =
-      start_time + from_seconds(static_cast<double>(scanned_bytes) / static_cast<double>(rate));
-  timer_->start(std::max(paced_time - now, Duration::zero()));
+  const Duration interval =
+      from_seconds(static_cast<double>(scanned_bytes) / static_cast<double>(rate));
+  const Duration scan_time = now - start_time;
+  const MonotonicTime next_time =
+      start_time + std::clamp(kScanTimeFactor * scan_time, interval, kMaxSlowdownFactor * interval);
+  timer_->start(std::max(next_time - now, Duration::zero()));
 }
 
 }  // namespace buddy

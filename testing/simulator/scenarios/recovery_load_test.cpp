@@ -104,6 +104,53 @@ TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
   }
 }
 
+TEST_F(RecoveryLoadTest, StatusWarnsIfTwoZonesCouldNotCarryTheLoad) {
+  for (const std::string resource : {"disks", "event loops"}) {
+    SCOPED_TRACE(resource);
+    start_cluster({.server_count = 3});
+    cluster->set_sample_probabilities(0, 0);
+    std::vector volumes = {volume};
+    while (volumes.size() < 6) {
+      ASSERT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
+    }
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (resource == "disks") {
+        set_disk_conditions(
+            server,
+            {.minimum_latency = 1ms, .maximum_latency = 1ms, .operations_per_second = 1000});
+      } else {
+        server.get_host().get_event_group().set_event_time(100us);
+      }
+    }
+    const auto get_busy_seconds = [&] {
+      Duration sum{};
+      for (SimulatedServer& server : cluster->get_servers()) {
+        sum += server.get_host().get_disk().get_counters().busy_time +
+               server.get_host().get_event_group().get_busy_time();
+      }
+      return to_seconds(sum) / 3;
+    };
+    // Raises the load until the warning appears.
+    double utilization = 0;
+    bool has_warning = false;
+    for (Duration interval = 1ms; !has_warning && utilization < 0.9; interval = interval * 5 / 6) {
+      const double initial_seconds = get_busy_seconds();
+      Random& random = cluster->get_world().get_random();
+      for (int64_t count = 11s / interval; count > 0; --count) {
+        get_client().submit_request(volumes[random.generate() % volumes.size()],
+                                    VolumeHistory::Kind::kRead, 0, 1);
+        cluster->run_for(random.generate_between(0s, 2 * interval));
+      }
+      utilization = (get_busy_seconds() - initial_seconds) / 11;
+      proto::AdminRequest request;
+      request.mutable_get_status();
+      has_warning = cluster->execute_request(request).value().DebugString().find(
+                        "the " + resource + " are") != std::string::npos;
+    }
+    EXPECT_NEAR(utilization, 0.75, 0.14);
+  }
+}
+
 TEST_F(RecoveryLoadTest, SaturatedLinkCausesBackPressureAndNoReconfiguration) {
   start_cluster();
   const Epoch epoch = get_epoch();

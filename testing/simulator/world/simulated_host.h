@@ -46,6 +46,7 @@ class SimulatedHost final : public Runtime {
 
   MonotonicTime get_time() override;
   WallTime get_wall_time() override { return WallTime(queue_.get_time()); }
+  Duration get_busy_time() override { return group_.get_busy_time(); }
   uint64_t generate_random() override { return queue_.get_random().generate(); }
   void generate_secret(std::span<std::byte> destination) override;
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
