@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kReadCost = 28 * kKiB;
 constexpr uint64_t kWriteCost = 1 * kKiB;
 constexpr uint64_t kBackgroundCostFactor = 4;
+constexpr uint64_t kRebuildCostDivisor = 2;
 // What an idle flow may use without waiting.
 constexpr uint64_t kBurstCost = 128 * kKiB;
 
@@ -197,6 +198,7 @@ uint64_t DiskScheduler::Flow::get_cost(uint64_t size_bytes) const {
 }
 
 uint64_t DiskScheduler::Flow::get_virtual_cost(uint64_t cost) const {
+  if (class_ == Class::kRebuild) return cost / kRebuildCostDivisor;
   return class_ == Class::kBackground ? kBackgroundCostFactor * cost : cost;
 }
 

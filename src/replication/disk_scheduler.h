@@ -24,9 +24,9 @@ class DiskScheduler {
   enum class Direction { kRead, kWrite };
   enum class Class {
     kForeground,
-    // A fill that replaces a lost copy has the share of a volume.
+    // A fill that replaces a lost copy has twice the share of a volume.
     kRebuild,
-    // Other fills and the scrub have a quarter of that, and do not make the disk contended.
+    // Other fills and the scrub have a quarter of a share, and do not make the disk contended.
     kBackground,
   };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/known_miss.h"
+
 namespace buddy::heal {
 namespace {
 
@@ -50,7 +52,6 @@ TEST_F(HealSimulationTest, MeetsEveryGoalWithTheJitterOfRealMachines) {
   expect_timely_heal();
 }
 
-// Expected failure of the p99 goal: on this link, the rate that meets the deadline exceeds it.
 TEST_F(HealSimulationTest, CausesNoStormAndMeetsTheDeadlineOnASlowZoneLink) {
   const double ratio = measure_p99_over_goal();
   expect_timely_heal();
@@ -58,8 +59,7 @@ TEST_F(HealSimulationTest, CausesNoStormAndMeetsTheDeadlineOnASlowZoneLink) {
   scenario.timeout = 20s;
   EXPECT_GE(measure_p99_over_goal(), 3 * ratio);
 
-  ASSERT_GT(ratio, 1) << "the p99 goal is now met, so assert it";
-  GTEST_SKIP() << "known miss: the p99 is " << ratio << " times its goal";
+  check_known_miss(ratio, 1.0, "the rate that meets the deadline queues on this link");
 }
 
 }  // namespace

@@ -138,15 +138,19 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
   }
 
   // The tenant keeps its queues full, so it offers more than any capacity.
+  void start_closed_loop() {
+    is_closed_loop = true;
+    for (TenantVolume& entry : tenant_volumes) {
+      while (entry.submitted_count < tenant.queue_depth) submit_tenant_request(entry);
+    }
+  }
+
   Figures measure_overload(Duration duration) {
     constexpr size_t kRequestCount = 400;
     Figures figures{.idle_p99 = get_p99(measure_quiet_volumes(duration, kRequestCount))};
     const uint64_t configuration_count = get_counter("control.configuration");
     const uint64_t term = cluster->get_state().term;
-    is_closed_loop = true;
-    for (TenantVolume& entry : tenant_volumes) {
-      while (entry.submitted_count < tenant.queue_depth) submit_tenant_request(entry);
-    }
+    start_closed_loop();
     figures.max_latency = measure_quiet_volumes(duration / 2, kRequestCount / 2).back();
 
     const uint64_t start_count = sum_counts(&TenantVolume::finished_count);
@@ -363,6 +367,36 @@ TEST_P(FairnessTest, BacklogOfZoneCutStaysWithTenantAndClears) {
   EXPECT_LE(later_stall, 250ms);
   ASSERT_GT(get_backlog(), initial_backlog + kRequestsPerSecond);
   EXPECT_TRUE(cluster->run_until([&] { return get_backlog() == 0; }, 10s));
+}
+
+TEST_P(FairnessTest, RebuildGetsOneBusyVolumesShareBesideFortyVolumes) {
+  constexpr uint64_t kCapacity = 10 * kMiB;
+  for (const bool is_disk_limited : {false, true}) {
+    SCOPED_TRACE(is_disk_limited ? "disks" : "network");
+    start_volumes({40, Kind::kRead, 64 * kKiB, 4});
+    for (uint64_t index = 1; index < 32; ++index) {
+      ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
+    }
+    measure_quiet_volumes(3s, 1500);
+    if (is_disk_limited) {
+      limit_disks({.bytes_per_second = kCapacity});
+    } else {
+      get_network().set_conditions({.bytes_per_second = kCapacity, .is_queue_shared = true});
+    }
+    start_closed_loop();
+    cluster->wipe_server(*old_buddy);
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+    cluster->run_for(10s);
+    const uint64_t initial_fill_bytes = cluster->get_fill_bytes();
+    const uint64_t initial_count = sum_counts(&TenantVolume::finished_count);
+    cluster->run_for(5s);
+    const uint64_t tenant_bytes =
+        (sum_counts(&TenantVolume::finished_count) - initial_count) * tenant.request_bytes;
+    std::cout << fmt::format("fill_bytes={} tenant_bytes={}\n",
+                             cluster->get_fill_bytes() - initial_fill_bytes, tenant_bytes);
+    EXPECT_GE(cluster->get_fill_bytes() - initial_fill_bytes, tenant_bytes / tenant.volume_count);
+    EXPECT_GE(tenant_bytes, 5 * kCapacity / 2);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FairnessTest, testing::Range<uint64_t>(1, 4));
