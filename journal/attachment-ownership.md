@@ -1,4 +1,7 @@
-# Who may resume a volume
+# Who may write a volume
+
+The sections up to "Checking it" describe 0.2.0. [The first write decides](#the-first-write-decides) describes what
+replaced part of it.
 
 ## The problem
 
@@ -85,3 +88,49 @@ a second writer; with a restart that forgets its sessions, 57 do. Name reuse and
 at first not detected in 1,200 schedules: the guest gave up at its first refusal, and the second
 seeded bug was a safe takeover, not the old behaviour. The library, timed 30 times per size, takes 9 to 20 ms to create,
 resize, delete or allow a handover, on 64 MiB and on 500 GB alike.
+
+## The first write decides
+
+In 0.2.0, opening an export attached the volume, and a reconnect was recognized by its process. Both were
+wrong on real processes. `qemu-img info` fenced a reconnecting guest or used up its permit. A guest behind
+`socat`, or outside the gateway's pid namespace, came back as a new client and overwrote newer data.
+
+The rule is now that a client may write only if no other has written since it opened the export. The primary
+checks it, for clients of one gateway and of several alike.
+
+| option | judgment |
+| --- | --- |
+| Attach at the open, and let a writer displace a holder that has not written | Needs a new stored flag, and readers on two gateways displace each other. Not built |
+| Compare owner numbers only | Misses a holder that resumes, writes and leaves between another client's open and its first write |
+| Get the owner number at the first write | A crash between the attach and the session record locks the guest out |
+| A claim with a random owner number and the log's end, recorded at the open (chosen) | No change to the store's format. After a failover, a claim granted beside a dead holder is void if the log has grown at all |
+
+A permit cannot be used up by an open, because a reader and a migration's destination open alike. So the permit
+itself takes a number, and the first write under it ends it.
+
+### What cannot be known
+
+Three wishes conflict for untagged clients at one address: a reconnect continues, a later tool starts afresh, and
+a stale guest never writes. The handshakes are identical, so one must give.
+
+| option | cost |
+| --- | --- |
+| Such clients only read | Remote `qemu-img` and fio stop working |
+| Such a session never resumes | Every gateway restart fails every untagged remote guest |
+| It resumes, and the address then needs tags (chosen) | The next untagged start of that VM is refused. Two writers that have both lost their connections still count as one |
+
+Behind a proxy the last case is refused too, so an untagged guest there outlasts one break only.
+
+The kernel knows more than `SO_PEERCRED` says. `SCM_CREDENTIALS` names the process that sent the handshake, and
+not the one that connected. A pidfd's inode identifies a process of another pid namespace. `PF_FORKNOEXEC` marks
+a forking proxy's child.
+
+### Wrong guesses
+
+- fio's jobs are forked children that never send `DISC`, exactly like `socat`'s, so its third sequential job was
+  refused. fio's parent opens the export itself to read its size, which a proxy's parent never does.
+- A gateway that waited for a dead holder counted as refused, and asked the buddy to take over. Each new primary
+  then waited for the holder again, for ever. That wait has its own reply status now.
+- "A session with a live connection cannot be the one that is reconnecting." Behind a proxy, a second guest had
+  continued the first one's session, and the first came back as a new client. One of 3,000 schedules found it.
+- An open volume without a writer at first did not stop `rollback --force`. An existing test caught that.
