@@ -185,8 +185,9 @@ void ExportOpener::start_session(Opening opening, const SessionList& replaced) {
   context_.sessions.call_when_durable([this, opening, session](const Result<>& result) {
     if (!result || !opening->request.is_waiting()) context_.sessions.remove_session(*session);
     retries_.retry_now();
-    finish_opening(opening, result.map([&] { return session; }));
+    if (!result) return finish_opening(opening, tl::unexpected(result.error()));
     session->is_durable = true;
+    finish_opening(opening, session);
   });
 }
 
