@@ -113,6 +113,19 @@ TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
   EXPECT_TRUE(cluster->read_written_blocks(volume));
 }
 
+TEST_F(MigrationTest, NewGuestOfAGatewayThatMissedADeletionDoesNotOpenTheDeletedVolume) {
+  const Handle old_guest = open_export(0).value();
+  isolate_from_controllers(cluster->get_gateways()[0]);
+  isolate_from_controllers(cluster->get_pair(volume).primary);
+  isolate_from_controllers(cluster->get_pair(volume).buddy);
+  const std::string name = cluster->get_volume(volume).name;
+  cluster->get_observations().deleted_volumes.emplace(volume, name);
+  ASSERT_TRUE(cluster->execute_request(make_delete_request(name)));
+  ASSERT_TRUE(cluster->execute_request(make_create_request(name, kGiB)));
+  volume = cluster->get_state().volume_ids.at(name);
+  EXPECT_FALSE(open_export(0));
+}
+
 TEST_F(MigrationTest, SecondGuestOfAGatewayCannotWrite) {
   const Handle first = start_writer(0);
   EXPECT_FALSE(open_export(0));
