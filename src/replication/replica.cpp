@@ -210,7 +210,8 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
   end_role();
   waiting_prepare_.reset();
   record_role_epoch(epoch);
-  role_.emplace<Proposal>(host_, grant.message, grant.link, is_restarted_);
+  role_.emplace<Proposal>(host_, grant.message, grant.link, is_restarted_,
+                          requester_.get_repeated_failure_count());
 }
 
 void Replica::handle_refusal(const proto::Refusal& refusal) {

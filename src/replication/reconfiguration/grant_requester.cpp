@@ -71,6 +71,7 @@ void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidat
   const bool is_reachable = candidate->is_reachable();
   failures_.push_back(
       {std::move(candidate), is_reachable, host_.get_runtime().get_time() + kFailureLifetime});
+  if (is_repeated) ++repeated_failure_count_;
   finish_attempt(is_repeated ? kHeartbeatInterval : 0s);
 }
 
@@ -78,6 +79,7 @@ void GrantRequester::reset() {
   finish_attempt();
   report_ = {};
   failures_.clear();
+  repeated_failure_count_ = 0;
 }
 
 }  // namespace buddy

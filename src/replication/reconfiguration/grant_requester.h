@@ -28,6 +28,8 @@ class GrantRequester {
   void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
   // A new configuration has been committed.
   void reset();
+  // Since reset(): the failures of candidates that had just failed before.
+  uint32_t get_repeated_failure_count() const { return repeated_failure_count_; }
 
  private:
   struct Failure {
@@ -46,6 +48,7 @@ class GrantRequester {
   // When the next attempt starts, or the current one is repeated.
   MonotonicTime next_send_time_{};
   std::vector<Failure> failures_;  // Oldest first.
+  uint32_t repeated_failure_count_ = 0;
 };
 
 }  // namespace buddy

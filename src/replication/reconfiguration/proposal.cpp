@@ -8,15 +8,22 @@
 #include "rpc/timing.h"
 
 namespace buddy {
+namespace {
+
+constexpr uint32_t kMaxBackoffCount = 4;
+
+}  // namespace
 
 Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
-                   bool is_restarted)
+                   bool is_restarted, uint32_t repeated_failure_count)
     : host_(host),
       grant_(grant),
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
       is_restarted_(is_restarted),
       initial_candidate_health_(link_->get_health()),
+      was_link_lagging_(link_->is_lagging()),
+      backoff_(std::min(repeated_failure_count, kMaxBackoffCount) * kAttemptTimeout),
       deadline_(host.get_runtime().get_time() + kAttemptTimeout) {
   link_wait_.set_active(true);
   Store& store = host_.get_store();
@@ -44,13 +51,17 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 void Proposal::advance() {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
-    const bool is_worse = link_->get_health() > initial_candidate_health_ &&
+    // On a link that was congested already, the tails of the prepares explain a silence.
+    const bool may_be_queued = was_link_lagging_ && sent_session_ != 0 &&
+                               link_->get_session() == sent_session_ &&
+                               !is_bug_seeded("queued_prepare_is_abandoned");
+    const bool is_worse = link_->get_health() > initial_candidate_health_ && !may_be_queued &&
                           !is_bug_seeded("failing_candidate_is_awaited");
     // A repeated prepare would only add its tail to the queue that delays this one.
     const Duration extension =
         std::clamp(kCongestionFactor * link_->get_round_trip(), kAttemptTimeout, kMaxFailoverTime) -
         kAttemptTimeout;
-    if (is_worse || now >= deadline_ + extension) {
+    if (is_worse || now >= deadline_ + extension + (may_be_queued ? backoff_ : 0s)) {
       step_ = Step::kCandidateFailed;
     } else if (link_->get_session() != 0 && link_->get_session() != sent_session_) {
       send_prepare();

@@ -24,7 +24,7 @@ class Proposal {
   };
 
   Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
-           bool is_restarted);
+           bool is_restarted, uint32_t repeated_failure_count);
 
   Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
   uint64_t get_attempt() const { return grant_.attempt(); }
@@ -47,6 +47,8 @@ class Proposal {
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
   const Health initial_candidate_health_;
+  const bool was_link_lagging_;
+  const Duration backoff_;  // Added to the deadline on a congested link.
   LinkWait link_wait_{*link_};
   Step step_ = Step::kPreparing;
   StorePosition promise_position_ = 0;

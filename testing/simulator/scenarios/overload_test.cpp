@@ -15,6 +15,7 @@ class OverloadTest : public ScenarioTest {
     options.io_timeout = 30min;
     start_cluster(options);
     cluster->set_sample_probabilities(0, 0);
+    unfinished_count = 0;
     volumes = {volume};
     while (volumes.size() < volume_count) {
       ASSERT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
@@ -63,7 +64,7 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
   // Each block crosses the shared queue twice.
   constexpr Duration kTransferTime =
       1s * (2 * kVolumeCount * kQueueDepth * kBlockBytes) / kBytesPerSecond;
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
     start_volumes(kVolumeCount, seed);
     set_data_link_conditions({.bytes_per_second = kBytesPerSecond, .is_queue_shared = true});
