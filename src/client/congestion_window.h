@@ -12,13 +12,18 @@ namespace buddy {
 class CongestionWindow {
  public:
   struct Limits {
+    // A queue is standing once every reply has been late for this long.
+    Duration min_late_duration{};
     // Below this rate the window grows whatever the delay, which need not be a queue.
     uint64_t min_bytes_per_second = 0;
-    // An unused window returns to this size.
+    // An unused window decays to this size.
     uint64_t initial_bytes = 0;
     // By this much a client's windows together may be exceeded, unless they are congested. An
     // occasional burst so takes one round trip, and many starting volumes add little queue.
     uint64_t client_burst_bytes = 0;
+    // Up to this size the window grows although it is not full. It then holds some seconds of a
+    // steady load, so a pause does not fill it.
+    uint64_t headroom_bytes = 0;
   };
 
   // Of one successful attempt.
@@ -51,8 +56,10 @@ class CongestionWindow {
     set_excess_bytes(bytes_in_flight, excess_bytes_);
   }
   void handle_sample(const Sample& sample);
+  // Prevents bursts until the next sample.
+  void handle_overdue_attempt() { is_unanswered_ = true; }
   // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
-  void handle_loss(MonotonicTime now);
+  void handle_loss();
 
  private:
   // The replies since the last timely one.
@@ -76,6 +83,7 @@ class CongestionWindow {
   MonotonicTime expiry_time_{};
   MonotonicTime decrease_time_ = MonotonicTime::min();
   MonotonicTime congestion_end_time_ = MonotonicTime::min();
+  bool is_unanswered_ = false;  // An attempt was overdue or lost after the last sample.
   std::optional<LatePeriod> late_period_;
 };
 

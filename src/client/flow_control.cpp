@@ -10,11 +10,14 @@ namespace {
 constexpr Duration kMinBulkQueueDelay = 2500us;
 constexpr Duration kMaxBulkQueueDelay = 20ms;
 // Above the network's lowest delay ever.
-constexpr Duration kOverloadQueueDelay = 50ms;
+constexpr Duration kOverloadQueueDelay = 100ms;
 // The servers' queues are fair, so they may be this much longer, which is still well below their
 // hold timeout.
-constexpr int kServerTimeDivisor = 20;
+constexpr int kServerTimeDivisor = 10;
 static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kServerHoldTimeout);
+constexpr Duration kOverdueLatency = 1s;
+// An attempt that outlasts every failover may be in a queue that its repetitions would keep full.
+constexpr Duration kLossLatency = 2s;
 // Above the rate that the window implies, so that the window stays the limit.
 constexpr double kPacingGain = 1.25;
 constexpr Duration kPacingBurst = 200us;
@@ -79,6 +82,18 @@ void FlowControl::remove_attempt(RequestPart& part) {
   bytes_in_flight_ -= std::exchange(part.charged_bytes, 0);
   overload_window_.remove_attempt(bytes_in_flight_);
   bulk_window_.remove_attempt(bytes_in_flight_);
+}
+
+void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) {
+  if (part.charged_bytes == 0 || now <= part.send_time + kOverdueLatency) return;
+  remove_attempt(part);
+  overload_window_.handle_overdue_attempt();
+}
+
+void FlowControl::finish_attempt(RequestPart& part) {
+  remove_attempt(part);
+  const MonotonicTime now = shared_.runtime.get_time();
+  if (now >= part.send_time + kLossLatency) overload_window_.handle_loss();
 }
 
 void FlowControl::handle_success(const RequestPart& part, const ClientReply& reply,

@@ -19,10 +19,15 @@ class FlowControl {
   // With slack for the random arrivals of a guest that sends 3,000 per second.
   static constexpr uint64_t kMaxOrdinaryRequestsPerSecond = 4000;
 
-  // At the minimum rate, a guest's 128 one-block requests take 2 s of the stall bound.
-  static constexpr CongestionWindow::Limits kOverloadLimits{
-      .min_bytes_per_second = 256 * kKiB, .initial_bytes = 32 * kKiB, .client_burst_bytes = kMiB};
-  static constexpr CongestionWindow::Limits kBulkLimits{.min_bytes_per_second = 128 * kKiB,
+  // Busy machines are slow for some hundred milliseconds at a time, which is no overload. At the
+  // minimum rate, a guest's 128 one-block requests take 2 s of the stall bound.
+  static constexpr CongestionWindow::Limits kOverloadLimits{.min_late_duration = 1s,
+                                                            .min_bytes_per_second = 256 * kKiB,
+                                                            .initial_bytes = 32 * kKiB,
+                                                            .client_burst_bytes = kMiB,
+                                                            .headroom_bytes = 2 * kMiB};
+  static constexpr CongestionWindow::Limits kBulkLimits{.min_late_duration = 100ms,
+                                                        .min_bytes_per_second = 128 * kKiB,
                                                         .initial_bytes = 16 * kKiB,
                                                         .client_burst_bytes = 256 * kKiB};
 
@@ -46,15 +51,16 @@ class FlowControl {
 
   // `part` has its send_time.
   void add_attempt(RequestPart& part);
-  // The attempt no longer counts as in flight. The call may be repeated.
-  void remove_attempt(RequestPart& part);
-  // Follows remove_attempt.
+  // An attempt that the server holds, as for a repair, must not block the other requests.
+  void release_overdue_attempt(RequestPart& part, MonotonicTime now);
+  // The attempt has been answered or abandoned.
+  void finish_attempt(RequestPart& part);
+  // Follows finish_attempt.
   void handle_success(const RequestPart& part, const ClientReply& reply, MonotonicTime now);
-  // The channel has timed out with attempts in flight.
-  void handle_loss(MonotonicTime now) { overload_window_.handle_loss(now); }
 
  private:
   bool is_ordinary(const VolumeRequest& request, MonotonicTime now) const;
+  void remove_attempt(RequestPart& part);
   bool is_draining(MonotonicTime now) const;
 
   SharedState& shared_;

@@ -10,11 +10,9 @@
 namespace buddy {
 namespace {
 
-// A volume with an endless backlog of reads, behind one link of 100 MiB/s.
+// A volume with an endless backlog of reads, behind one link.
 class FlowControlTest : public testing::Test {
  protected:
-  static constexpr uint64_t kLinkBytesPerSecond = 100 * kMiB;
-
   struct Attempt {
     RequestPart part;
     MonotonicTime reply_time;
@@ -33,7 +31,7 @@ class FlowControlTest : public testing::Test {
           .send_time = now};
       control.add_attempt(part);
       link_free_time =
-          std::max(link_free_time, now) + part.length_bytes * Duration(1s) / kLinkBytesPerSecond;
+          std::max(link_free_time, now) + part.length_bytes * Duration(1s) / link_bytes_per_second;
       max_queue_delay = std::max(max_queue_delay, link_free_time - now);
       attempts.push_back({part, link_free_time + get_round_trip()});
       sent_bytes += part.length_bytes;
@@ -44,7 +42,7 @@ class FlowControlTest : public testing::Test {
   void receive_replies() {
     for (; !attempts.empty() && attempts.front().reply_time <= host.get_time();
          attempts.pop_front()) {
-      control.remove_attempt(attempts.front().part);
+      control.finish_attempt(attempts.front().part);
       control.handle_success(attempts.front().part, {}, host.get_time());
     }
   }
@@ -58,7 +56,7 @@ class FlowControlTest : public testing::Test {
       sent_bytes += send_parts(get_round_trip);
       world.run_for(100us);
     }
-    return static_cast<double>(sent_bytes) / kLinkBytesPerSecond / to_seconds(duration);
+    return static_cast<double>(sent_bytes) / link_bytes_per_second / to_seconds(duration);
   }
 
   double run_load(Duration duration, Duration round_trip) {
@@ -72,6 +70,7 @@ class FlowControlTest : public testing::Test {
   RequestList requests{1};
   VolumeRequest& request = requests.front() = {.operation = Operation::kRead, .length_bytes = kMiB};
   std::deque<Attempt> attempts;
+  uint64_t link_bytes_per_second = 100 * kMiB;
   MonotonicTime link_free_time{};
   Duration max_queue_delay{};
 };
@@ -99,14 +98,30 @@ TEST_F(FlowControlTest, JitterDoesNotCollapseWindow) {
 TEST_F(FlowControlTest, OrdinaryGuestIgnoresStandingQueueBelowOverload) {
   request.length_bytes = FlowControl::kMaxOrdinaryRequestBytes;
   run_load(1s, 1ms);
-  EXPECT_GT(run_load(3s, 40ms) * kLinkBytesPerSecond, 3000 * request.length_bytes);
+  EXPECT_GT(run_load(3s, 40ms) * link_bytes_per_second, 3000 * request.length_bytes);
+}
+
+TEST_F(FlowControlTest, OrdinaryGuestIgnoresShortSlowdown) {
+  request.length_bytes = kBlockBytes;
+  run_load(3s, 80ms);
+  const size_t attempt_count = attempts.size();
+  run_load(900ms, 250ms);
+  EXPECT_GE(attempts.size(), attempt_count);
+}
+
+TEST_F(FlowControlTest, OrdinaryGuestYieldsToOverload) {
+  request.length_bytes = kBlockBytes;
+  link_bytes_per_second = 2 * kMiB;
+  run_load(10s, 1ms);
+  EXPECT_GT(run_load(1min, 1ms), 0.9);
+  EXPECT_LT(max_queue_delay, 250ms);
 }
 
 TEST_F(FlowControlTest, KeepsMinimumRateOnSlowestPromisedPath) {
   request.length_bytes = kBlockBytes;
   run_load(1s, 1ms);
   run_load(2min, 800ms);
-  EXPECT_GT(run_load(1min, 800ms) * kLinkBytesPerSecond,
+  EXPECT_GT(run_load(1min, 800ms) * link_bytes_per_second,
             0.75 * FlowControl::kOverloadLimits.min_bytes_per_second);
 }
 
@@ -115,13 +130,15 @@ TEST_F(FlowControlTest, UnusedWindowExpires) {
   world.run_for(100ms);
   receive_replies();
   EXPECT_EQ(shared.bulk_excess_bytes + shared.overload_excess_bytes, 0U);
-  world.run_for(3s);
+  world.run_for(30s);
   EXPECT_EQ(send_parts([] { return 1ms; }),
             FlowControl::kBulkLimits.initial_bytes + FlowControl::kBulkLimits.client_burst_bytes);
 }
 
 TEST_F(FlowControlTest, SendsOneBlockAfterLoss) {
-  control.handle_loss(host.get_time());
+  send_parts([] { return 1h; });
+  world.run_for(2s);
+  for (Attempt& attempt : attempts) control.finish_attempt(attempt.part);
   EXPECT_EQ(send_parts([] { return 1ms; }), kBlockBytes);
 }
 

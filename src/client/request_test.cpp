@@ -170,7 +170,7 @@ TEST_F(ClientRequestTest, SplitsAsSharedDiskAdvises) {
 TEST_F(ClientRequestTest, HeldRequestsLeaveWindow) {
   volume->read(
       0, FlowControl::kBulkLimits.initial_bytes + FlowControl::kBulkLimits.client_burst_bytes, {});
-  volume->read(kGiB, 64 * kKiB, {});
+  volume->read(kGiB, 32 * kKiB, {});
   EXPECT_EQ(list_received_ranges().size(), 2U);
   world.run_for(1200ms);
   EXPECT_EQ(list_received_ranges().size(), 3U);

@@ -14,8 +14,6 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
-// An attempt that the server holds, as for a repair, must not block the volume's other requests.
-constexpr Duration kMaxChargeDuration = 1s;
 
 bool is_final(ReplyStatus status) {
   return status >= ReplyStatus::kAttachedElsewhere;
@@ -110,9 +108,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
     }
   }
   if (!route_ || queue_.is_empty()) return false;
-  for (RequestPart& part : parts_) {
-    if (now > part.send_time + kMaxChargeDuration) flow_control_.remove_attempt(part);
-  }
+  for (RequestPart& part : parts_) flow_control_.release_overdue_attempt(part, now);
   start_ready_parts();
 
   if (!parts_.empty()) ++stalled_tick_count_;
@@ -173,10 +169,6 @@ void VolumeSession::handle_link_change(ServerLink& link) {
   if (link.is_ready()) {
     send_unsent_parts();
     return start_ready_parts();
-  }
-  // Unlike a timeout, a reset is no sign of a queue.
-  if (!parts_.empty() && link.is_unreachable()) {
-    flow_control_.handle_loss(context_.runtime.get_time());
   }
   abandon_all_attempts();
 }
@@ -350,7 +342,7 @@ void VolumeSession::schedule_retry() {
 
 void VolumeSession::finish_attempt(RequestPart& part) {
   part.request_id = 0;
-  flow_control_.remove_attempt(part);
+  flow_control_.finish_attempt(part);
 }
 
 void VolumeSession::abandon_attempt(RequestPart& part) {

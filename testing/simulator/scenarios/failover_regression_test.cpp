@@ -598,7 +598,7 @@ TEST_F(RegressionTest, SlowMemberDoesNotPreventClientHandover) {
     const SimulatedServer& slow = is_primary_slow ? *old_primary : *old_buddy;
     set_disk_conditions(slow, {.is_hung = true});
     submit_write(3);
-    cluster->run_for(2s);
+    cluster->run_for(1700ms);  // The client would ask for a handover after 2 s.
     set_disk_conditions(slow, kSlowDisk);
     ASSERT_TRUE(cluster->write_blocks(volume, 4));
     ASSERT_TRUE(is_reported_slow(slow));

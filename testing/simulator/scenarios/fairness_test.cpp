@@ -19,6 +19,12 @@ Duration get_p99(const std::vector<Duration>& sorted_latencies) {
   return sorted_latencies[sorted_latencies.size() * 99 / 100];
 }
 
+template <typename Value>
+void check_goal(const Value& value, const Value& limit, std::string_view known_miss_cause) {
+  if (!known_miss_cause.empty()) return check_known_miss(value, limit, known_miss_cause);
+  EXPECT_LE(value, limit);
+}
+
 struct Tenant {
   size_t volume_count = 0;
   Kind kind{};
@@ -167,23 +173,20 @@ class FairnessTest : public ScenarioTest, public testing::WithParamInterface<uin
         1e3 * to_seconds(figures.p99), 1e3 * to_seconds(figures.max_latency),
         figures.tenant_mib_per_second);
 
-    EXPECT_LE(figures.max_latency, 250ms);
+    check_goal<Duration>(figures.max_latency, 250ms, long_stall_cause);
     EXPECT_EQ(get_counter("control.configuration"), configuration_count);
     EXPECT_EQ(cluster->get_state().term, term);
     const uint64_t least_count =
         std::ranges::min(tenant_volumes, {}, &TenantVolume::finished_count).finished_count;
     const uint64_t min_count = sum_counts(&TenantVolume::finished_count) / tenant.volume_count / 3;
-    if (unequal_share_cause.empty()) {
-      EXPECT_GE(least_count, min_count);
-    } else {
-      check_known_miss(min_count, least_count, unequal_share_cause);
-    }
+    check_goal(min_count, least_count, unequal_share_cause);
     return figures;
   }
 
   LinkConditions link_conditions;
-  std::string_view
-      unequal_share_cause;  // Set if a volume is known to get under a third of its share.
+  // Set by the tests that are known to miss these goals.
+  std::string_view long_stall_cause;
+  std::string_view unequal_share_cause;
   Tenant tenant;
   bool is_closed_loop = false;
   std::vector<VolumeId> quiet_volumes;
@@ -246,6 +249,7 @@ TEST_P(FairnessTest, FortyVolumesSaturateServerLinks) {
 TEST_P(FairnessTest, SmallRequestsSaturateLink) {
   start_volumes({40, Kind::kRead, kBlockBytes, 64});
   limit_clients_uplink(100 * kMiB);
+  long_stall_cause = "ordinary requests yield only after a second";
   unequal_share_cause = "TCP shares a link by connection";
   EXPECT_GE(measure_overload(1s).tenant_mib_per_second, kUseGoal * 100);
 }
