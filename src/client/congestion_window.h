@@ -35,6 +35,8 @@ class CongestionWindow {
     Duration max_timely_delay{};
     uint64_t bytes_in_flight = 0;  // With this attempt.
     uint64_t max_window_bytes = 0;
+    // One request has taken so long to send that the stall bound needs a higher rate.
+    bool is_request_overdue = false;
 
     Duration get_latency() const { return reply_time - send_time; }
   };
@@ -47,6 +49,8 @@ class CongestionWindow {
   uint64_t get_size_bytes() const { return size_bytes_; }
   // Whether it has shrunk recently.
   bool is_congested(MonotonicTime now) const { return now < congestion_end_time_; }
+  // Whether it allows less than the minimum rate.
+  bool is_starved(Duration latency) const;
 
   // Returns how many more bytes fit.
   uint64_t compute_free_bytes(uint64_t bytes_in_flight, MonotonicTime now);

@@ -3,21 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "health/stall_bound.h"
+
 namespace buddy {
 namespace {
 
 // Bulk requests may queue for 1.5 times the network's base delay, within these limits.
 constexpr Duration kMinBulkQueueDelay = 2500us;
 constexpr Duration kMaxBulkQueueDelay = 20ms;
-// Above the network's lowest delay ever.
+// Above the network's lowest delay.
 constexpr Duration kOverloadQueueDelay = 100ms;
-// The servers' queues are fair, so they may be this much longer, which is still well below their
-// hold timeout.
-constexpr int kServerTimeDivisor = 10;
-static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kServerHoldTimeout);
+// The servers' queues are fair, so they may be this much longer, which does not yet count as a
+// fault.
+constexpr int kServerTimeDivisor = 8;
+static_assert(2 * kServerTimeDivisor * kOverloadQueueDelay < kMaxDetectionTime);
 constexpr Duration kOverdueLatency = 1s;
 // An attempt that outlasts every failover may be in a queue that its repetitions would keep full.
-constexpr Duration kLossLatency = 2s;
+constexpr Duration kLossLatency = kMaxDetectionTime;
 // Above the rate that the window implies, so that the window stays the limit.
 constexpr double kPacingGain = 1.25;
 constexpr Duration kPacingBurst = 200us;
@@ -68,13 +70,14 @@ void FlowControl::add_attempt(RequestPart& part) {
   const MonotonicTime now = part.send_time;
   part.charged_bytes = get_charge_bytes(part);
   bytes_in_flight_ += part.charged_bytes;
+  if (part.offset_bytes <= part.request->offset_bytes) request_start_time_ = now;
   overload_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
   if (is_ordinary(*part.request, now)) return ordinary_limiter_.consume(now, 1);
   bulk_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
   if (!bulk_window_.is_congested(now)) return;
   const double share =
       static_cast<double>(part.charged_bytes) / static_cast<double>(bulk_window_.get_size_bytes());
-  next_send_time_ = std::max(next_send_time_, now - kPacingBurst) +
+  next_send_time_ = std::clamp(next_send_time_, now - kPacingBurst, now) +
                     from_seconds(to_seconds(mean_latency_) * std::min(share, 1.0) / kPacingGain);
 }
 
@@ -103,18 +106,23 @@ void FlowControl::handle_success(const RequestPart& part, const ClientReply& rep
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.
   const Duration network_time =
       std::max(latency - reply.server_time, Duration::zero()) + reply.buddy_round_trip;
-  min_network_time_ = std::min(min_network_time_, network_time);
+  // A delay that remains at the minimum rate is the path's own.
+  if (network_time < min_network_time_ || overload_window_.is_starved(latency)) {
+    min_network_time_ = network_time;
+  }
   const Duration overload_delay =
       network_time - min_network_time_ + reply.server_time / kServerTimeDivisor;
   // The upper limit forgets a pause at once.
   mean_latency_ = std::min(mean_latency_ + (latency - mean_latency_) / 8, 2 * latency);
-  CongestionWindow::Sample sample{.size_bytes = get_charge_bytes(part),
-                                  .send_time = part.send_time,
-                                  .reply_time = now,
-                                  .queue_delay = overload_delay,
-                                  .max_timely_delay = kOverloadQueueDelay,
-                                  .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
-                                  .max_window_bytes = kMaxBytesInFlight};
+  CongestionWindow::Sample sample{
+      .size_bytes = get_charge_bytes(part),
+      .send_time = part.send_time,
+      .reply_time = now,
+      .queue_delay = overload_delay,
+      .max_timely_delay = kOverloadQueueDelay,
+      .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
+      .max_window_bytes = kMaxBytesInFlight,
+      .is_request_overdue = now >= request_start_time_ + kMaxDetectionTime};
   overload_window_.handle_sample(sample);
 
   const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));

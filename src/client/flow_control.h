@@ -71,6 +71,7 @@ class FlowControl {
   Duration min_network_time_ = Duration::max();
   Duration mean_latency_{};
   MonotonicTime next_send_time_{};
+  MonotonicTime request_start_time_{};  // When the latest first part of a request was sent.
   uint64_t bytes_in_flight_ = 0;
   uint64_t max_part_bytes_ = kMaxRequestBytes;
 };

@@ -117,12 +117,14 @@ TEST_F(FlowControlTest, OrdinaryGuestYieldsToOverload) {
   EXPECT_LT(max_queue_delay, 250ms);
 }
 
-TEST_F(FlowControlTest, KeepsMinimumRateOnSlowestPromisedPath) {
+TEST_F(FlowControlTest, AcceptsSlowestPromisedPath) {
   request.length_bytes = kBlockBytes;
   run_load(1s, 1ms);
-  run_load(2min, 800ms);
-  EXPECT_GT(run_load(1min, 800ms) * link_bytes_per_second,
-            0.75 * FlowControl::kOverloadLimits.min_bytes_per_second);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_GT(run_load(8s, 800ms) * link_bytes_per_second,
+              FlowControl::kOverloadLimits.min_bytes_per_second / 2);
+  }
+  EXPECT_EQ(attempts.size(), kMaxRequestsInFlight);
 }
 
 TEST_F(FlowControlTest, UnusedWindowExpires) {

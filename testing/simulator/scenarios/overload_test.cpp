@@ -96,6 +96,18 @@ TEST_F(OverloadTest, SlowDisksDoNotLimitWritesInFlight) {
   }
 }
 
+TEST_F(OverloadTest, LargeWriteKeepsStallBoundAfterRoundTripRises) {
+  for (const Duration delay : {15ms, 50ms, 100ms}) {
+    start_volumes(1);
+    set_data_link_conditions({.minimum_delay = delay, .maximum_delay = delay});
+    cluster->run_for(10s);
+    const Duration start_time = cluster->get_world().get_time();
+    ASSERT_TRUE(
+        cluster->execute_io(volume, VolumeHistory::Kind::kWrite, 0, 2 * kMiB / kSectorBytes));
+    EXPECT_LT(cluster->get_world().get_time() - start_time, 5s);
+  }
+}
+
 TEST_F(OverloadTest, LongRoundTripDoesNotLimitWritesInFlight) {
   start_volumes(1);
   set_data_link_conditions({.minimum_delay = 125ms, .maximum_delay = 125ms});
