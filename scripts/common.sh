@@ -2,7 +2,7 @@
 # shellcheck shell=bash disable=SC2034
 
 build_packages=(
-  ccache cmake g++ mold ninja-build protobuf-compiler
+  ccache cmake g++ ninja-build protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
