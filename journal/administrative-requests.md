@@ -18,7 +18,7 @@ three more faults of the kind, of which the second destroys data:
 | Record the identifiers of creates too | Fixes only the observed seeds. |
 | The command looks up the volume's identifier first | Fixes fault 2 for volumes, but not for servers' modes or settings. |
 | A deadline in each request | Needs a common clock, and still allows every fault within the deadline. |
-| A numbered ticket from the leader before each change | Chosen. It costs one round trip and no log append. |
+| A numbered ticket from the leader before each change | Chosen. It costs one round trip. |
 
 The ticket's number orders all changes, so the log can tell that a request is older than the records
 that it has dropped, or than a change of the same subject. Its `last_volume_id` excludes later volumes.
@@ -26,6 +26,11 @@ Refusals are logged, at one append each.
 
 The leader sends the ticket as an error reply to a change without one. So no caller needs a list of
 the changing commands, and an older command fails instead of reporting success.
+
+The ticket first needed no append. In seed 962004397 (`--hold-faults`), a deposed leader that did not know it yet
+issued a ticket from before a volume's creation, and its successor refused a snapshot of that volume. The stale number
+can cause "a later request has changed" in the same way. A caller cannot just fetch a new ticket, since it cannot tell
+this refusal from a right one. The leader now answers after an append, so each change costs two appends.
 
 ## Cost
 

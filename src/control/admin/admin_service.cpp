@@ -91,7 +91,8 @@ Result<> AdminService::execute_call(const Call& call) {
 Result<> AdminService::execute_change(const Call& call) {
   const Request& request = call.request;
   if (!request.has_ticket()) {
-    send_ticket(call);
+    // Only an append shows that no successor has applied a change that the ticket would precede.
+    context_.queue.call_when_applied([this, call] { send_ticket(call); });
   } else if (is_request_applied(context_.state, request.request_id())) {
     send_change_reply(call);
   } else {

@@ -97,6 +97,17 @@ TEST_F(DelayedRequestTest, ChangeDoesNotUndoLaterChange) {
   }
 }
 
+// The successor may already have applied a change, which the ticket would precede.
+TEST_F(DelayedRequestTest, LeaderThatCannotAppendIssuesNoTicket) {
+  const uint64_t old_term = get_state().term;
+  log.set_reachable(*controller_hosts[get_leader()], false);
+  admin->is_ticket_returned = true;
+  admin->send(parse_message<proto::AdminRequest>("request_id: 1 {}", kDelete));
+  wait_until([&] { return find_leader() && get_state().term > old_term; });
+  const Epoch number{admin->reply.value_or(proto::AdminReply()).ticket().number()};
+  EXPECT_NE(get_term(number), old_term);
+}
+
 TEST_F(DelayedRequestTest, RefusedChangeStaysRefused) {
   replace_buddy(900);
   const proto::AdminRequest removal = begin_change(
