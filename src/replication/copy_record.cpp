@@ -70,7 +70,7 @@ void preserve_parent_blocks_flag(Store& store, VolumeId volume) {
 }
 
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage) {
-  return needs_parent_blocks(lineage, decode_record(copy).lineage()) && !has_parent_blocks(copy);
+  return lineage.has_copied_parent() && !has_parent_blocks(copy);
 }
 
 }  // namespace buddy

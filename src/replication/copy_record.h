@@ -26,6 +26,7 @@ bool has_parent_blocks(const CopyState& copy);
 // Keeps has_parent_blocks true when another fill replaces the progress. Call it before that.
 void preserve_parent_blocks_flag(Store& store, VolumeId volume);
 // Whether `copy` would return zeros for the parent's blocks if it served a volume with `lineage`.
+// False for a former clone of release 0.2.0, where a later fill may have replaced the evidence.
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage);
 
 }  // namespace buddy
