@@ -36,8 +36,9 @@ Three places use it. A restore removes version 1 from the coverage of a copy wit
 repairs that. A member and a fill source that are asked to act without evidence quarantine their disk, like any other
 old disk. The member's check alone gives right answers, but it would quarantine a whole disk for one missing range.
 
-A clone that became independent under 0.2.0 lacks `has_copied_parent`. For it, the restore and the member use the copy's
-own stored view, and the fill source has no check.
+A clone that became independent under 0.2.0 lacks `has_copied_parent`. For it, only the restore has a check,
+which uses the copy's own stored view. The member used that too at first. But an intact copy that missed the view of its
+independence under 0.2.0, and then received another fill, looks the same, and its disk would have been quarantined.
 
 ## The workload
 
@@ -64,11 +65,3 @@ The workload also runs through the schedules' restores, but they do **not** find
 the member's check both removed, none of seeds 1 to 2,500 with `--restore` reported a wrong read. The old disk must
 precede the copy of the parent, and none of its volumes may have changed its epoch since. I suspect that this is too
 rare under faults. Only `OldCloneDiskTest` and `test_snapshots.py` cover it.
-
-## Open: a restore can lose a snapshot
-
-One of 2,000 later schedules lost two snapshots that were newer than the backup. One member's link to the controllers was
-down, so it had no view with their names. The control plane was then destroyed, and the other member's disk rolled back.
-The first member still had the snapshots' blocks, but dropped them as unnamed. `snapshot create` returns when the
-control log has the name. It should probably also wait until both members have stored it, or a restore should give
-unnamed snapshots a name. Neither is built, and the workload reports this case as a failure.

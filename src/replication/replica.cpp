@@ -75,6 +75,7 @@ void Replica::handle_request(PendingRequest request) {
 void Replica::handle_store_progress() {
   if (auto* primary = find_role<Primary>()) primary->handle_store_progress();
   if (auto* buddy = find_role<BuddyLog>()) buddy->handle_store_progress();
+  if (lineage_reporter_) lineage_reporter_->handle_store_progress();
   if (waiting_prepare_) try_accept_prepare();
   if (find_role<Proposal>() != nullptr) poll();
 }
@@ -83,6 +84,7 @@ void Replica::poll() {
   if (view_.lineage) drop_deleted_snapshots(host_.get_store(), volume_, *view_.lineage);
   if (waiting_prepare_) try_accept_prepare();
   if (host_.get_condition() == proto::CONDITION_FAILED_DISK) return end_role();
+  if (lineage_reporter_) lineage_reporter_->send_report_if_durable();
   if (waiting_grant_ && !waiting_grant_->link->is_connecting()) {
     start_proposal(*std::exchange(waiting_grant_, nullptr));
   }
@@ -139,6 +141,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
   store_view(host_.get_store(), message);
   const bool is_new_epoch = view.epoch != view_.epoch;
   view_ = std::move(view);
+  lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
   partner_link_ = partner == DiskId{} ? nullptr : host_.get_link(partner);
   if (is_new_epoch) {

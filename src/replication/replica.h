@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/lineage/snapshot_list.h"
+#include "replication/lineage/stored_lineage_reporter.h"
 #include "replication/reconfiguration/grant_requester.h"
 #include "replication/reconfiguration/proposal.h"
 #include "replication/role/buddy_log.h"
@@ -110,6 +111,7 @@ class Replica {
   const DiskId disk_;
   VolumeView view_;
   std::shared_ptr<PeerLink> partner_link_;  // To the other member in view_.
+  std::unique_ptr<StoredLineageReporter> lineage_reporter_;
 
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 

@@ -44,6 +44,22 @@ inline bool is_pending(const proto::VolumeSnapshot& snapshot) {
   return snapshot.sequence() == 0;
 }
 
+// Whether users can see the snapshot as taken. Its name then survives a restore with one old disk.
+inline bool is_published(const proto::VolumeSnapshot& snapshot) {
+  return !is_pending(snapshot) && !snapshot.is_unreplicated();
+}
+
+// Whether the controller awaits a StoredLineage from each member.
+inline bool has_unreplicated_change(const proto::Lineage& lineage) {
+  return lineage.has_former_parent() ||
+         std::ranges::any_of(lineage.snapshots(), &proto::VolumeSnapshot::is_unreplicated);
+}
+
+// The snapshot that a clone keeps from deletion. Its volume is 0 if there is none.
+inline const proto::SnapshotReference& get_pinned_snapshot(const proto::Lineage& lineage) {
+  return lineage.has_parent() ? lineage.parent() : lineage.former_parent();
+}
+
 // The oldest snapshot for which `get_key` returns `key`, or null.
 template <typename Key, typename Projection>
 const proto::VolumeSnapshot* find_snapshot(const proto::Lineage& lineage, const Key& key,

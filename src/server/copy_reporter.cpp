@@ -2,6 +2,7 @@
 
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
+#include "replication/lineage/snapshot_list.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -16,6 +17,7 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
   report.set_last_sequence(copy->get_last_sequence());
   report.set_stored_view(load_view(*copy));
   report.set_has_parent_blocks(has_parent_blocks(*copy));
+  report.set_last_snapshot_sequence(find_last_snapshot(*copy));
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));
   report.set_proposed_candidate(to_integer(copy->proposed_candidate));
 }

@@ -36,7 +36,7 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
   if (snapshot == nullptr) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(path));
   }
-  if (is_pending(*snapshot)) {
+  if (!is_published(*snapshot)) {
     return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}' has not been taken yet", path);
   }
   proto::SnapshotReference reference;
@@ -67,7 +67,8 @@ std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume,
   for (auto entry = state.clones.lower_bound({volume, VolumeId{}});
        entry != state.clones.end() && entry->first == volume; ++entry) {
     const Volume& clone = *state.volumes.find(entry->second);
-    if (clone.get_lineage().parent().sequence() == sequence) names.push_back(clone.name);
+    if (get_pinned_snapshot(clone.get_lineage()).sequence() == sequence)
+      names.push_back(clone.name);
   }
   return names;
 }
@@ -80,15 +81,15 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
     described.set_name(snapshot.name());
     described.set_size_bytes(snapshot.size_bytes());
     described.set_creation_time(snapshot.creation_time());
-    described.set_is_pending(is_pending(snapshot));
+    described.set_is_pending(!is_published(snapshot));
     for (std::string& name : list_clones(state, volume.id, snapshot.sequence())) {
       described.add_clones(std::move(name));
     }
   }
   description.set_snapshot_reserved_bytes(lineage.snapshot_bytes());
-  if (const Volume* parent = find_parent(state, volume)) {
-    description.set_parent(parent->name + "@" +
-                           get_snapshot_name(*parent, lineage.parent().sequence()));
+  const proto::SnapshotReference& pinned = get_pinned_snapshot(lineage);
+  if (const Volume* parent = state.volumes.find(VolumeId{pinned.volume()})) {
+    description.set_parent(parent->name + "@" + get_snapshot_name(*parent, pinned.sequence()));
   }
   if (lineage.has_rollback()) {
     description.set_rollback_snapshot(get_snapshot_name(volume, lineage.rollback().sequence()));

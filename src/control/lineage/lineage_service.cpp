@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "common/name_list.h"
+#include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "rpc/validation.h"
 
@@ -55,6 +56,24 @@ void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
   snapshots.erase(std::remove_if(snapshots.begin(), snapshots.end(), is_erased), snapshots.end());
 }
 
+// Names the entry at lineage.decided_sequence. Its blocks exist, so a lack of space cannot refuse
+// it.
+void add_recovered_snapshot(const Volume& volume, uint64_t stored_bytes, proto::Lineage& lineage) {
+  std::string name = fmt::format("recovered-{}", lineage.decided_sequence());
+  for (int suffix = 1; find_snapshot(lineage, name, &Snapshot::name) != nullptr; ++suffix) {
+    name = fmt::format("recovered-{}-{}", lineage.decided_sequence(), suffix);
+  }
+  log_event(LogLevel::kWarning, "snapshot_recovered", "volume={} snapshot={}", volume.name, name);
+  auto& snapshots = *lineage.mutable_snapshots();
+  Snapshot& snapshot = *snapshots.Add();
+  snapshot.set_name(std::move(name));
+  snapshot.set_sequence(lineage.decided_sequence());
+  snapshot.set_size_bytes(volume.size_bytes);
+  std::rotate(std::find_if(snapshots.begin(), snapshots.end() - 1, is_pending), snapshots.end() - 1,
+              snapshots.end());
+  lineage.set_snapshot_bytes(bound_snapshot_bytes(lineage, stored_bytes));
+}
+
 // Records that a pending request has failed with `code`.
 proto::LogEntry make_failure_entry(uint64_t request_id, ErrorCode code) {
   proto::LogEntry entry;
@@ -94,10 +113,15 @@ void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage 
   context.add_volume_entry(volume.id, std::move(entry));
 }
 
-proto::Lineage remove_pending_requests(proto::Lineage lineage, Epoch revision) {
+proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
+                                     Sequence last_snapshot_sequence) {
   lineage.set_revision(to_integer(revision));
   lineage.clear_rollback();
   erase_snapshots(lineage, is_pending);
+  // The lost log may have published them.
+  for (Snapshot& snapshot : *lineage.mutable_snapshots()) snapshot.clear_is_unreplicated();
+  lineage.clear_former_parent();
+  lineage.set_restored_sequence(last_snapshot_sequence);
   return lineage;
 }
 
@@ -137,7 +161,7 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
                       quote_text(volume.name + "@" + name));
   }
   RETURN_IF_ERROR(check_no_clones(context_.state, volume, *snapshot));
-  if (is_pending(*snapshot)) {
+  if (!is_published(*snapshot)) {
     context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
   }
   proto::Lineage lineage = volume.get_lineage();
@@ -192,9 +216,16 @@ void LineageService::handle_message(const Disk& sender, const proto::ServerMessa
   for (const proto::LineageReport& report : message.lineage_reports()) {
     handle_report(sender, report);
   }
+  for (const proto::StoredLineage& stored : message.stored_lineages()) {
+    handle_stored_lineage(sender, stored);
+  }
 }
 
 void LineageService::handle_state_change() {
+  std::erase_if(stored_lineages_, [this](const auto& entry) {
+    const Volume* volume = context_.state.volumes.find(entry.first);
+    return volume == nullptr || !has_unreplicated_change(volume->get_lineage());
+  });
   if (!waiters_.empty()) timer_->start(0s);
 }
 
@@ -232,12 +263,17 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   const Snapshot* last =
       find_snapshot(lineage, report.snapshot_request_id(), &Snapshot::request_id);
   if (last == nullptr || !is_pending(*last)) {
+    if (sequence <= lineage.restored_sequence() &&
+        !is_bug_seeded("restore_drops_unnamed_snapshot")) {
+      add_recovered_snapshot(volume, report.stored_bytes(), lineage);
+    }
     return queue_lineage(context_, volume, std::move(lineage));
   }
   std::vector<uint64_t> request_ids;
   for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
     if (!is_pending(snapshot)) continue;
     snapshot.set_sequence(sequence);
+    snapshot.set_is_unreplicated(!is_bug_seeded("snapshot_is_published_before_stored"));
     // The volume may have grown, and been written there, since the request.
     snapshot.set_size_bytes(volume.size_bytes);
     request_ids.push_back(snapshot.request_id());
@@ -256,6 +292,26 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     }
   }
   queue_lineage(context_, volume, std::move(lineage));
+}
+
+void LineageService::handle_stored_lineage(const Disk& sender, const proto::StoredLineage& stored) {
+  const Volume* volume = context_.state.volumes.find(VolumeId{stored.volume()});
+  if (volume == nullptr || volume->is_unconfirmed || !volume->is_member(sender.id)) return;
+  auto& reports = stored_lineages_[volume->id];
+  reports[sender.id] = stored;
+  if (context_.has_pending_change(volume->id)) return;
+  const proto::StoredLineage& other = reports[volume->get_other_member(sender.id)];
+  const Sequence stored_through = std::min(stored.decided_sequence(), other.decided_sequence());
+  proto::Lineage lineage = volume->get_lineage();
+  bool is_changed =
+      lineage.has_former_parent() && stored.has_copied_parent() && other.has_copied_parent();
+  if (is_changed) lineage.clear_former_parent();
+  for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
+    if (!snapshot.is_unreplicated() || snapshot.sequence() > stored_through) continue;
+    snapshot.clear_is_unreplicated();
+    is_changed = true;
+  }
+  if (is_changed) queue_lineage(context_, *volume, std::move(lineage));
 }
 
 bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes) {
@@ -279,8 +335,14 @@ std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const 
   const proto::Lineage& lineage = state.volumes.find(entry->second)->get_lineage();
   if (lineage.rollback().request_id() == waiter.request_id) return std::nullopt;
   if (const Snapshot* snapshot = find_snapshot(lineage, waiter.request_id, &Snapshot::request_id)) {
-    if (!is_pending(*snapshot)) return Result<>();
+    if (is_published(*snapshot)) return Result<>();
     if (context_.runtime.get_time() < waiter.deadline) return std::nullopt;
+    if (snapshot->is_unreplicated()) {
+      return make_error(ErrorCode::kTimeout,
+                        "a server of volume '{}' has not stored snapshot '{}' within {} s; the "
+                        "snapshot stays pending until both servers report it to the control leader",
+                        waiter.volume_name, snapshot->name(), kSnapshotTimeout / 1s);
+    }
     return make_error(ErrorCode::kTimeout,
                       "volume '{}' has not served for {} s; snapshot '{}' will be taken when it "
                       "does, unless it is deleted first",

@@ -4,10 +4,12 @@
 //
 // A request is first recorded as pending in the volume's Lineage, which the views carry. The
 // primary acts on it and reports, and the outcome is recorded in turn. Either side may fail at any
-// step, because its successor finds the same pending request.
+// step, because its successor finds the same pending request. A snapshot's name and a clone's
+// independence become visible only when both members have stored them too.
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "control/placement/placement.h"
@@ -20,7 +22,9 @@ void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage 
                    proto::LogEntry entry = {});
 
 // For a restore. A pending request may have been carried out since, and must not be repeated.
-proto::Lineage remove_pending_requests(proto::Lineage lineage, Epoch revision);
+// `last_snapshot_sequence` is the highest one of the copies' reports.
+proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
+                                     Sequence last_snapshot_sequence);
 
 class LineageService {
  public:
@@ -53,6 +57,7 @@ class LineageService {
 
   void handle_report(const Disk& sender, const proto::LineageReport& report);
   void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
+  void handle_stored_lineage(const Disk& sender, const proto::StoredLineage& stored);
   // Holds `growth_bytes` on each whole copy of `volume`, unless one of them lacks the space.
   bool try_reserve_space(const Volume& volume, uint64_t growth_bytes);
   // Empty while the request is pending.
@@ -62,6 +67,8 @@ class LineageService {
   LeaderContext& context_;
   Placement& placement_;
   std::list<Waiter> waiters_;
+  // The members' latest reports on the volumes that have an unreplicated change.
+  std::map<VolumeId, std::map<DiskId, proto::StoredLineage>> stored_lineages_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -208,6 +208,8 @@ void CopyOperations::finish_parent_copy(const FillKey& key) {
     log_event(LogLevel::kInfo, "clone_independent", "volume={}", clone.name);
     parent_copies_.erase(clone.id);
     proto::Lineage lineage = clone.get_lineage();
+    if (!is_bug_seeded("former_parent_is_deletable"))
+      *lineage.mutable_former_parent() = lineage.parent();
     lineage.clear_parent();
     lineage.set_has_copied_parent(true);
     queue_lineage(context_, clone, std::move(lineage));

@@ -19,6 +19,7 @@ std::string describe_disk(const ClusterState& state, DiskId disk) {
 void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
   proto::VolumeView view;
   if (!view.ParseFromString(report.stored_view())) return;
+  last_snapshot_sequence_ = std::max(last_snapshot_sequence_, report.last_snapshot_sequence());
   reports_[disk] = {
       .promise = Epoch{report.promise()},
       .last_sequence = report.last_sequence(),

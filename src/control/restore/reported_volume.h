@@ -30,6 +30,7 @@ class ReportedVolume {
 
   // The name in the latest view. Empty if no reported copy has a view.
   std::string get_name() const;
+  Sequence get_last_snapshot_sequence() const { return last_snapshot_sequence_; }
   // Applies every reported view to `volume`, which is the restored record or has only an id.
   Volume merge_views(Volume volume) const;
 
@@ -76,6 +77,7 @@ class ReportedVolume {
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
 
   std::map<DiskId, Report> reports_;
+  Sequence last_snapshot_sequence_ = 0;
 };
 
 // No controller has compared such a disk with the positions that were recorded after the backup.

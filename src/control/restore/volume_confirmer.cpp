@@ -105,9 +105,10 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     return {};
   }
   volume.is_unconfirmed = false;
-  if (volume.lineage) {
+  if (const Sequence snapshot = reports.get_last_snapshot_sequence();
+      volume.lineage || snapshot != 0) {
     volume.lineage = std::make_shared<const proto::Lineage>(
-        remove_pending_requests(*volume.lineage, context_.allocate_epoch()));
+        make_restored_lineage(volume.get_lineage(), context_.allocate_epoch(), snapshot));
   }
   if (!record_volume(volume)) {
     return make_error(ErrorCode::kUnavailable, "a change of its name is in flight");

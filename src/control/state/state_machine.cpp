@@ -5,6 +5,7 @@
 #include "common/seeded_bug.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
+#include "rpc/lineage.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -322,7 +323,7 @@ void StateMachine::delete_volume(VolumeId id) {
   }
   while (!volume->lost_copies.empty()) erase_lost_copy(*volume, volume->lost_copies.back().disk);
   set_primary(*volume, DiskId{});
-  state_.clones.erase({VolumeId{volume->get_lineage().parent().volume()}, id});
+  state_.clones.erase({VolumeId{get_pinned_snapshot(volume->get_lineage()).volume()}, id});
   state_.volume_ids.erase(volume->name);
   state_.volumes.erase(id);
 }
@@ -333,8 +334,9 @@ void StateMachine::set_lineage(Volume& volume, const proto::Lineage& lineage) {
     if (!copy.is_reserved) continue;
     state_.disks[copy.disk].reserved_bytes += lineage.snapshot_bytes() - previous.snapshot_bytes();
   }
-  state_.clones.erase({VolumeId{previous.parent().volume()}, volume.id});
-  if (lineage.has_parent()) state_.clones.emplace(VolumeId{lineage.parent().volume()}, volume.id);
+  state_.clones.erase({VolumeId{get_pinned_snapshot(previous).volume()}, volume.id});
+  const VolumeId parent{get_pinned_snapshot(lineage).volume()};
+  if (parent != VolumeId{}) state_.clones.emplace(parent, volume.id);
   volume.lineage = std::make_shared<const proto::Lineage>(lineage);
 }
 

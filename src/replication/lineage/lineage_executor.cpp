@@ -94,8 +94,9 @@ void LineageExecutor::continue_rollback() {
 void LineageExecutor::send_report() {
   const proto::Lineage& lineage = view_.get_lineage();
   const CopyState& copy = log_.get_copy();
-  const bool has_undecided_snapshot =
-      !copy.snapshots.empty() && copy.snapshots.back() > lineage.decided_sequence();
+  // A decision covers every earlier entry, so the oldest one comes first.
+  const auto undecided = std::ranges::upper_bound(copy.snapshots, lineage.decided_sequence());
+  const bool has_undecided_snapshot = undecided != copy.snapshots.end();
   const bool has_rollback_ended = lineage.has_rollback() &&
                                   rollback_outcome_.request_id == lineage.rollback().request_id() &&
                                   rollback_outcome_.sequence <= copy.watermark;
@@ -110,10 +111,8 @@ void LineageExecutor::send_report() {
   report.set_epoch(to_integer(log_.get_epoch()));
   report.set_stored_bytes(copy.stored_bytes);
   if (has_undecided_snapshot) {
-    report.set_snapshot_sequence(copy.snapshots.back());
-    if (copy.snapshots.back() == snapshot_sequence_) {
-      report.set_snapshot_request_id(snapshot_request_id_);
-    }
+    report.set_snapshot_sequence(*undecided);
+    if (*undecided == snapshot_sequence_) report.set_snapshot_request_id(snapshot_request_id_);
   }
   if (has_rollback_ended) {
     report.set_rollback_request_id(rollback_outcome_.request_id);

@@ -10,6 +10,14 @@ constexpr size_t kMaxMergedSnapshots = kMaxSnapshots - kMaxSnapshotsPerVolume;
 
 }  // namespace
 
+Sequence find_last_snapshot(const CopyState& copy) {
+  Sequence last = copy.snapshots.empty() ? 0 : copy.snapshots.back();
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kSnapshot) last = std::max(last, entry.sequence);
+  }
+  return last;
+}
+
 bool merge_snapshots(Store& store, VolumeId volume, const SnapshotList& other) {
   const CopyState* copy = store.find_copy(volume);
   const std::vector<Sequence> own = copy != nullptr ? copy->snapshots : std::vector<Sequence>();

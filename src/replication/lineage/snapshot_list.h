@@ -28,6 +28,9 @@ inline bool has_snapshot(const CopyState& copy, Sequence snapshot) {
   return std::ranges::binary_search(copy.snapshots, snapshot);
 }
 
+// The sequence of the newest snapshot in the copy's list or tail, or 0.
+Sequence find_last_snapshot(const CopyState& copy);
+
 // Adds the snapshots of `other` to the copy's list, and removes those that it knows to be deleted.
 // Creates the copy if need be. Returns false, and changes nothing, if the list would be too long.
 [[nodiscard]] bool merge_snapshots(Store& store, VolumeId volume, const SnapshotList& other);

@@ -1,6 +1,7 @@
 // Snapshots on the paths that random schedules seldom take. LineageWorkload covers the rest.
 
 #include "admin/snapshot_requests.h"
+#include "control/lineage/lineage_queries.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -14,9 +15,9 @@ class SnapshotScenarioTest : public ScenarioTest {
     return cluster->execute_request(request.value()).has_value();
   }
 
-  // Block 0 of the snapshot, from the store of `server`.
-  Buffer read_snapshot(const SimulatedServer& server) {
-    const Sequence snapshot = cluster->get_volume(volume).get_lineage().snapshots(0).sequence();
+  // Block 0 of the snapshot at `index`, from the store of `server`.
+  Buffer read_snapshot(const SimulatedServer& server, int index = 0) {
+    const Sequence snapshot = cluster->get_volume(volume).get_lineage().snapshots(index).sequence();
     const auto data = std::make_shared<Buffer>();
     server.list_stores().front()->read_blocks(
         volume, 0, 1, [data](ReadResult result) { *data = std::move(result.data); }, snapshot);
@@ -43,9 +44,29 @@ class SnapshotScenarioTest : public ScenarioTest {
     EXPECT_TRUE(std::ranges::equal(data->span(), expected_.span()));
   }
 
+  void take_backup() {
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    *restore_request_.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  }
+
+  // Every server loses power, and `old_server` returns with `old_disk`.
+  void restore_backup(SimulatedServer& old_server, const SimulatedDisk::Snapshot& old_disk) {
+    for (SimulatedClient& client : cluster->get_clients()) client.lose_power();
+    for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
+    cluster->roll_back_server(old_server, old_disk);
+    cluster->wipe_control_plane();
+    get_network().heal_partitions();
+    for (SimulatedServer& server : cluster->get_servers()) server.start();
+    cluster->run_for(2s);
+    ASSERT_TRUE(execute_request(restore_request_));
+    cluster->run_for(6s);
+  }
+
   Buffer expected_;  // Block 0 of the snapshot.
 
  private:
+  proto::AdminRequest restore_request_;
   std::vector<std::unique_ptr<Client>> clients_;
   std::vector<std::shared_ptr<AttachedVolume>> handles_;
 };
@@ -166,15 +187,57 @@ TEST_F(WaitingRollbackTest, RefusedStandbyCausesNoHandover) {
   EXPECT_EQ(get_epoch(), epoch);
 }
 
+// The buddy gets no view, and `old_disk_` is the primary's disk from before any snapshot.
+class SnapshotRestoreTest : public SnapshotScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    take_backup();
+    cluster->run_for(2s);
+    old_disk_ = old_primary->get_host().get_disk().take_snapshot();
+    isolate_from_controllers(*old_buddy);
+  }
+
+  SimulatedDisk::Snapshot old_disk_;
+};
+
+TEST_F(SnapshotRestoreTest, AcknowledgedSnapshotKeepsItsName) {
+  set_disk_conditions(*old_buddy, {.minimum_latency = 40ms, .maximum_latency = 40ms});
+  cluster->get_world().schedule(5s, [this] { get_network().heal_partitions(); });
+  ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+  ASSERT_TRUE(is_member(*old_buddy));
+  restore_backup(*old_primary, old_disk_);
+  EXPECT_TRUE(resolve_snapshot(cluster->get_state(), get_path()));
+}
+
+TEST_F(SnapshotRestoreTest, SnapshotsWithoutNameKeepTheirBlocks) {
+  std::vector<Buffer> expected;
+  for (int index = 0; index < 2; ++index) {
+    const auto reply = cluster->execute_request(
+        *make_create_snapshot_request(get_path() + std::to_string(index), {}));
+    ASSERT_TRUE(!reply && reply.error().code == ErrorCode::kTimeout);
+    expected.push_back(read_snapshot(*old_primary, index));
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
+  }
+  restore_backup(*old_primary, old_disk_);
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return cluster->get_volume(volume).get_lineage().snapshots_size() == 2; }));
+  ASSERT_TRUE(wait_until_synchronized());
+  for (int index = 0; index < 2; ++index) {
+    for (const SimulatedServer* member : {&get_primary(), &get_buddy()}) {
+      EXPECT_TRUE(std::ranges::equal(read_snapshot(*member, index).span(), expected[index].span()));
+    }
+  }
+}
+
 // `volume` is a clone that has copied its parent, and `old_disk_` a member's disk from before that.
 class OldCloneDiskTest : public SnapshotScenarioTest {
  protected:
-  void create_independent_clone(bool is_primary_old) {
+  // Returns when only the control log knows that the copy has finished.
+  void copy_parent(bool is_primary_old) {
     start_cluster();
-    proto::AdminRequest request;
-    request.mutable_read_backup();
-    *restore_request_.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
-    const std::string path = get_path();
+    take_backup();
+    const std::string path = parent_path_ = get_path();
     ASSERT_TRUE(execute_request(make_create_snapshot_request(path, {})));
     expected_ = read_snapshot(*old_primary);
     ASSERT_TRUE(execute_request(make_budget_request(0)));
@@ -186,9 +249,16 @@ class OldCloneDiskTest : public SnapshotScenarioTest {
     old_disk_ = old_member_->get_host().get_disk().take_snapshot();
     const Epoch epoch = get_epoch();
     ASSERT_TRUE(execute_request(make_budget_request(100 * kMiB)));
-    ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }));
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return !cluster->get_volume(volume).get_lineage().has_parent(); }));
+    ASSERT_EQ(get_epoch(), epoch);
+  }
+
+  void create_independent_clone(bool is_primary_old) {
+    ASSERT_NO_FATAL_FAILURE(copy_parent(is_primary_old));
+    const Epoch epoch = get_epoch();
     cluster->run_for(1s);
-    ASSERT_TRUE(execute_request(make_delete_snapshot_request(path)));
+    ASSERT_TRUE(execute_request(make_delete_snapshot_request(parent_path_)));
     ASSERT_EQ(get_epoch(), epoch);
     for (SimulatedClient& client : cluster->get_clients()) client.lose_power();
   }
@@ -207,13 +277,7 @@ class OldCloneDiskTest : public SnapshotScenarioTest {
   void expect_refill_after_restore(bool is_primary_old) {
     ASSERT_NO_FATAL_FAILURE(create_independent_clone(is_primary_old));
     const DiskId disk = old_member_->list_stores().front()->get_disk_id();
-    cluster->crash_server(*partner_);
-    cluster->roll_back_server(*old_member_, old_disk_);
-    cluster->wipe_control_plane();
-    for (SimulatedServer& server : cluster->get_servers()) server.start();
-    cluster->run_for(2s);
-    ASSERT_TRUE(execute_request(restore_request_));
-    cluster->run_for(6s);
+    restore_backup(*old_member_, old_disk_);
     expect_snapshot_content();
     ASSERT_TRUE(wait_until_synchronized());
     EXPECT_TRUE(cluster->get_volume(volume).is_member(disk));
@@ -221,7 +285,7 @@ class OldCloneDiskTest : public SnapshotScenarioTest {
     expect_snapshot_content();
   }
 
-  proto::AdminRequest restore_request_;
+  std::string parent_path_;
   SimulatedServer* old_member_ = nullptr;
   SimulatedServer* partner_ = nullptr;
   SimulatedDisk::Snapshot old_disk_;
@@ -233,6 +297,19 @@ TEST_F(OldCloneDiskTest, RestoreRefillsThePrimary) {
 
 TEST_F(OldCloneDiskTest, RestoreRefillsTheBuddy) {
   expect_refill_after_restore(/*is_primary_old=*/false);
+}
+
+// The restored clone reads its never-written blocks from the parent again.
+TEST_F(OldCloneDiskTest, ParentIsKeptUntilBothMembersHaveStoredTheIndependence) {
+  ASSERT_NO_FATAL_FAILURE(copy_parent(/*is_primary_old=*/true));
+  isolate_from_controllers(*partner_);
+  cluster->run_for(1s);
+  EXPECT_FALSE(execute_request(make_delete_snapshot_request(parent_path_)));
+  cluster->run_for(1s);
+  restore_backup(*old_member_, old_disk_);
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }));
+  EXPECT_TRUE(execute_request(make_delete_snapshot_request(parent_path_)));
+  expect_snapshot_content();
 }
 
 TEST_F(OldCloneDiskTest, MemberRejectsAViewThatCountsItAsComplete) {
