@@ -29,7 +29,7 @@ FillFlow::FillFlow(FlowContext& context, DiskId target)
       advance_timer_(runtime_.create_timer([this] { advance_fills(); })) {}
 
 bool FillFlow::is_idle() const {
-  return fills_.empty() && pacer_.get_rate(runtime_.get_time()) == 0;
+  return fills_.empty() && !connection_ && pacer_.get_rate(runtime_.get_time()) == 0;
 }
 
 void FillFlow::add_order(const proto::FillOrder& order) {

@@ -32,7 +32,8 @@ class FillFlow : private Connection::Handler {
   FillFlow(FlowContext& context, DiskId target);
 
   bool has_orders() const { return !fills_.empty(); }
-  // It has neither orders nor a lease.
+  // It has no orders, lease or connection. The connection outlasts its last fill by a few seconds,
+  // because paced rejoins bring the small fills one at a time.
   bool is_idle() const;
 
   // Replaces the volume's lower-numbered order.
