@@ -73,7 +73,11 @@ void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
   min_rate_ = static_cast<double>(std::max(kMinBytesPerSecond, limits.min_bytes_per_second));
   // This path may be slower than those that the foreground takes.
   const Duration path_delay = ++reply_count_ >= kMinPathReplyCount ? min_delay_ : 0s;
-  target_delay_ = std::max(limits.base_delay, path_delay) + limits.allowed_delay;
+  if (reply_count_ <= kMinPathReplyCount)
+    initial_mean_delay_ += latest_delay_ / int64_t{kMinPathReplyCount};
+  const Duration base_delay =
+      limits.base_delay > 0s ? limits.base_delay : std::min(initial_mean_delay_, kFloorQueueDelay);
+  target_delay_ = std::max(base_delay, path_delay) + limits.allowed_delay;
   allowed_share_ = to_seconds(limits.allowed_delay) / to_seconds(target_delay_);
 
   const double round_trip_seconds = to_seconds(std::min(latest_delay_, target_delay_));

@@ -8,7 +8,8 @@ namespace buddy {
 
 // How much a stream of background requests may disturb the foreground.
 struct BackgroundLimits {
-  // The median delay without background work, and how far the stream may raise it.
+  // The median delay without background work, or 0 if it is unknown, and how far the stream may
+  // raise it.
   Duration base_delay{};
   Duration allowed_delay{};
   // The rate that the stream keeps behind a queue of up to 20 ms. Behind a longer one it keeps the
@@ -56,6 +57,8 @@ class BackgroundWindow {
   uint64_t timely_reply_streak_ = 0;
   Duration latest_delay_{};
   Duration min_delay_ = Duration::max();
+  // Of the first replies, which arrive while the rate is still low.
+  Duration initial_mean_delay_{};
   Duration target_delay_{};
   // The part of the target delay that is this stream's own.
   double allowed_share_ = 0;

@@ -44,7 +44,8 @@ class BackgroundWindowTest : public testing::Test {
                      from_seconds(static_cast<double>(size_bytes) / link_bytes_per_second);
         stream.window.record_send(size_bytes, now);
         stream.unanswered_bytes += size_bytes;
-        requests.push_back({&stream, size_bytes, now, busy_until + path_delay});
+        requests.push_back({&stream, size_bytes, now,
+                            busy_until + path_delay + jitter * (++request_count % 5) / 4});
         total_bytes += size_bytes;
       }
       queue_delays.record(std::max(busy_until, now) - now);
@@ -56,6 +57,8 @@ class BackgroundWindowTest : public testing::Test {
   BackgroundLimits limits = kLimits;
   double link_bytes_per_second = 100e6;
   Duration path_delay = kLimits.base_delay;
+  Duration jitter{};
+  int64_t request_count = 0;
   LatencyHistogram queue_delays;
   MonotonicTime now{1h};
   MonotonicTime busy_until;
@@ -108,6 +111,13 @@ TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {
   limits.max_bytes_per_second = 10 * kMiB;
   run_for(2s);
   EXPECT_NEAR(run_for(1s), 10 * kMiB, kMiB);
+}
+
+TEST_F(BackgroundWindowTest, UsesAJitteryPathWithoutABaseline) {
+  limits = {.allowed_delay = 250us};
+  jitter = 4ms;
+  run_for(20s);
+  EXPECT_GT(run_for(1s), kMiB);
 }
 
 TEST_F(BackgroundWindowTest, UsesAPathThatIsSlowerThanTheBaseline) {

@@ -14,7 +14,7 @@ constexpr Duration kMinVolumeWindow = 2500ms;
 
 void TrafficStatistics::record_reply(const PendingRequest& request, ReplyStatus status,
                                      MonotonicTime now) {
-  record_foreground(now);
+  if (status == ReplyStatus::kOk) record_foreground(now);
   const ClientRequest& header = request.header;
   if (status != ReplyStatus::kOk) {
     ++total_.refusal_count;
