@@ -106,6 +106,7 @@ def list_period_measures(run: RunRecords) -> dict[str, PeriodMeasure]:
 
     bench = run.bench
     return {
+        "Writes/s": lambda start, end: bench.count_writes(start, end).sum() / (end - start),
         "Write p50, ms": lambda *period: bench.compute_quantile_ms(0.5, *period),
         f"Worst p99, {GROUPS[0]}, ms": lambda *period: find_worst_p99_ms(bench, 0, *period),
         f"Worst p99, {GROUPS[1]}, ms": lambda *period: find_worst_p99_ms(bench, 1, *period),
@@ -140,7 +141,6 @@ def list_outage_figures(run: RunRecords) -> Iterator[tuple[str, float]]:
 
 def list_run_figures(run: RunRecords) -> Iterator[tuple[str, float]]:
     results = run.bench.results
-    yield "Writes/s", sum(result["writes"]["per_second"] for result in results)
     for key, title in (("send_delays", "Load generator's delay"), ("client_waits", "Client wait")):
         # Releases up to 0.2.0 do not measure the client's wait.
         p99_ms = max(result[key]["p99_ms"] if key in result else math.nan for result in results)

@@ -104,10 +104,13 @@ class BenchRecords:
             "examples": [text for result in self.results for text in result[key]["examples"]],
         }
 
-    def compute_quantile_ms(self, quantile: float, start: float, end: float) -> float:
-        """Returns the quantile of both groups' writes in [start, end)."""
+    def count_writes(self, start: float, end: float) -> Array:
+        """Returns both groups' writes in [start, end), by latency bucket."""
         is_inside = (self.times >= start) & (self.times + self.sample_seconds <= end)
-        ranks = self._histograms[:, is_inside].sum(axis=(0, 1)).cumsum()
+        return np.asarray(self._histograms[:, is_inside].sum(axis=(0, 1)))
+
+    def compute_quantile_ms(self, quantile: float, start: float, end: float) -> float:
+        ranks = self.count_writes(start, end).cumsum()
         return float(self._bounds_ms[np.searchsorted(ranks, quantile * ranks[-1])])
 
     def compute_p99_ms(self, group: int, start: float, end: float, window_seconds: float) -> Array:

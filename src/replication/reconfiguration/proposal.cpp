@@ -52,7 +52,8 @@ void Proposal::advance() {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
     // On a link that was congested already, the tails of the prepares explain a silence.
-    const bool may_be_queued = was_link_lagging_ && sent_session_ != 0 &&
+    const bool reports_fault = link_->is_reachable() && link_->get_health() > Health::kDegraded;
+    const bool may_be_queued = was_link_lagging_ && !reports_fault && sent_session_ != 0 &&
                                link_->get_session() == sent_session_ &&
                                !is_bug_seeded("queued_prepare_is_abandoned");
     const bool is_worse = link_->get_health() > initial_candidate_health_ && !may_be_queued &&
