@@ -335,7 +335,8 @@ def parse_options() -> argparse.Namespace:
         prog="benchmarks/run", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("measures", nargs="*", metavar="MEASURE", help="\n".join(
         ["default: all but ceph",
-         *(f"{name}: {code.__doc__}" for name, (_, code) in MEASURES.items())]))
+         *(f"{name}: {code.__doc__}" for name, (_, code) in MEASURES.items())]
+    ).replace("%", "%%"))
     parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
                         default=Path(__file__).resolve().parents[1] / "build/release/buddy")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
