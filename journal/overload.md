@@ -1,7 +1,7 @@
 # Overload
 
 The first part is the design that made a saturated network recover. [Fair shares](#fair-shares) replaced
-its rules A, B and C.
+its rules A, B and C, and [client-window.md](client-window.md) replaced the window of that second part.
 
 ## Problem
 
