@@ -57,6 +57,10 @@ that ends with the last rejoin.
 | Disk 30% mixed | 66 ms, 18 s | 43 ms, 21 s |
 | Processor 30%, with the machines' jitter | 30.7 ms, 33 s | 28.7 ms, 34 s |
 
+On the 204 servers, `628cd36` then healed in 35 s, with a p99 of 41 ms for unaffected and 45 ms for affected volumes, against 35 ms.
+Its bytes still peaked at 400 MB/s. One suspect is that a temporary buddy counts overwritten blocks twice, which inflates the estimates.
+A packet count also showed one connection per small fill, so connections now outlast their fills. That gain was not measured.
+
 Three tunings of the p99 loop ran the whole matrix on three seeds, before that limit. The second was kept.
 
 | step per second; largest decrease in steps; lowest scale | runs at 30% that meet the p99 goal | their median heal | machine cases that meet it |
@@ -67,6 +71,9 @@ Three tunings of the p99 loop ran the whole matrix on three seeds, before that l
 
 Two of those 232 runs, both `processor-70-mixed` with seed 3, had a p99 of 2.6 and 10 s. In the second, the servers answered within 41 ms, so the
 requests waited outside them, probably in the client. It then had an interim fixed window. The cause was not found.
+
+The final matrix, in `docs/results.md`, is from `628cd36`, which also has a new client window. Its cases at 70% with mixed sizes have a p99 of
+seconds. Two of them were repeated with a hold-down of 100 s and were no better, so re-copy is not the cause.
 
 ## Who owns the disk
 

@@ -1,5 +1,7 @@
 # Finding the re-copy rate
 
+The floor, the allowance and the test bed have changed since: see [heal-deadline.md](heal-deadline.md).
+
 With default budgets the replay was the storm: on one machine the write p99 went from 2.8 to 1,311 ms. The old
 feedback started at the whole lease, looked once a second at the server's own write latency, and stopped at a tenth
 of the lease, which was still more than any of the tested links could spare.

@@ -427,7 +427,7 @@ TEST_F(PlannerTest, ReplayFloorMeetsTheDeadlineAndAtMostDoubles) {
   };
   // Two thirds of the absence are 400 s.
   EXPECT_NEAR(run_slow_fill(3s), kMiB, 20 * kKiB);
-  EXPECT_NEAR(run_slow_fill(97s), kChangedBytes / 300, 20 * kKiB);
+  EXPECT_NEAR(run_slow_fill(97s), kChangedBytes / 300.0, 20 * kKiB);
   EXPECT_NEAR(run_slow_fill(10min), 2 * kMiB, 20 * kKiB);
 }
 
