@@ -96,9 +96,8 @@ Result<> check_coverage(const std::vector<InspectedCopy>& copies, uint64_t block
 bool is_current_content(const SectorMap& sectors, uint64_t block, const BlockContent& content) {
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
     const auto state = sectors.find(block * kSectorsPerBlock + index);
-    const bool is_possible =
-        state == sectors.end() ? content[index] == WriteId{}
-                               : std::ranges::count(state->second.possible_writes, content[index]);
+    const bool is_possible = state == sectors.end() ? content[index] == WriteId{}
+                                                    : state->second.is_possible(content[index]);
     if (!is_possible) return false;
   }
   return true;

@@ -9,53 +9,68 @@
 namespace buddy {
 namespace {
 
-bool is_possible(const VolumeHistory::SectorState& state, WriteId write) {
-  return std::ranges::find(state.possible_writes, write) != state.possible_writes.end();
+using PossibleWrite = VolumeHistory::PossibleWrite;
+
+// The earliest of `writes` that explains `data`, which begins with `sector`.
+Result<PossibleWrite> match_sector(ByteSpan data, uint64_t sector,
+                                   const VolumeHistory::PossibleWrites& writes) {
+  const auto write = identify_sector(data, sector);
+  if (!write) return make_violation("linearizability: sector {} holds invalid bytes", sector);
+  const auto found = std::ranges::find(writes, *write, &PossibleWrite::write);
+  if (found != writes.end()) return *found;
+  std::vector<WriteId> expected;
+  for (const PossibleWrite& possible : writes) expected.push_back(possible.write);
+  return make_violation("linearizability: sector {} of block {} holds write {}, expected {}",
+                        sector, sector / kSectorsPerBlock, *write, fmt::join(expected, " or "));
 }
 
 }  // namespace
+
+bool VolumeHistory::SectorState::is_possible(WriteId write) const {
+  return std::ranges::count(possible_writes, write, &PossibleWrite::write) > 0;
+}
 
 std::shared_ptr<VolumeHistory::ConcurrentRead> VolumeHistory::begin_concurrent_read(
     uint64_t first_sector, uint64_t sector_count) {
   auto read = std::make_shared<ConcurrentRead>(ConcurrentRead{.first_sector = first_sector});
   SectorMap sectors = get_sectors();
   for (uint64_t sector = first_sector; sector < first_sector + sector_count; ++sector) {
-    const auto& writes = sectors[sector].possible_writes;
-    read->possible_writes.emplace_back(writes.begin(), writes.end());
+    read->possible_writes.push_back(sectors[sector].possible_writes);
   }
   concurrent_reads_.push_back(read);
   return read;
 }
 
 Result<> VolumeHistory::finish_concurrent_read(const ConcurrentRead& read, const Buffer& data) {
+  Entry entry{.request = {.first_sector = read.first_sector}};
   for (uint64_t index = 0; index < read.possible_writes.size(); ++index) {
     const uint64_t sector = read.first_sector + index;
-    const auto write = identify_sector(data.span().subspan(index * kSectorBytes), sector);
-    if (write && read.possible_writes[index].contains(*write)) continue;
-    return make_violation("linearizability: a standby read sector {}, and not write {}", sector,
-                          fmt::join(read.possible_writes[index], " or "));
+    const auto write = match_sector(data.span().subspan(index * kSectorBytes), sector,
+                                    read.possible_writes[index]);
+    if (!write) return make_violation("{}, in a standby's read", write.error().message);
+    entry.read_positions.push_back(write->position);
   }
-  entries_.push_back(
-      {.request = {.first_sector = read.first_sector, .sector_count = read.possible_writes.size()},
-       .data = data,
-       .is_concurrent_read = true});
+  entries_.push_back(std::move(entry));
   return set_outcome(checked_count_ + entries_.size() - 1, Outcome::kSucceeded);
 }
 
 uint64_t VolumeHistory::begin_request(const Request& request) {
+  const bool is_fenced = attach_end_events_.at(request.attachment) < latest_attachment_;
+  const uint64_t position = get_request_count() + 1;
   std::erase_if(concurrent_reads_, [&](const std::weak_ptr<ConcurrentRead>& entry) {
     const auto read = entry.lock();
     if (read == nullptr) return true;
-    if (request.kind != Kind::kWrite && request.kind != Kind::kZero) return false;
+    if (is_fenced || (request.kind != Kind::kWrite && request.kind != Kind::kZero)) return false;
     uint64_t sector = read->first_sector;
-    for (std::set<WriteId>& writes : read->possible_writes) {
-      if (sector++ - request.first_sector < request.sector_count) writes.insert(request.write);
+    for (PossibleWrites& writes : read->possible_writes) {
+      if (sector++ - request.first_sector < request.sector_count) {
+        writes.push_back({request.write, position});
+      }
     }
     return false;
   });
-  const bool is_fenced = attach_end_events_.at(request.attachment) < latest_attachment_;
-  entries_.push_back({.request = request, .is_fenced = is_fenced});
-  return checked_count_ + entries_.size() - 1;
+  entries_.push_back({.request = request, .position = position, .is_fenced = is_fenced});
+  return position - 1;
 }
 
 void VolumeHistory::finish_attach(uint64_t attachment) {
@@ -101,7 +116,7 @@ Result<> VolumeHistory::set_outcome(uint64_t number, Outcome outcome) {
 }
 
 Result<> VolumeHistory::check_single_writer(const Entry& entry) {
-  if (entry.outcome != Outcome::kSucceeded || entry.is_concurrent_read) return {};
+  if (entry.outcome != Outcome::kSucceeded || !entry.read_positions.empty()) return {};
   const uint64_t attachment = entry.request.attachment;
   if (entry.is_fenced || former_writers_.contains(attachment)) {
     return make_violation("one writer: attachment {} was served after another had replaced it",
@@ -117,7 +132,7 @@ Result<> VolumeHistory::apply_entry(const Entry& entry, SectorMap& sectors) {
     if (!entry.is_fenced) apply_write(entry, sectors);
     return {};
   }
-  if (entry.is_concurrent_read) {
+  if (!entry.read_positions.empty()) {
     apply_concurrent_read(entry, sectors);
     return {};
   }
@@ -136,10 +151,10 @@ void VolumeHistory::apply_write(const Entry& entry, SectorMap& sectors) {
        iterator != sectors.end() && iterator->first < end_sector; ++iterator) {
     SectorState& state = iterator->second;
     if (entry.outcome == Outcome::kSucceeded) {
-      state = {.possible_writes = {request.write}, .is_acknowledged = true};
-    } else if (state.possible_writes.back() != request.write) {
-      state.possible_writes.push_back(request.write);
+      state.possible_writes.clear();
+      state.is_acknowledged = true;
     }
+    state.possible_writes.push_back({request.write, entry.position});
   }
 }
 
@@ -151,31 +166,27 @@ Result<> VolumeHistory::apply_read(const Entry& entry, SectorMap& sectors) {
   }
   for (uint64_t index = 0; index < request.sector_count; ++index) {
     const uint64_t sector = request.first_sector + index;
-    const auto write = identify_sector(entry.data.span().subspan(index * kSectorBytes), sector);
-    if (!write) return make_violation("linearizability: sector {} holds invalid bytes", sector);
-    if (*write == WriteId{} && !sectors.contains(sector)) continue;
-    SectorState& state = sectors[sector];
-    if (!is_possible(state, *write)) {
-      return make_violation("linearizability: sector {} of block {} holds write {}, expected {}",
-                            sector, sector / kSectorsPerBlock, *write,
-                            fmt::join(state.possible_writes, " or "));
-    }
+    SectorState unwritten;
+    const auto found = sectors.find(sector);
+    SectorState& state = found == sectors.end() ? unwritten : found->second;
+    const auto write = match_sector(entry.data.span().subspan(index * kSectorBytes), sector,
+                                    state.possible_writes);
+    if (!write) return tl::unexpected(write.error());
     state.possible_writes = {*write};
-    state.is_acknowledged |= *write != WriteId{};
+    state.is_acknowledged |= write->write != WriteId{};
   }
   return {};
 }
 
 // The write that was read has taken effect, so no earlier one can be seen again.
 void VolumeHistory::apply_concurrent_read(const Entry& entry, SectorMap& sectors) {
-  for (uint64_t index = 0; index < entry.request.sector_count; ++index) {
-    const uint64_t sector = entry.request.first_sector + index;
-    const auto state = sectors.find(sector);
+  for (uint64_t index = 0; index < entry.read_positions.size(); ++index) {
+    const auto state = sectors.find(entry.request.first_sector + index);
     if (state == sectors.end()) continue;
     auto& writes = state->second.possible_writes;
-    const auto write = identify_sector(entry.data.span().subspan(index * kSectorBytes), sector);
-    const auto position = std::ranges::find(writes, write.value_or(WriteId{}));
-    if (position != writes.end()) writes.erase(writes.begin(), position);
+    const auto found =
+        std::ranges::find(writes, entry.read_positions[index], &PossibleWrite::position);
+    if (found != writes.end()) writes.erase(writes.begin(), found);
   }
 }
 
@@ -183,7 +194,7 @@ Result<> VolumeHistory::check_block_status(const Entry& entry, const SectorMap& 
   for (uint64_t index = 0; index < entry.is_zero_by_sector.size(); ++index) {
     const auto state = sectors.find(entry.request.first_sector + index);
     if (entry.is_zero_by_sector[index] && state != sectors.end() &&
-        !is_possible(state->second, WriteId{})) {
+        !state->second.is_possible(WriteId{})) {
       return make_violation("linearizability: block status calls written sector {} zero",
                             state->first);
     }

@@ -30,9 +30,19 @@ class VolumeHistory {
     WriteId write{};  // kWrite.
   };
 
+  struct PossibleWrite {
+    WriteId write{};
+    // The request's number plus 1, or 0 for the initial content. All zeroes have the same `write`.
+    uint64_t position = 0;
+  };
+  // In the order of submission.
+  using PossibleWrites = boost::container::small_vector<PossibleWrite, 2>;
+
   struct SectorState {
-    // In the order of submission. More than one after a write with an unknown outcome.
-    boost::container::small_vector<WriteId, 2> possible_writes = {WriteId{}};
+    bool is_possible(WriteId write) const;
+
+    // More than one after a write with an unknown outcome.
+    PossibleWrites possible_writes = {PossibleWrite{}};
     // A client has seen a write to this sector succeed, so it must be on two disks.
     bool is_acknowledged = false;
   };
@@ -43,7 +53,7 @@ class VolumeHistory {
   struct ConcurrentRead {
     uint64_t first_sector = 0;
     // Per sector: what it may have held at the read's submission, and every write submitted since.
-    std::vector<std::set<WriteId>> possible_writes;
+    std::vector<PossibleWrites> possible_writes;
   };
 
   // The history updates the result for as long as the caller keeps it.
@@ -85,13 +95,15 @@ class VolumeHistory {
   enum class Outcome { kPending, kSucceeded, kFailed };
   struct Entry {
     Request request;
+    uint64_t position = 0;  // See PossibleWrite.
     // The attachment was certainly fenced before the submission.
     bool is_fenced = false;
     Outcome outcome = Outcome::kPending;
     Buffer data;
     std::vector<bool> is_zero_by_sector;
-    // Marks the end of a ConcurrentRead, which returned `data`.
-    bool is_concurrent_read = false;
+    // Only for the end of a ConcurrentRead. Per sector: the position of the earliest write that
+    // explains its result.
+    std::vector<uint64_t> read_positions;
   };
 
   Result<> set_outcome(uint64_t number, Outcome outcome);

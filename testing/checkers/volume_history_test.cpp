@@ -18,12 +18,17 @@ class VolumeHistoryTest : public testing::Test {
   uint64_t begin_write(uint64_t write) {
     return history.begin_request({Kind::kWrite, attachment, 5, 1, WriteId{write}});
   }
+  uint64_t begin_zeroing() { return history.begin_request({Kind::kZero, attachment, 5, 1}); }
   Result<> finish_read(Buffer data) {
     return history.finish_request(history.begin_request({Kind::kRead, attachment, 5, 1}),
                                   std::move(data));
   }
   Result<> read_sector(uint64_t write) {
     return finish_read(generate_sectors(WriteId{write}, 5, 1));
+  }
+  Result<> read_as_standby(uint64_t write) {
+    return history.finish_concurrent_read(*history.begin_concurrent_read(5, 1),
+                                          generate_sectors(WriteId{write}, 5, 1));
   }
 
   VolumeHistory history;
@@ -88,10 +93,6 @@ TEST_F(VolumeHistoryTest, RejectsInterleavedWritersAfterConcurrentAttaches) {
 }
 
 TEST_F(VolumeHistoryTest, RejectsOlderValueAfterStandbyReadNewerOne) {
-  const auto read_as_standby = [&](uint64_t write) {
-    return history.finish_concurrent_read(*history.begin_concurrent_read(5, 1),
-                                          generate_sectors(WriteId{write}, 5, 1));
-  };
   ASSERT_TRUE(history.finish_request(begin_write(1)));
   const uint64_t unfinished = begin_write(2);
   const auto overlapping = history.begin_concurrent_read(5, 1);
@@ -101,6 +102,23 @@ TEST_F(VolumeHistoryTest, RejectsOlderValueAfterStandbyReadNewerOne) {
   EXPECT_FALSE(read_as_standby(1));
   ASSERT_TRUE(history.fail_request(unfinished));
   EXPECT_FALSE(read_sector(1));
+}
+
+TEST_F(VolumeHistoryTest, AttributesZeroesThatStandbyReadToEarliestPossibleRequest) {
+  const uint64_t write = begin_write(1);
+  begin_zeroing();
+  ASSERT_TRUE(read_as_standby(0));  // The initial content.
+  ASSERT_TRUE(history.finish_request(write));
+  EXPECT_TRUE(read_as_standby(1));
+  ASSERT_TRUE(read_as_standby(0));  // Only the zeroing explains this result.
+  EXPECT_FALSE(read_as_standby(1));
+}
+
+TEST_F(VolumeHistoryTest, RejectsStandbyReadOfFencedWrite) {
+  attach_client();
+  const auto read = history.begin_concurrent_read(5, 1);
+  begin_write(1);
+  EXPECT_FALSE(history.finish_concurrent_read(*read, generate_sectors(WriteId{1}, 5, 1)));
 }
 
 }  // namespace
