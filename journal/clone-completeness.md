@@ -57,6 +57,10 @@ Its first 4,500 fresh schedules found two more defects, both in rollback.
   pair is rebuilt. The rollback used that rule, and left the volume half rolled back while the retained copy's server
   was restarting. A guest can repeat a read, so the rule stays for reads. A rollback now waits.
 
+That fix looked only at the volume's own retained copies, and later schedules found two more absent copies. One belonged
+to a clone's parent, so the parent's reply now says whether the damage is final. The other was missing from the view,
+because its log had not been compared with that of a restarted primary. That one also gave guests `EIO` too early.
+
 The next 9,000 schedules found two stalls, where a clone's primary was cut off from the parent and its buddy was not.
 Writes kept succeeding, so the client must count the time since its *oldest* request progressed before it asks for a
 handover.

@@ -25,6 +25,8 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
     {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
     {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
+    {ReplyStatus::kDamagedOnReachableCopies, ErrorCode::kDamaged,
+     "damaged on every reachable copy"},
     {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
 });
 
@@ -38,6 +40,10 @@ StatusMeaning get_meaning(ReplyStatus status) {
 
 std::string_view describe_status(ReplyStatus status) {
   return get_meaning(status).description;
+}
+
+bool is_repairable_damage(const Error& error) {
+  return error.message.ends_with(describe_status(ReplyStatus::kDamagedOnReachableCopies));
 }
 
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {

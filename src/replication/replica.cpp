@@ -26,6 +26,8 @@ VolumeView decode_view(const proto::VolumeView& message) {
                   .is_primary_complete = message.is_primary_complete(),
                   .is_buddy_complete = message.is_buddy_complete(),
                   .is_partner_lost = message.is_partner_lost(),
+                  .has_unverified_copy = std::ranges::any_of(
+                      message.irregular_copies(), &proto::CopyCoverage::has_watermark_limit),
                   .size_bytes = message.size_bytes()};
   if (message.has_lineage())
     view.lineage = std::make_shared<const proto::Lineage>(message.lineage());

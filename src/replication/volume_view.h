@@ -16,6 +16,8 @@ struct VolumeView {
   bool is_primary_complete = false;
   bool is_buddy_complete = false;
   bool is_partner_lost = false;
+  // `retained` omits a copy until the controller has compared its log with the pair's.
+  bool has_unverified_copy = false;
   uint64_t size_bytes = 0;
   std::vector<DiskId> retained;
   std::shared_ptr<const proto::Lineage> lineage;  // Null if the message has none.

@@ -136,6 +136,8 @@ enum class ReplyStatus : uint64_t {
   kNoSpace = 19,
   // A block fails its checksum and no other copy holds it.
   kDamaged = 20,
+  // The same, but an absent copy may hold it.
+  kDamagedOnReachableCopies = 21,
   kSnapshotDeleted = 24,
 };
 

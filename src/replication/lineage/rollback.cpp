@@ -102,8 +102,7 @@ void Rollback::handle_data(Task task, ReplyStatus status, Buffer data) {
                         .first_block = range.first_block,
                         .block_count = range.block_count,
                         .data = std::move(data)});
-  } else if (status != ReplyStatus::kDamaged ||
-             (reader_.has_absent_copy() && !is_bug_seeded("rollback_ignores_absent_copy"))) {
+  } else if (status != ReplyStatus::kDamaged) {
     failed_tasks_.push_back(task);
   } else if (range.block_count == 1) {
     ++damaged_block_count_;

@@ -17,7 +17,7 @@ class Rollback {
 
   // Appends what the log accepts, and starts further queries.
   void advance();
-  // Starts the queries again that failed with kUnavailable.
+  // Starts the queries again that failed with another status than kDamaged.
   void retry_queries();
 
   // All entries have been appended.

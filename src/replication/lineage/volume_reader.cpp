@@ -1,5 +1,6 @@
 #include "replication/lineage/volume_reader.h"
 
+#include "client/reply_error.h"
 #include "common/seeded_bug.h"
 #include "rpc/lineage.h"
 
@@ -36,6 +37,7 @@ std::vector<AllocationRun> overlay_runs(std::vector<AllocationRun> own,
 }
 
 ReplyStatus get_status(const Error& parent_error) {
+  if (is_repairable_damage(parent_error)) return ReplyStatus::kDamagedOnReachableCopies;
   return parent_error.code == ErrorCode::kDamaged ? ReplyStatus::kDamaged
                                                   : ReplyStatus::kUnavailable;
 }
@@ -69,11 +71,6 @@ void VolumeReader::update_parent() {
   if (parent_block_count_ == 0 || parent_) return;
   parent_ = host_.get_snapshot_client().open_snapshot(
       {VolumeId{parent.volume()}, parent.sequence(), parent_block_count_ * kBlockBytes});
-}
-
-bool VolumeReader::has_absent_copy() const {
-  return std::ranges::any_of(view_.retained,
-                             [this](DiskId disk) { return !host_.get_link(disk)->is_reachable(); });
 }
 
 void VolumeReader::get_allocation(BlockRange range, Sequence as_of, RunCallback callback) {
@@ -138,11 +135,18 @@ void VolumeReader::get_all_changes(BlockRange range, Sequence since, Sequence as
 
 // Until both members have copied a block, only the parent has a second copy of it.
 void VolumeReader::read_clone(BlockRange range, Sequence as_of, DataCallback callback) {
-  read_with_parent(range, 0, as_of,
-                   [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
-                     if (status != ReplyStatus::kDamaged) return callback(status, std::move(data));
-                     read_with_parent(range, kParentVersion, as_of, callback);
-                   });
+  read_with_parent(
+      range, 0, as_of, [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
+        if (status == ReplyStatus::kOk || status == ReplyStatus::kUnavailable) {
+          return callback(status, std::move(data));
+        }
+        // A block is lost only if neither volume can repair it.
+        read_with_parent(range, kParentVersion, as_of,
+                         [=](ReplyStatus retry_status, Buffer retry_data) {
+                           callback(retry_status == ReplyStatus::kDamaged ? status : retry_status,
+                                    std::move(retry_data));
+                         });
+      });
 }
 
 // A block never loses its version. One that gets its first after the scan is written concurrently

@@ -9,7 +9,7 @@
 namespace buddy {
 
 // Reads a volume's content as of a snapshot or kMaxSequence. For a clone, the blocks that have no
-// version yet come from its parent. A callback's status is kOk, kUnavailable or kDamaged, and
+// version yet come from its parent. A callback's status is as for BlockReader, and
 // destroying the reader cancels the callbacks.
 class VolumeReader {
  public:
@@ -29,9 +29,6 @@ class VolumeReader {
   void get_allocation(BlockRange range, Sequence as_of, RunCallback callback);
   // A run is zero if it has not been written after `since`, through `as_of`.
   void get_changes(BlockRange range, Sequence since, Sequence as_of, RunCallback callback);
-
-  // Whether a block that reads as kDamaged may be intact on a retained copy that is unreachable.
-  bool has_absent_copy() const;
 
   // Call it when the view has changed.
   void update_parent();

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/lifetime.h"
+#include "common/seeded_bug.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/role/read_queue.h"
 #include "replication/volume_view.h"
@@ -17,7 +18,8 @@ class BlockReader {
   BlockReader(ReplicaHost& host, VolumeId volume, const VolumeView& view)
       : host_(host), volume_(volume), view_(view), queue_(host.get_disk_scheduler(), volume) {}
 
-  // Calls callback(status, data). The status is kOk, kUnavailable or kDamaged.
+  // Calls callback(status, data). The status is kOk, kUnavailable, kDamaged or
+  // kDamagedOnReachableCopies.
   template <typename Callback>
   void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback, Sequence as_of) {
     auto on_read = [=, this, callback = std::move(callback)](ReadResult result) {
@@ -27,7 +29,7 @@ class BlockReader {
           return read_blocks(first_block, block_count, callback, as_of);
         }
         host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
-        callback(is_final(repair) ? ReplyStatus::kDamaged : ReplyStatus::kUnavailable, Buffer());
+        callback(get_failure_status(repair), Buffer());
       };
       host_.get_repairer().repair_blocks(volume_, result.damaged_blocks,
                                          view_.list_other_copies(host_.get_store().get_disk_id()),
@@ -62,14 +64,19 @@ class BlockReader {
 
  private:
   // A read waits for an absent copy only as long as the controller does: until the pair is rebuilt.
-  bool is_final(const RepairResult& repair) const {
-    if (repair.outcome != RepairOutcome::kUnavailable) {
-      return repair.outcome == RepairOutcome::kLost;
+  ReplyStatus get_failure_status(const RepairResult& repair) const {
+    if (repair.outcome == RepairOutcome::kLost &&
+        (!view_.has_unverified_copy || is_bug_seeded("read_ignores_unverified_copy")))
+      return ReplyStatus::kDamaged;
+    const auto may_answer = [this](DiskId source) {
+      return view_.has_member(source) || host_.get_link(source)->is_reachable();
+    };
+    if (repair.outcome == RepairOutcome::kSuperseded || !view_.is_buddy_complete ||
+        std::ranges::any_of(repair.unanswered_sources, may_answer)) {
+      return ReplyStatus::kUnavailable;
     }
-    return view_.is_buddy_complete &&
-           std::ranges::none_of(repair.unanswered_sources, [this](DiskId source) {
-             return view_.has_member(source) || host_.get_link(source)->is_reachable();
-           });
+    return is_bug_seeded("rollback_ignores_absent_copy") ? ReplyStatus::kDamaged
+                                                         : ReplyStatus::kDamagedOnReachableCopies;
   }
 
   ReplicaHost& host_;

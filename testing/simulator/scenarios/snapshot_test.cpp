@@ -127,33 +127,67 @@ TEST_F(SnapshotScenarioTest, CloneMovesToTheMemberThatReachesItsParent) {
 // The snapshot is damaged on both members, and intact on the absent `old_buddy`.
 class WaitingRollbackTest : public SnapshotScenarioTest {
  protected:
-  void SetUp() override {
+  void overwrite_snapshot() {
     start_cluster(make_options(kShortWaitSeconds));
     ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
     expected_ = read_snapshot(*old_primary);
     ASSERT_TRUE(cluster->write_blocks(volume, 0));
+  }
+
+  void SetUp() override {
+    overwrite_snapshot();
     replace_buddy();
     cluster->add_bad_sectors(*old_primary, 10'000);
     ASSERT_TRUE(cluster->run_until([&] { return find_copy(get_buddy())->coverage.is_complete(); }));
   }
 
   void start_rollback() {
-    get_client().detach_volume(volume);
+    if (get_client().find_usable_attachment(volume) != nullptr) get_client().detach_volume(volume);
     cluster->run_for(30s);
     cluster->get_administrator().submit_request(*make_rollback_request(get_path()),
                                                 [this](const auto& reply) { reply_ = reply; });
     cluster->run_for(10s);
   }
 
+  void expect_rollback_after_return() {
+    start_rollback();
+    ASSERT_FALSE(reply_);
+    get_network().heal_partitions();
+    old_buddy->start();
+    ASSERT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
+    expect_snapshot_content();
+  }
+
   std::optional<Result<proto::AdminReply>> reply_;
 };
 
 TEST_F(WaitingRollbackTest, FinishesWhenTheIntactCopyReturns) {
-  start_rollback();
-  ASSERT_FALSE(reply_);
-  get_network().heal_partitions();
-  ASSERT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
-  expect_snapshot_content();
+  expect_rollback_after_return();
+}
+
+TEST_F(WaitingRollbackTest, CloneWaitsForTheIntactCopyOfItsParent) {
+  ASSERT_TRUE(execute_request(make_clone_request(get_path(), "clone")));
+  volume = cluster->get_state().volume_ids.at("clone");
+  ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+  AttachedVolume& clone = attach_new_client(/*is_forced=*/false);
+  clone.write_zeroes(0, kBlockBytes, [](const Result<>& result) { EXPECT_TRUE(result); });
+  cluster->run_for(1s);
+  clone.detach([](const Result<>&) {});
+  expect_rollback_after_return();
+}
+
+// The views name no such copy as a source of repairs.
+TEST_F(WaitingRollbackTest, WaitsForACopyThatIsUnverifiedAfterAVouch) {
+  overwrite_snapshot();
+  cluster->run_for(3s);
+  cluster->crash_server(*old_buddy);
+  cluster->crash_server(*old_primary);
+  old_primary->start();
+  cluster->run_for(10s);
+  cluster->add_bad_sectors(*old_primary, 10'000);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  expect_rollback_after_return();
 }
 
 TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
