@@ -138,9 +138,9 @@ std::vector<RequestWait> StallChecker::list_waits() {
     }
   }
   for (const auto& [name, wait] : deployment_.get_observations().lineage_waits) {
-    // A rollback that awaits one block holds every request.
     const Volume* volume = volumes.find(wait.volume);
-    if (volume != nullptr && !has_awaited_blocks(*volume)) waits.push_back(wait);
+    if (volume == nullptr || has_awaited_blocks(*volume, wait.blocks)) continue;
+    if (const auto resolved = resolve_gateway(wait)) waits.push_back(*resolved);
   }
   return waits;
 }
@@ -150,18 +150,26 @@ std::optional<RequestWait> StallChecker::find_wait(SimulatedClient& client, cons
   const SimulatedClient::Attachment& attachment = client.get_attachments().at(volume.id);
   const std::optional<Duration> start_time = attachment.get_stall_start_time();
   if (!start_time) return std::nullopt;
-  if (!client.is_guest()) return RequestWait{&client, volume.id, *start_time};
-  const GuestConnection connection = describe_guest_connection(*attachment.handle);
-  const SimulatedProcess* gateway = find_gateway(client, connection);
-  if (gateway == nullptr) return std::nullopt;
-  ++deployment_.get_observations().counters["check.guest_stall"];
-  return RequestWait{gateway, volume.id, std::max(*start_time, gateway->get_start_time()), &client,
-                     connection.is_closed};
+  return resolve_gateway({.client = &client,
+                          .volume = volume.id,
+                          .start_time = *start_time,
+                          .guest_handle = client.is_guest() ? attachment.handle.get() : nullptr});
 }
 
-bool StallChecker::has_awaited_blocks(const Volume& volume) {
+std::optional<RequestWait> StallChecker::resolve_gateway(const RequestWait& wait) {
+  if (wait.guest_handle == nullptr) return wait;
+  const GuestConnection connection = describe_guest_connection(*wait.guest_handle);
+  const SimulatedProcess* gateway = find_gateway(*wait.client, connection);
+  if (gateway == nullptr) return std::nullopt;
+  ++deployment_.get_observations().counters["check.guest_stall"];
+  return RequestWait{gateway, wait.volume, std::max(wait.start_time, gateway->get_start_time()),
+                     wait.client, connection.is_closed};
+}
+
+bool StallChecker::has_awaited_blocks(const Volume& volume, const SequenceRanges& blocks) {
   const Volume* parent = find_parent(deployment_.get_state(), volume);
-  return !find_awaited_blocks(volume).empty() || (parent != nullptr && has_awaited_blocks(*parent));
+  return blocks.subtract(find_awaited_blocks(volume)) != blocks ||
+         (parent != nullptr && has_awaited_blocks(*parent, blocks));
 }
 
 Duration StallChecker::get_stall_start_time(const RequestWait& wait,
@@ -242,7 +250,7 @@ bool StallChecker::is_restarted(DiskId disk, const Volume& volume) const {
 }
 
 // Only the guest could replace a connection whose retransmissions have backed off.
-const SimulatedProcess* StallChecker::find_gateway(const SimulatedClient& guest,
+const SimulatedProcess* StallChecker::find_gateway(const SimulatedProcess& guest,
                                                    const GuestConnection& connection) {
   const SimulatedGateway& gateway =
       *std::ranges::find_if(deployment_.get_gateways(), [&](const SimulatedGateway& candidate) {

@@ -31,8 +31,10 @@ class StallChecker {
   void poll();
   std::vector<RequestWait> list_waits();
   std::optional<RequestWait> find_wait(SimulatedClient& client, const Volume& volume);
-  // Of the volume or of one that it inherits from.
-  bool has_awaited_blocks(const Volume& volume);
+  // Turns the wait of a guest into that of its gateway. Empty if the gateway lacks the requests.
+  std::optional<RequestWait> resolve_gateway(const RequestWait& wait);
+  // Whether the volume, or one that it inherits from, awaits any of `blocks`.
+  bool has_awaited_blocks(const Volume& volume, const SequenceRanges& blocks);
   Duration get_stall_start_time(const RequestWait& wait, Duration conditions_start_time) const;
   Result<> check_stall(const RequestWait& wait, Duration conditions_start_time);
   bool are_conditions_met(const SimulatedProcess& client, const Volume& volume, const Copy& copy);
@@ -41,7 +43,7 @@ class StallChecker {
   bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
   bool is_restarted(DiskId disk, const Volume& volume) const;
   // The gateway that has the guest's requests, or null if the guest cannot deliver them.
-  const SimulatedProcess* find_gateway(const SimulatedClient& guest,
+  const SimulatedProcess* find_gateway(const SimulatedProcess& guest,
                                        const GuestConnection& connection);
   // The members' damaged blocks, while a copy that may hold them cannot answer.
   SequenceRanges find_awaited_blocks(const Volume& volume);

@@ -8,9 +8,11 @@
 #include "checkers/volume_history.h"
 #include "common/log.h"
 #include "common/result.h"
+#include "common/sequence_ranges.h"
 
 namespace buddy {
 
+class AttachedVolume;
 class SimulatedProcess;
 
 // Since `start_time`, a request of `client` has been waiting for `volume` or one of its snapshots.
@@ -22,6 +24,10 @@ struct RequestWait {
   const SimulatedProcess* guest = nullptr;
   // The guest waits before it reconnects. That time does not count, but the time before it does.
   bool is_suspended = false;
+  // Set if `client` is a guest whose gateway the checker has yet to find.
+  const AttachedVolume* guest_handle = nullptr;
+  // Of a lineage session's unfinished requests, in the form of load_damaged_blocks.
+  SequenceRanges blocks;
 };
 
 // What a simulation has seen so far, shared by the clients and the checkers.

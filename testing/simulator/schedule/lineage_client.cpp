@@ -75,7 +75,7 @@ void LineageSession::finish_opening(Result<std::shared_ptr<AttachedVolume>> hand
   log_event(LogLevel::kInfo, "lineage_opened", "name={} is_guest={} error={}", name_, is_guest_,
             handle ? "" : handle.error().message);
   if (!handle) {
-    check_error(handle.error());
+    check_attachment_error(handle.error());
     return advance_later();
   }
   handle_ = std::move(*handle);
@@ -98,7 +98,7 @@ void LineageSession::advance_handover() {
   is_opening_ = has_competitor_ = true;
   const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
     is_opening_ = false;
-    if (!handle) check_error(handle.error());
+    if (!handle) check_attachment_error(handle.error());
     if (handle && handle_) standby_ = std::move(*handle);
     advance();
   });
@@ -138,7 +138,8 @@ void LineageSession::send_requests() {
         standby_ && request.access == Access::kRead && world_.get_random().generate_bool(0.5);
     AttachedVolume& handle = uses_standby ? *standby_ : *handle_;
     // This handle may learn of a resize later than the one for which the request was made.
-    if (request.end_bytes > handle.get_info().size_bytes) return advance_later();
+    if (request.range.get_end_sector() * kSectorBytes > handle.get_info().size_bytes)
+      return advance_later();
     request.send_time = world_.get_time();
     request.send(handle);
   }
@@ -148,7 +149,7 @@ void LineageSession::detach_handle() {
   is_detaching_ = true;
   standby_.reset();
   handle_->detach([this](const Result<>& result) {
-    if (!result) check_error(result.error());
+    if (!result) check_attachment_error(result.error());
     is_detaching_ = false;
     const Continuation on_closed = std::exchange(on_closed_, nullptr);
     drop_handles();
@@ -170,7 +171,7 @@ void LineageSession::finish_request(uint64_t number) {
 }
 
 void LineageSession::fail_request(uint64_t number, const Error& error) {
-  check_error(error);
+  check_request_error(error);
   end_attempt(number);
   if (is_contention(error)) drop_handles();
   advance_later();
@@ -182,10 +183,18 @@ void LineageSession::end_attempt(uint64_t number) {
   send_time.reset();
 }
 
+// An attach has a short timeout, and an earlier guest or standby may still hold the volume.
+void LineageSession::check_attachment_error(const Error& error) const {
+  if (is_retryable(error.code) || (has_competitor_ && is_contention(error))) return;
+  check_request_error(error);
+}
+
 // A disk may be full, or the only intact copy of a block absent. Neither may last.
-void LineageSession::check_error(const Error& error) const {
-  if (is_retryable(error.code) || is_deletion_pending_ ||
-      (has_competitor_ && is_contention(error)) ||
+void LineageSession::check_request_error(const Error& error) const {
+  // A guest gets EIO for a deleted snapshot.
+  const bool is_missing =
+      error.code == ErrorCode::kNotFound || (is_guest_ && error.code == ErrorCode::kDamaged);
+  if ((is_deletion_pending_ && is_missing) || error.message.ends_with(kUncertainGuestSuffix) ||
       client_.get_cluster().get_observations().expected_errors.contains(error.code)) {
     return;
   }
@@ -203,8 +212,16 @@ std::optional<Duration> LineageSession::find_oldest_send_time() const {
 void LineageSession::report_wait() {
   auto& waits = client_.get_cluster().get_observations().lineage_waits;
   waits.erase(name_);
-  if (const auto send_time = find_oldest_send_time(); send_time && !is_guest_) {
-    waits[name_] = {&client_, volume_, std::max(*send_time, progress_time_)};
+  if (const auto send_time = find_oldest_send_time()) {
+    waits[name_] = {.client = &client_,
+                    .volume = volume_,
+                    .start_time = std::max(*send_time, progress_time_),
+                    .guest_handle = is_guest_ ? handle_.get() : nullptr};
+    for (const auto& [number, request] : requests_) {
+      waits[name_].blocks.add(
+          SequenceRange{request.range.first_sector / kSectorsPerBlock,
+                        divide_rounding_up(request.range.get_end_sector(), kSectorsPerBlock)});
+    }
   }
 }
 

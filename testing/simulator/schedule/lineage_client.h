@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 
+#include "checkers/content_model.h"
 #include "client/snapshot_client.h"
 #include "common/lifetime.h"
 #include "simulator/simulated_cluster.h"
@@ -36,7 +37,7 @@ class LineageClient final : public SimulatedProcess {
 
 // Runs concurrent requests on one volume or snapshot, natively or through a gateway. It repeats
 // each until it succeeds, records an error that no fault explains as a violation, and reports the
-// waits of native requests to the stall checker. Destroying it cancels the callbacks.
+// waits to the stall checker. Destroying it cancels the callbacks.
 class LineageSession {
  public:
   using Continuation = std::function<void()>;
@@ -54,9 +55,9 @@ class LineageSession {
   bool is_closing() const { return on_closed_ != nullptr; }
   bool is_idle() const { return requests_.empty() && !is_opening_ && !is_closing(); }
 
-  // `send` needs a size of at least `end_bytes`. The session is not closing.
+  // `send` accesses `range`. The session is not closing.
   template <typename Value>
-  void submit_request(Access access, uint64_t end_bytes,
+  void submit_request(Access access, SectorRange range,
                       std::function<void(AttachedVolume&, AttachedVolume::Callback<Value>)> send,
                       std::function<void(const Result<Value>&)> on_success) {
     const uint64_t number = ++request_count_;
@@ -65,8 +66,7 @@ class LineageSession {
       on_success(result);
       finish_request(number);
     };
-    requests_[number] = {access, end_bytes,
-                         [=](AttachedVolume& handle) { send(handle, on_result); }};
+    requests_[number] = {access, range, [=](AttachedVolume& handle) { send(handle, on_result); }};
     advance();
   }
 
@@ -76,7 +76,7 @@ class LineageSession {
   void close_handle(Continuation on_closed);
   // Attaches a standby, which shares the reads. If there is one, it replaces the holder.
   void advance_handover();
-  // While the deletion of the snapshot is in flight, any request may fail.
+  // While the deletion of the snapshot is in flight, a request may find it missing.
   void set_deletion_pending(bool is_pending) { is_deletion_pending_ = is_pending; }
   // Whether a gateway or a standby may hold the volume without this session's knowledge.
   bool has_competitor() const { return has_competitor_; }
@@ -84,7 +84,7 @@ class LineageSession {
  private:
   struct Request {
     Access access = Access::kRead;
-    uint64_t end_bytes = 0;
+    SectorRange range;
     std::function<void(AttachedVolume&)> send;
     std::optional<Duration> send_time;  // Of the attempt in flight.
   };
@@ -98,7 +98,8 @@ class LineageSession {
   void finish_request(uint64_t number);
   void fail_request(uint64_t number, const Error& error);
   void end_attempt(uint64_t number);
-  void check_error(const Error& error) const;
+  void check_attachment_error(const Error& error) const;
+  void check_request_error(const Error& error) const;
   std::optional<Duration> find_oldest_send_time() const;
   void report_wait();
 

@@ -30,18 +30,6 @@ Result<> drop_value(const Reply& reply) {
   return reply.map([](const proto::AdminReply&) {});
 }
 
-// A deposed leader's ticket can precede the volume's creation. Its successor then refuses the
-// request without applying it, and the user repeats the command.
-void submit_change(SimulatedAdministrator& administrator, const proto::AdminRequest& request,
-                   const SimulatedAdministrator::Callback& callback) {
-  administrator.submit_request(request, [=, &administrator](Reply reply) {
-    if (!reply && reply.error().message.ends_with("was created after the request began")) {
-      return submit_change(administrator, request, callback);
-    }
-    callback(std::move(reply));
-  });
-}
-
 }  // namespace
 
 LineageWorkload::LineageWorkload(SimulatedCluster& cluster)
@@ -173,31 +161,35 @@ void LineageWorkload::create_snapshot(const std::string& volume_name) {
   if (snapshots_.size() == kMaxSnapshotCount) return;
   const std::string path = fmt::format("{}@s{:04}", volume_name, ++name_count_);
   snapshots_[path] = {volume_name, volumes_.at(volume_name).model->observe_content()};
-  submit_change(administrator_, *make_create_snapshot_request(path, {}),
-                [this, path](const Reply& reply) {
-                  if (has_error(reply, ErrorCode::kNoSpace)) {
-                    snapshots_.erase(path);
-                  } else if (!has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
-                    client_.record_result(path, drop_value(reply));
-                  }
-                });
+  administrator_.submit_request(
+      *make_create_snapshot_request(path, {}), [this, path](const Reply& reply) {
+        if (has_error(reply, ErrorCode::kNoSpace)) {
+          snapshots_.erase(path);
+        } else if (!has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
+          client_.record_result(path, drop_value(reply));
+        }
+      });
 }
 
 // The control log is ahead of any reply, so this checks a shorter interval than a user could.
 void LineageWorkload::publish_snapshots() {
   for (auto& [path, snapshot] : snapshots_) {
     if (snapshot.model) continue;
+    const auto* record =
+        find_snapshot(get_record(snapshot.volume_name).get_lineage(),
+                      path.substr(path.find('@') + 1), &proto::VolumeSnapshot::name);
+    if (record == nullptr || is_pending(*record)) continue;
+    // The volume does not extend the copy.
+    snapshot.candidates = std::make_shared<ContentCandidates>(std::move(*snapshot.candidates));
     const auto reference = resolve_snapshot(cluster_.get_state(), path);
     if (!reference) continue;
     client_.count_event("snapshot");
     snapshot.reference = *reference;
-    // The volume does not extend the copy.
-    snapshot.candidates = std::make_shared<ContentCandidates>(*snapshot.candidates);
     snapshot.model = std::make_unique<ModelledVolume>(client_, path, VolumeId{reference->volume()});
     LineageSession& session = snapshot.model->get_session();
     session.open_handle();
     session.submit_request<Buffer>(
-        LineageSession::Access::kRead, reference->size_bytes(),
+        LineageSession::Access::kRead, {0, reference->size_bytes() / kSectorBytes},
         [](AttachedVolume& handle, const auto& callback) {
           handle.read(0, handle.get_info().size_bytes, callback);
         },
@@ -238,7 +230,7 @@ void LineageWorkload::check_changes(const SnapshotEntry& earlier, const Snapshot
     }
   };
   session.submit_request<std::vector<BlockStatus>>(
-      LineageSession::Access::kRead, later.reference.size_bytes(),
+      LineageSession::Access::kRead, {0, later.reference.size_bytes() / kSectorBytes},
       [since](AttachedVolume& handle, const auto& callback) {
         dynamic_cast<OpenSnapshot&>(handle).get_changes(since, 0, handle.get_info().size_bytes,
                                                         callback);
@@ -259,7 +251,7 @@ void LineageWorkload::delete_snapshot(const std::string& path) {
     client_.record_result(path, drop_value(reply));
     snapshots_.erase(path);
   };
-  submit_change(administrator_, *make_delete_snapshot_request(path), on_reply);
+  administrator_.submit_request(*make_delete_snapshot_request(path), on_reply);
 }
 
 void LineageWorkload::clone_snapshot(const std::string& path) {
@@ -273,10 +265,17 @@ void LineageWorkload::clone_snapshot(const std::string& path) {
   }
   ++unfinished_clone_count_;
   cluster_.get_administrator().submit_request(
-      request, [=, this, content = snapshot.model->get_content()](const Reply& /*reply*/) {
+      request, [=, this, content = snapshot.model->get_content()](const Reply& reply) {
         --unfinished_clone_count_;
+        const auto parent = snapshots_.find(path);
+        const bool may_be_deleted = parent == snapshots_.end() || parent->second.is_busy;
         // A creation fails without two servers, and may time out after it has been recorded.
-        if (!cluster_.get_state().volume_ids.contains(name)) return;
+        if (has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kNoSpace) ||
+            (may_be_deleted && has_error(reply, ErrorCode::kNotFound))) {
+          return;
+        }
+        if (!reply && !has_error(reply, ErrorCode::kTimeout))
+          return client_.record_result(name, drop_value(reply));
         add_volume(name, content);
         client_.count_event("clone");
       });
@@ -300,7 +299,7 @@ void LineageWorkload::roll_back_volume(const std::string& path) {
     client_.count_event("rollback");
   };
   session.close_handle(
-      [=, this] { submit_change(administrator_, *make_rollback_request(path), on_reply); });
+      [=, this] { administrator_.submit_request(*make_rollback_request(path), on_reply); });
 }
 
 void LineageWorkload::delete_volume(const std::string& name) {
@@ -315,7 +314,7 @@ void LineageWorkload::delete_volume(const std::string& name) {
     volumes_.erase(name);
   };
   volumes_.at(name).model->get_session().close_handle([=, this] {
-    submit_change(cluster_.get_administrator(), make_delete_request(name), on_reply);
+    cluster_.get_administrator().submit_request(make_delete_request(name), on_reply);
   });
 }
 

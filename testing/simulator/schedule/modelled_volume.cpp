@@ -71,13 +71,13 @@ void ModelledVolume::submit_write(SectorRange range) {
     handle.write(range.get_offset_bytes(),
                  generate_sectors(write, range.first_sector, range.sector_count), callback);
   };
-  session_.submit_request<void>(Access::kWrite, range.get_end_sector() * kSectorBytes, send,
+  session_.submit_request<void>(Access::kWrite, range, send,
                                 [=, this](const Result<>&) { content_.finish_write(range); });
 }
 
 void ModelledVolume::submit_read(SectorRange range) {
   session_.submit_request<Buffer>(
-      Access::kRead, range.get_end_sector() * kSectorBytes,
+      Access::kRead, range,
       [=](AttachedVolume& handle, const auto& callback) {
         handle.read(range.get_offset_bytes(), range.get_length_bytes(), callback);
       },
@@ -101,7 +101,7 @@ void ModelledVolume::submit_block_status(SectorRange range) {
         }
       };
   session_.submit_request<std::vector<BlockStatus>>(
-      Access::kRead, range.get_end_sector() * kSectorBytes,
+      Access::kRead, range,
       [=](AttachedVolume& handle, const auto& callback) {
         handle.get_block_status(range.get_offset_bytes(), range.get_length_bytes(), callback);
       },
