@@ -303,6 +303,8 @@ void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std
   log_event(LogLevel::kWarning, "disk_retired", "server={} disk={:016x} copies={} reason=\"{}\"",
             disk.server->name, disk.id, disk.volumes.size(), reason);
   if (connection != ConnectionId{}) waiting_registrations_[connection].is_queued = true;
+  // A process that is fenced would reopen the store that it must quarantine.
+  if (connection == sessions_.get_connection(disk)) sessions_.close_session(disk);
   proto::LogEntry entry;
   entry.set_lose_disk(to_integer(disk.id));
   fence_disk(disk, context_.queue.add_entry(std::move(entry)), reason);

@@ -198,6 +198,12 @@ TEST_F(RestoreScenarioTest, OldMemberIsQuarantinedAndItsVolumesRecover) {
   move_off(*old_buddy);
   lose_all_power();
   cluster->roll_back_server(*old_primary, old_files);
+  // A server that is fenced first may reopen the old store before it reads the next reply.
+  cluster->get_frame_monitor().add_observer([](const ObservedFrame& frame) {
+    if (frame.type != FrameType::kControllerMessage) return;
+    EXPECT_NE(frame.decode_message<proto::ControllerMessage>().register_reply().outcome(),
+              proto::REGISTRATION_FENCED);
+  });
   restore_backup();
   EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
   expect_convergence();
