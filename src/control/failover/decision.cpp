@@ -75,12 +75,11 @@ bool may_replace_partner(const PairReport& report, bool is_partner_lost) {
 // The best pair that `member` can form, if that is better than the current one.
 std::optional<Option> find_best_option(const Member& member, const Member& partner,
                                        const MemberReport& report, bool is_partner_lost) {
-  const Quality current_quality = rate_current_pair(member, partner, report);
   // A client cannot tell whether the primary waits for its buddy, so its complaint must not keep
   // the primary from replacing that buddy.
   Member silent_partner = partner;
   if (!is_bug_seeded("complaint_keeps_faulty_buddy")) silent_partner.report.reset();
-  const Quality own_quality = rate_current_pair(member, silent_partner, report);
+  const Quality current_quality = rate_current_pair(member, silent_partner, report);
   std::optional<Option> best;
   const auto consider = [&](Candidate candidate, bool replaces_partner) {
     if (candidate.failure_rank != 0)
@@ -92,8 +91,7 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
                         member.health,
                         !member.is_primary};
     const bool is_better =
-        option.quality < current_quality ||
-        rate_pair(view_as_primary(member, silent_partner), candidate) < own_quality;
+        rate_pair(view_as_primary(member, silent_partner), candidate) < current_quality;
     if (is_better && (!best || option < *best)) best = option;
   };
   // Congestion also explains a client's complaint, and a swap would add a tail to the queues.
