@@ -7,6 +7,7 @@
 #include "checkers/violation.h"
 #include "control/lineage/lineage_queries.h"
 #include "replication/copy_record.h"
+#include "replication/reconfiguration/damaged_tail.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
@@ -230,7 +231,7 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
   };
   const ClusterState& state = deployment_.get_state();
   const auto may_replace_partner = [&](DiskId member) {
-    return !is_restarted(member, volume) ||
+    return !is_restarted(member, volume) || is_vouched(member, volume) ||
            state.disks.find(volume.get_other_member(member))->is_lost;
   };
   if (!volume.is_member(disk)) {
@@ -247,6 +248,20 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
 // The commit can follow a restart by any time, so only the promise tells which incarnation made it.
 bool StallChecker::is_restarted(DiskId disk, const Volume& volume) const {
   return !promises_.contains({volume.epoch, deployment_.get_state().disks.find(disk)->incarnation});
+}
+
+// Only the partner's log tells whether a damaged tail entry was committed.
+bool StallChecker::is_vouched(DiskId disk, const Volume& volume) {
+  const CopyState* copy = find_open_copy(disk, volume.id);
+  return deployment_.get_state().disks.find(disk)->is_vouched && copy != nullptr &&
+         find_last_damaged_sequence(*copy) == 0;
+}
+
+const CopyState* StallChecker::find_open_copy(DiskId disk, VolumeId volume) {
+  for (const Store* store : deployment_.get_server(disk).list_stores()) {
+    if (store->get_disk_id() == disk) return store->find_copy(volume);
+  }
+  return nullptr;
 }
 
 // Only the guest could replace a connection whose retransmissions have backed off.
@@ -271,14 +286,11 @@ SequenceRanges StallChecker::find_awaited_blocks(const Volume& volume) {
       const SimulatedServer& other = deployment_.get_server(copy.disk);
       return !is_usable(copy.disk) || !is_connected(server, other) || !reaches_control_plane(other);
     };
-    for (const Store* store : server.list_stores()) {
-      const CopyState* copy =
-          store->get_disk_id() == member ? store->find_copy(volume.id) : nullptr;
-      if (copy == nullptr) continue;
-      const SequenceRanges blocks = load_damaged_blocks(*copy);
-      if (!blocks.empty() && std::ranges::any_of(volume.copies, is_absent))
-        awaited_blocks.add(blocks);
-    }
+    const CopyState* copy = find_open_copy(member, volume.id);
+    if (copy == nullptr) continue;
+    const SequenceRanges blocks = load_damaged_blocks(*copy);
+    if (!blocks.empty() && std::ranges::any_of(volume.copies, is_absent))
+      awaited_blocks.add(blocks);
   }
   return awaited_blocks;
 }

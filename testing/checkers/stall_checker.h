@@ -42,6 +42,9 @@ class StallChecker {
   bool reaches_control_plane(const SimulatedProcess& process);
   bool reaches_partner(const SimulatedServer& server, const Volume& volume, DiskId disk);
   bool is_restarted(DiskId disk, const Volume& volume) const;
+  bool is_vouched(DiskId disk, const Volume& volume);
+  // Null unless the server of `disk` has its store open.
+  const CopyState* find_open_copy(DiskId disk, VolumeId volume);
   // The gateway that has the guest's requests, or null if the guest cannot deliver them.
   const SimulatedProcess* find_gateway(const SimulatedProcess& guest,
                                        const GuestConnection& connection);
