@@ -335,6 +335,15 @@ void SimulatedCluster::check_disk_record(const Disk& disk) {
   Observations& observations = get_observations();
   std::set<DiskId>& damaged_disks = observations.damaged_disks;
   const DiskId id = disk.id;
+  const SimulatedServer& server = get_server(id);
+  if (disk.server->name == observations.duplicated_server) {
+    // The two stores of an admitted duplicate diverge, and each host may retire the other's disk.
+    observations.was_duplicate_admitted |= server.is_duplicate() && !disk.is_lost;
+    if (server.is_duplicate() || (observations.was_duplicate_admitted && disk.is_lost)) {
+      damaged_disks.insert(id);
+      observations.removed_disks.erase(id);
+    }
+  }
   if (disk.is_lost) {
     if (disk.server->mode == proto::MODE_REMOVED && damaged_disks.insert(id).second) {
       observations.removed_disks.insert(id);
@@ -344,12 +353,6 @@ void SimulatedCluster::check_disk_record(const Disk& disk) {
         make_violation("two copies: the intact disk at {} is recorded as lost", disk.address));
   }
   if (observations.removed_disks.erase(id) > 0) damaged_disks.erase(id);
-  const SimulatedServer& server = get_server(id);
-  if (disk.server->name == observations.duplicated_server) {
-    // The two stores diverge from here on, and either may displace the other.
-    observations.was_duplicate_admitted |= server.is_duplicate();
-    if (observations.was_duplicate_admitted) mark_disks_damaged(server);
-  }
   if (!server.has_incarnation(id, disk.incarnation)) return;
   observations.displaced_disks.erase(id);
   const auto has_rejoined = [&](VolumeId volume_id) {
