@@ -61,7 +61,7 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
   late_read_count_ = is_late ? late_read_count_ + 1 : 0;
   if (!was_silent || is_log_slow) confirmation_start_time_ = read_time_;
   if (late_read_count_ >= kConfirmationReadCount ||
-      (late_read_count_ > 1 && read_time_ >= confirmation_start_time_ + kMaxConfirmationTime)) {
+      (is_late && read_time_ >= confirmation_start_time_ + kMaxConfirmationTime)) {
     return true;
   }
 

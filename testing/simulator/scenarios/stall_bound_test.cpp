@@ -25,6 +25,20 @@ class StallBoundTest : public RegressionTest {
     }
   }
 
+  void start_cluster_near_latency_limits() {
+    start_cluster();
+    const Epoch epoch = get_epoch();
+    cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
+    for (const SimulatedServer& server : cluster->get_servers()) {
+      set_disk_conditions(server, {.minimum_latency = 95ms, .maximum_latency = 95ms});
+    }
+    for (const Duration delay : {40ms, 120ms, 195ms}) {
+      get_network().set_conditions({.minimum_delay = delay, .maximum_delay = delay});
+      cluster->run_for(3s);
+    }
+    ASSERT_EQ(get_epoch(), epoch);
+  }
+
   // Leaves every link degraded, with its longest timeout.
   void congest_network() {
     for (const Duration round_trip : {120ms, 450ms}) {
@@ -48,19 +62,24 @@ TEST_F(StallBoundTest, FailoverFitsWithEveryLatencyNearItsLimit) {
        }}};
   for (const auto& [name, inject_fault] : faults) {
     SCOPED_TRACE(name);
-    start_cluster();
-    const Epoch epoch = get_epoch();
-    cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
-    for (const SimulatedServer& server : cluster->get_servers()) {
-      set_disk_conditions(server, {.minimum_latency = 95ms, .maximum_latency = 95ms});
-    }
-    for (const Duration delay : {40ms, 120ms, 195ms}) {
-      get_network().set_conditions({.minimum_delay = delay, .maximum_delay = delay});
-      cluster->run_for(3s);
-    }
-    ASSERT_EQ(get_epoch(), epoch);
+    start_cluster_near_latency_limits();
     inject_fault();
     EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+  }
+}
+
+// A power loss also starts an election in etcd, so the stall checker counts from its end.
+TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
+  for (Duration delay = 0ms; delay < 2400ms; delay += 30ms) {
+    for (const bool is_power_lost : {false, true}) {
+      start_cluster_near_latency_limits();
+      cluster->run_for(delay);
+      cluster->isolate_process(*old_primary);
+      SimulatedController& leader = *cluster->find_leader();
+      is_power_lost ? leader.lose_power() : leader.get_host().pause();
+      const Duration latency = measure_write(3);
+      EXPECT_LT((is_power_lost ? cluster->get_longest_stall() : latency) / 1ms, kStallBound / 1ms);
+    }
   }
 }
 
