@@ -238,6 +238,21 @@ TEST_F(RestoreScenarioTest, RestartedMembersWaitForEveryOtherServer) {
   expect_convergence();
 }
 
+TEST_F(RestoreScenarioTest, WritesOfABuddyWithoutViewAreNotGivenUp) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
+    isolate_from_controllers(*cluster->find_server(candidate));
+  });
+  replace_buddy();
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  const Epoch epoch = get_epoch();
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup();
+  EXPECT_FALSE(is_confirmed() && get_epoch() < epoch);
+}
+
 TEST_F(RestoreScenarioTest, VolumeKeepsItsNameWhenCopyWithoutViewReportsFirst) {
   start_with_backup();
   volume = cluster->create_volume();
