@@ -40,6 +40,8 @@ Each item was compared with the code at `939eee5`. Where a row here contradicts 
 | One injected error excuses damage on every disk | **Restored.** The simulated file records its own read faults. Any other store may have a marker only for a block that a fill has sent it, and the sender needs the same justification |
 | Displaced disks may be lost | Kept and narrowed. The controller cannot tell a start without the disk from a wiped disk, and `939eee5` had no such fault. The excuse used to last for ever, and now ends when the disk is admitted again. Its lost copies are inspected once it is back |
 | The epoch need only be current when the request was sent | Kept. A primary can receive its buddy's answer after that buddy has committed a new epoch, and nothing but a clock could tell it. The reply is then still linearizable, at the buddy's answer. This rule is the one that reports the deposed primary of seed 205532 below. It is now bound to the address that the primary had in that epoch |
+| Snapshot reads are exempt | **Restored**, except that a deposed primary may serve one, because a snapshot never changes. It must have been the complete primary of the reply's epoch |
+| Guests may be refused for deleted names | That rule is gone. A guest without a tag or a known process may instead be refused because the gateway cannot tell it from another client. The gateway used to guess there, and overwrote data |
 | Standby reads are unordered | **Restored.** Once a standby has read a write, no later read by any client may return an earlier one |
 | No second loss while a disk can return | **Restored** for intact disks, removed or displaced. The wait remains for a disk that a fault has changed, until its server has given it up: at `939eee5` such a disk could never return, and today its return would make two faulty disks |
 | No rollback while displaced | **Restored** for every other server. An image of the displaced server itself may hold another server's store, which is refused until an operator deletes it |
@@ -59,6 +61,27 @@ The audit's three checker faults:
 Two rules became stricter than at `939eee5`. A damaged disk used to lower the required copies of every volume, and now
 only of its own. A rolled-back disk used to stay exempt and to prevent every later loss. It is now checked again once
 each of its copies has rejoined, and its partner's disk may then be lost.
+
+## Review of the changes since 0.2.0
+
+A reviewer who wrote none of them compared each rule with `4b5aa8b`. These accept something that it rejected.
+
+| rule | verdict |
+| --- | --- |
+| A restarted member always waits for its partner outside the stall bound | Weaker on purpose, since the restart proof lost data. The checker also excused a vouched member, and no longer does. A controller that ignores the vouch now fails held seed 12 |
+| A member has also restarted if its server has reopened the store | Right. The product cannot tell the two apart |
+| A copy that reaches no controller is absent for a repair | Right, and now in the promise. The exemption has shrunk from the volume to the damaged blocks |
+| No stall bound while the control log is rolled back | Right. No controller may lead then, and the fault requires that none appends |
+| One window of a frozen host escapes a budget that was lowered almost to 0 | Weaker, and unavoidable. It does not hide a lease that outlives the freeze, which still fails with 100.3%. The promise page had only linked to this limit, and now states it |
+| Intact lost copies count as holders | As strict. Such a volume used to need one holder and now needs two. The record of a lost copy ends once the pair is intact |
+| A server's disks are exempt once its duplicate is admitted | Too wide: the fresh disk of the original stayed exempt until the schedule ended. Now only a disk that the duplicate has held, or that either host has retired, is exempt |
+| A restore may rename a volume or undo a deletion that no server has executed | Only after a wipe of the control plane, where the documentation says so |
+
+Seeds 963005282 and 963006379 ended a rolled-back disk's exemption when its only volume was deleted, while a prepare
+for that volume was in flight. The exemption now lasts until the store has deleted the copy.
+
+The review found one defect in the product. A restore retires an old member over its open session, and the rule that
+fences every ended session first told that process to reopen its store. Only the next reply quarantined it.
 
 ## Tests
 

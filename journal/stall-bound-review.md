@@ -37,9 +37,27 @@ defect. It now requires only that nothing is resent.
 | A fresh held schedule | **Exposed by the client's new rule:** a full buddy stalled the client, whose complaint then made every pair of the primary look no better | A primary may also improve its pair as rated without the complaint |
 | A fresh held schedule | Two incomplete members declined the complete copy, because its link still lagged after a heal, and then avoided it for 5 s | Only a pair that serves may decline a candidate. The directed test then showed that the controller's congestion rules had the same gap |
 
-Still open: with every latency near its limit, the joint failure of primary and leader takes 4.65 to 5.03 s over
-ten fault times, and two of those exceed the bound. The test's own fault time gives 4.92 s. Single faults take up
-to 4.70 s.
+With every latency near its limit, single faults take up to 4.70 s. A review tried the joint failure of primary and
+leader at 200 fault times. A standby that had confirmed the silence still read the log once more after a server had
+reported that it waits. That read added no evidence, and is gone.
+
+| the leader | longest write with that read | without it |
+| --- | --- | --- |
+| Pauses | 5.08 s, and 10 fault times exceed the bound | 4.83 s |
+| Loses power, so etcd holds an election | 5.16 s, or 4.7 s from the election's end | 5.16 s, or 4.6 s |
+
+The first guess was that the read also explained the second row. A trace showed the election instead, during which
+the bound's conditions do not hold.
+
+The client's 2 s rule does not explain the handovers under overload. Four servers with capped disks received 128
+writes for each volume at once. Both columns show a storm once a burst takes about 10 s, which is still open.
+
+| volumes, disk rate | reconfigurations with the rule | without it |
+| --- | --- | --- |
+| 64, 4 MiB/s; 200, 8 MiB/s | 0 | 0 |
+| 64, 2 MiB/s | 112 | 106 |
+| 200, 4 MiB/s | 707 | 793 |
+| 200, 2 MiB/s, first 20 s | 436 | 163 |
 
 ## The frozen source
 
