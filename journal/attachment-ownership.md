@@ -103,7 +103,7 @@ checks it, for clients of one gateway and of several alike.
 | Attach at the open, and let a writer displace a holder that has not written | Needs a new stored flag, and readers on two gateways displace each other. Not built |
 | Compare owner numbers only | Misses a holder that resumes, writes and leaves between another client's open and its first write |
 | Get the owner number at the first write | A crash between the attach and the session record locks the guest out |
-| A claim with a random owner number and the log's end, recorded at the open (chosen) | No change to the store's format. After a failover, a claim granted beside a dead holder is void if the log has grown at all |
+| A claim with a random owner number and the log's end, recorded at the open (chosen) | No change to the store's format. A new primary scans the block versions if it cannot tell whether later entries were writes |
 
 A permit cannot be used up by an open, because a reader and a migration's destination open alike. So the permit
 itself takes a number, and the first write under it ends it.
@@ -134,3 +134,27 @@ a forking proxy's child.
 - "A session with a live connection cannot be the one that is reconnecting." Behind a proxy, a second guest had
   continued the first one's session, and the first came back as a new client. One of 3,000 schedules found it.
 - An open volume without a writer at first did not stop `rollback --force`. An existing test caught that.
+
+### The review
+
+Real `qemu-io` processes showed these defects in the first version of the rule.
+
+| defect | cause |
+| --- | --- |
+| A guest that started after its host's crash got `EPERM`, if a snapshot and a failover preceded its first write | The new primary took every entry for a write. Detaching the dead holder at the open would have let a reader fence a paused one, so the primary scans the store instead |
+| A volume was deleted without `--force` while its guest's tunnel was down | A close that did not end the session still ended the attachment |
+| The same happened under an idle guest after its gateway had paused, and directly after a new epoch | The primary forgot a silent reader for good, and answered before readers had announced themselves |
+| A reader behind a proxy kept a VM from starting | It might have been the last writer, and attached for it |
+| A revoked standby took the volume under the next permit | Nothing told its claim from that of a renewed permit |
+| A guest that had migrated under 0.2.0 and not written yet was fenced by the upgrade | Version 1 records it as a writer |
+
+Trusting a reset as the end of a client let a stale guest return after its successor had left. Now every uncertain
+write makes an address need tags. The price is that a single untagged remote guest is refused at its second reset.
+
+One case has no solution: "write, break, write, break, write" from one address is a single guest through two restarts,
+or two guests. Refusing it, as behind a proxy, is one condition in `ClientMatcher::select_session`, and would fail every
+untagged remote guest at its second restart. The gateway refuses it only after it has seen two connections at once.
+
+A proxy that does not fork sends the same bytes from the same process as `nbdcopy`. Letting only the connections that
+were open before the first write count as one client would still take a stale reconnect for the holder's. So the gateway
+has a list of command names, which can only make it refuse more.

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -24,12 +25,12 @@ def cluster(create_cluster):
 
 
 @contextlib.contextmanager
-def start_proxy(target):
+def start_proxy(target, executable="socat"):
     """Yields a forking proxy, with the addressing methods of the Gateway or proxy `target`."""
     proxy = copy.copy(target)
     proxy.address += "p"
-    with start_tool("socat", f"UNIX-LISTEN:{proxy.address},fork", f"UNIX-CONNECT:{target.address}",
-                    start_new_session=True) as proxy.process:
+    with start_tool(executable, f"UNIX-LISTEN:{proxy.address},fork,unlink-early",
+                    f"UNIX-CONNECT:{target.address}", start_new_session=True) as proxy.process:
         try:
             wait_until(proxy.is_listening, "the proxy listens")
             wait_until(lambda: not list_children(proxy), "the probe's child has exited")
@@ -51,7 +52,10 @@ def check_guest_is_fenced_by_write(cluster, guest, uri):
 
 @pytest.mark.parametrize("export_name, policy", [("disk+vm", "never"), ("disk", "local")])
 def test_stale_guest_behind_forking_proxy_never_overwrites(cluster, export_name, policy):
-    with (Gateway(cluster, multi_connection=policy) as gateway, start_proxy(gateway) as proxy,
+    executable = cluster.directory / "unknown-proxy"
+    executable.symlink_to(shutil.which("socat"))
+    with (Gateway(cluster, multi_connection=policy) as gateway,
+          start_proxy(gateway, executable) as proxy,
           start_qemu(proxy, export_name=export_name) as guest):
         assert guest.write(0x11)
         gateway.kill()
@@ -67,6 +71,25 @@ def test_guest_that_lost_its_path_is_fenced_by_a_writer_behind_the_same_proxy(cl
         refusal = subprocess.run(["qemu-img", "info", proxy.get_uri("disk")], capture_output=True)
         assert b"cannot be told from an earlier one" in refusal.stderr
         assert try_write(proxy.get_uri("disk+new"), 0x33)
+
+
+def test_stale_guest_is_refused_after_a_restart_of_its_proxy(cluster):
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        with start_proxy(gateway) as proxy:
+            guest = stack.enter_context(start_qemu(proxy))
+            assert guest.write(0x11)
+        with start_proxy(gateway):
+            check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+def test_guest_whose_proxy_has_closed_counts_as_attached(cluster, export_name):
+    with (Gateway(cluster) as gateway, start_proxy(gateway) as proxy,
+          start_qemu(proxy, export_name=export_name) as guest):
+        assert guest.write(0x11)
+        os.kill(*list_children(proxy), signal.SIGKILL)
+        assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
+        assert guest.write(0x12)
 
 
 def test_tagged_guest_replaces_its_half_open_connection(cluster):
@@ -151,6 +174,14 @@ def test_guest_that_may_reconnect_counts_as_attached(cluster, has_written):
             cluster.run("snapshot", "delete", "disk@empty")
             assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
         cluster.run("volume", "delete", "disk")
+
+
+def test_idle_guest_counts_as_attached_after_a_gateway_restart_and_a_failover(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway):
+        gateway.stop()
+        gateway.start()
+        cluster.kill(cluster.get_volume("disk")["primary"])
+        assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
 
 
 def test_forced_rollback_fences_a_guest_that_may_reconnect(cluster):

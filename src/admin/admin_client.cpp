@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // A gateway detaches shortly after its last client has exited.
 constexpr Duration kDetachTimeout = 1s;
+constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
 
 Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
@@ -142,7 +143,10 @@ Result<> AdminClient::check_detached(const std::string& name, std::string_view o
   if (reply->volume().epoch() == 0) return {};  // It has never started.
   const MonotonicTime deadline = loop_->get_time() + kDetachTimeout;
   while (true) {
-    const auto status = control_attachment(name, {});
+    auto status = control_attachment(name, {});
+    if (status && status->may_omit_clients && loop_->get_time() >= deadline + kEpochChangeTimeout) {
+      status = make_error(ErrorCode::kTimeout, "the epoch of volume '{}' keeps changing", name);
+    }
     if (!status && is_retryable(status.error().code)) {
       return make_error(status.error().code,
                         "cannot tell whether a client has the volume attached, so only a forced "
@@ -151,8 +155,8 @@ Result<> AdminClient::check_detached(const std::string& name, std::string_view o
     }
     RETURN_IF_ERROR(status);
     const std::string holder = describe_holder(*status);
-    if (holder.empty()) return {};
-    if (loop_->get_time() >= deadline) {
+    if (holder.empty() && !status->may_omit_clients) return {};
+    if (!holder.empty() && loop_->get_time() >= deadline) {
       return make_error(ErrorCode::kAttachedElsewhere,
                         "volume '{}' is attached to {}; stop that client, or force the {} "
                         "(--force)",

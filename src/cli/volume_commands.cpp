@@ -396,9 +396,9 @@ class LimitCommand : public VolumeCommand {
 class ConfirmCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_flag(
-        "--force", is_forced_,
-        "Accept the latest reported configuration, and discard the writes of any later one");
+    options.add_flag("--force", is_forced_,
+                     "After a restore, accept the latest reported configuration, and discard the "
+                     "writes of any later one");
   }
 
   Result<> execute() override {
@@ -437,7 +437,7 @@ const CommandRegistration<AllowHandoverCommand> kAllowHandover(
     "volume allow-handover", "Let one more client open a volume, for a live migration");
 const CommandRegistration<LimitCommand> kLimit("volume limit", "Set IOPS and bandwidth limits");
 const CommandRegistration<ConfirmCommand> kConfirm(
-    "volume confirm", "Explain or override why a restored volume is unconfirmed");
+    "volume confirm", "Confirm a restored volume, or clear the report of a diverged one");
 const CommandRegistration<DeleteCommand> kDelete("volume delete", "Delete a volume and its data");
 
 }  // namespace

@@ -71,6 +71,8 @@ struct AttachmentStatus {
   std::vector<std::string> standbys;
   // The other clients that have the volume open.
   std::vector<std::string> readers;
+  // The primary is new, and may not have heard from every standby and reader yet.
+  bool may_omit_clients = false;
   // What remains of the timeout of kAllowHandover, until a standby has written.
   std::chrono::seconds handover_timeout{};
 };

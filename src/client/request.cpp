@@ -61,6 +61,7 @@ void pass_result(VolumeRequest& request,
     return callback(make_error(ErrorCode::kProtocolViolation, "malformed attachment report"));
   }
   AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
+                          .may_omit_clients = report.may_omit_clients != 0,
                           .handover_timeout = std::chrono::seconds(report.handover_seconds)};
   std::istringstream lines({reinterpret_cast<const char*>(payload.data()), payload.size()});
   if (report.has_holder != 0) std::getline(lines, status.holder.emplace());

@@ -1,9 +1,11 @@
 #include "daemon/gateway_loops.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/checksum.h"
 #include "common/log.h"
+#include "frontend/exports/session_table.h"
 
 namespace buddy {
 namespace {
@@ -31,6 +33,21 @@ MetricList combine_metrics(MetricList samples) {
 GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
     : main_loop_(main_loop), options_(std::move(options)) {
   options_.loop_group = this;
+}
+
+Result<> GatewayLoops::start() {
+  RETURN_IF_ERROR(start_on(main_loop_, 0));
+  GatewayOptions options = options_;
+  const auto has_session_file = [&](const std::string& address) {
+    std::error_code error;
+    return std::filesystem::exists(get_session_file_path(options, address), error);
+  };
+  for (options.loop_index = 1; options.loop_index < kLoopCount; ++options.loop_index) {
+    if (std::ranges::any_of(options.listen_addresses, has_session_file)) {
+      ensure_started(options.loop_index);
+    }
+  }
+  return {};
 }
 
 void GatewayLoops::shut_down(std::function<void()> on_stopped) {

@@ -7,13 +7,14 @@
 
 namespace buddy {
 
-// Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection.
+// Runs a gateway's loop 0 on the main thread, and starts each other loop for its first connection,
+// or at once if it has a session file, whose clients may count as attached.
 // Except for those of LoopGroup, the methods are for the main thread. See journal/gateway-loops.md.
 class GatewayLoops final : public LoopGroup {
  public:
   GatewayLoops(EventLoop& main_loop, GatewayOptions options);
 
-  Result<> start() { return start_on(main_loop_, 0); }
+  Result<> start();
   // As in Gateway.
   void shut_down(std::function<void()> on_stopped);
   void collect_metrics(std::function<void(MetricList)> on_collected);

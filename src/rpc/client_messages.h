@@ -64,8 +64,7 @@ enum class Operation : uint32_t {
   // The next three need no attachment. The reply's payload is an AttachmentReport.
   kInspect,
   // Lets the clients that open the volume within length_bytes seconds take it from its holder,
-  // which
-  // the first of them to write does. 0 revokes that.
+  // which the first of them to write does. 0 revokes that.
   kAllowHandover,
   // Sends the attached clients a ReconnectNotice with length_bytes as the size.
   kRequestReconnect,
@@ -122,7 +121,7 @@ enum class ReplyStatus : uint64_t {
   kSuperseded = 4,
   // kAttach: retry with the reply's attach_generation.
   kGenerationMismatch = 5,
-  // Another writer may still be alive. A new primary would have to wait for it again.
+  // Another writer may be alive or have written. A new primary would have to find that out again.
   kWaitingForWriter = 6,
   // Another primary would refuse it too, and would have to start the rollback again.
   kRollingBack = 7,
@@ -158,9 +157,10 @@ struct ClientReply {
 
 // Followed by the descriptions of the holder and the other clients, one per line.
 struct AttachmentReport {
-  uint32_t has_holder = 0;
+  uint16_t has_holder = 0;
   uint16_t is_holder_connected = 0;
   uint16_t has_standbys = 0;      // No client has attached since the last permit.
+  uint16_t may_omit_clients = 0;  // They are still announcing themselves in a new epoch.
   uint64_t handover_seconds = 0;  // What remains of the permit.
 };
 

@@ -98,9 +98,9 @@ Result<std::shared_ptr<Session>> ClientMatcher::select_session(const SessionList
       return refuse_resume(*session, "the export has been deleted, and its name used again");
     }
     const bool is_certain = match_session(*session) == Match::kCertain;
-    // A directly connected guest must outlast any number of restarts, so an address may go on.
-    const bool may_continue =
-        is_certain || (session->is_broken && !may_be_proxy(options_, record.parent_id));
+    // The only guest of an address must outlast any number of restarts.
+    const bool may_continue = is_certain || (session->is_broken && !record.is_contended &&
+                                             !may_be_proxy(options_, record.parent_id));
     if (record.is_ambiguous && (record.role == SessionRole::kRevoked || !may_continue)) {
       return refuse_resume(*session, "a client that may be another one has written since");
     }

@@ -15,8 +15,9 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       is_unconfirmed_resume_(session_->is_broken),
       initial_resume_count_(session_->resume_count) {
   session_->sockets.push_back(&socket_);
-  // The last writer keeps others out again as soon as it has reconnected.
-  const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
+  // The last writer keeps others out again as soon as it has reconnected. A reader must not.
+  const bool is_owner =
+      is_certain_ && session_->record.claim.owner == get_volume().get_info().owner;
   if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
     context_.arbiter.attach_volume(session_, export_, [](const Result<>&) {});
   }
@@ -38,7 +39,8 @@ std::optional<Result<>> ExportHandle::check_write_access() {
   }
   is_waiting_ = true;
   context_.arbiter.attach_volume(session_, export_, lifetime_.guard([this](const Result<>& result) {
-    result&& may_write() && socket_.is_accepting_input() ? become_writer() : finish_waiting(result);
+    if (result && may_write() && socket_.is_accepting_input()) return become_writer();
+    finish_waiting(result);
   }));
   return std::nullopt;
 }
@@ -61,8 +63,8 @@ void ExportHandle::leave_session(ConnectionEnd end) {
     return context_.sessions.remove_session(*session_);
 
   session_->is_broken = true;
-  record.is_abandoned = end != ConnectionEnd::kBreak;
-  if (record.is_abandoned && record.is_ambiguous) record.role = SessionRole::kRevoked;
+  record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
+  if (end != ConnectionEnd::kBreak && record.is_ambiguous) record.role = SessionRole::kRevoked;
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
 }
@@ -86,7 +88,8 @@ void ExportHandle::become_writer() {
   // The primary cannot tell apart the users of one claim, so only the session file can.
   bool needs_durable_record = !is_certain_;
   if (!is_certain_) {
-    record.is_ambiguous |= !record.is_abandoned || may_be_proxy(context_.options, record.parent_id);
+    record.is_ambiguous = true;
+    record.is_contended |= session_->sockets.size() > 1;
     is_certain_ = true;
     confirm_connection();
   }

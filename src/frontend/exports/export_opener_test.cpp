@@ -148,6 +148,40 @@ TEST_F(ExportOpenerTest, AddressIsRefusedAfterAClientThatMayBeAnotherHasLeft) {
   start_writer(kRemote, "disk+new");
 }
 
+TEST_F(ExportOpenerTest, ClientThatAbortedIsRefusedAfterAnotherOfItsAddressHasWritten) {
+  NbdTestClient& first = start_writer(kRemote);
+  first.send_command(nbd::kWrite, 0, 1);
+  world.run_for(1s);
+  close_client(first);
+  disconnect_client(start_writer(kRemote));
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, RefusedClientOfAnAddressStaysRefusedAfterARestart) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  start_writer(kRemote);
+  expect_refusal(kRemote);
+  world.run_for(1s);
+  cut_gateway_power();
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, NeitherOfTwoClientsThatResumedOneSessionResumesAgain) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  open_as(kRemote);
+  start_writer(kRemote);
+  cut_gateway_power();
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, ReaderThatMayBeTheLastWriterKeepsNoWriterOut) {
+  close_client(start_writer("proxy>1"));
+  EXPECT_EQ(open_as("proxy>2").read_range(0, 1), "w");
+  start_writer("vm");
+}
+
 TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
   NbdTestClient& first = start_writer("proxy>1");
   EXPECT_EQ(write_text(open_as("proxy>2"), "a"), nbd::kNotPermitted);
@@ -291,7 +325,7 @@ TEST_F(ExportOpenerTest, ContinuesTheSessionsOfAVersion1File) {
   const std::string records =
       encode_record(/*reader*/ 1, 5, "reader") + encode_record(/*writer*/ 2, 5, "source") +
       encode_record(/*writer*/ 2, 4, "fenced") + encode_record(/*standby*/ 3, 5, "destination") +
-      encode_record(/*revoked*/ 4, 5, "revoked");
+      encode_record(/*revoked*/ 4, 5, "revoked") + encode_record(/*writer*/ 2, 6, "migrated");
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   std::ranges::fill(block.span(), std::byte{0});
   copy_bytes(std::as_bytes(std::span(records)), block.data());
@@ -309,7 +343,8 @@ TEST_F(ExportOpenerTest, ContinuesTheSessionsOfAVersion1File) {
   start_writer("destination");
   cut_gateway_power();
   expect_refusal("source");
-  start_writer("destination");
+  disconnect_client(start_writer("destination"));
+  start_writer("migrated");
 }
 
 TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {

@@ -19,8 +19,11 @@ struct Session {
   }
   // The client has written, and another has taken the volume since.
   bool is_fenced(const VolumeInfo& info) const {
+    const WriteClaim& claim = record.claim;
+    // A version 1 file also records a standby as a writer.
+    const bool is_standby = claim.owner_limit == claim.owner && info.owner < claim.owner;
     return record.role == SessionRole::kRevoked ||
-           (record.role == SessionRole::kWriter && record.claim.owner != info.owner);
+           (record.role == SessionRole::kWriter && claim.owner != info.owner && !is_standby);
   }
   // Starts to write `record`.
   void store_record() const {

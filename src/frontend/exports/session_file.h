@@ -45,11 +45,14 @@ struct SessionRecord {
   // For a snapshot, `owner` is its sequence.
   WriteClaim claim;
   SessionRole role{};
-  // The peer has closed or ended, or the claim is void, so no writer is expected to reconnect.
+  // The client has disconnected or ended, or the claim is void, so no writer is expected to
+  // reconnect.
   bool is_abandoned = false;
   // A connection that may have been another client's has continued the session and written, so the
   // original client may still reconnect with an outdated view of the volume.
   bool is_ambiguous = false;
+  // Beside that connection, a second one has appeared, so the next reconnect may be either's.
+  bool is_contended = false;
 };
 
 class SessionFile {

@@ -16,14 +16,6 @@ constexpr Duration kCleanupInterval = 10s;
 constexpr Duration kRetentionInterval = 500ms;
 constexpr Duration kRefreshInterval = 5s;
 
-// A socket's directory lasts as long as the processes that can reconnect to it. A client on another
-// host also outlasts a reboot of this one.
-std::string get_file_path(const GatewayOptions& options, const std::string& listen_address) {
-  const std::filesystem::path directory = options.state_directory;
-  return get_unix_path(listen_address).value_or(directory / listen_address) +
-         (options.loop_index == 0 ? "" : fmt::format(".{}", options.loop_index)) + ".sessions";
-}
-
 void abandon_session(Session& session) {
   session.record.is_abandoned = true;
   session.store_record();
@@ -31,6 +23,15 @@ void abandon_session(Session& session) {
 }
 
 }  // namespace
+
+// A socket's directory lasts as long as the processes that can reconnect to it. A client on another
+// host also outlasts a reboot of this one.
+std::string get_session_file_path(const GatewayOptions& options,
+                                  const std::string& listen_address) {
+  const std::filesystem::path directory = options.state_directory;
+  return get_unix_path(listen_address).value_or(directory / listen_address) +
+         (options.loop_index == 0 ? "" : fmt::format(".{}", options.loop_index)) + ".sessions";
+}
 
 SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
                            std::function<void()> on_loaded)
@@ -46,7 +47,7 @@ SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, Expo
       retention_timer_(runtime.create_timer([this] { update_retained_exports(); })) {}
 
 Result<SessionFile*> SessionTable::open_file(const std::string& listen_address) {
-  const std::string path = get_file_path(options_, listen_address);
+  const std::string path = get_session_file_path(options_, listen_address);
   auto file = runtime_.open_file(path);
   if (!file) {
     return make_error(file.error().code, "cannot keep the sessions of {}: {}{}", listen_address,

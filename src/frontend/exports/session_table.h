@@ -8,6 +8,8 @@
 
 namespace buddy {
 
+std::string get_session_file_path(const GatewayOptions& options, const std::string& listen_address);
+
 // The sessions of all listen addresses.
 class SessionTable {
  public:

@@ -120,6 +120,19 @@ void VolumeReader::get_changes(BlockRange range, Sequence since, Sequence as_of,
                      std::move(on_scan));
 }
 
+void VolumeReader::find_change(Sequence since, uint64_t first_block,
+                               std::function<void(bool)> callback) {
+  auto on_scan = [this, since, callback = std::move(callback)](const ScanResult& result) {
+    if (result.extents.empty() && result.next_block < kMaxVolumeBlocks) {
+      return find_change(since, result.next_block, callback);
+    }
+    callback(!result.extents.empty());
+  };
+  local_.scan_blocks(
+      {.versions = {{since, kMaxSequence}}, .first_block = first_block, .is_metadata_only = true},
+      std::move(on_scan));
+}
+
 void VolumeReader::get_all_changes(BlockRange range, Sequence since, Sequence as_of,
                                    std::vector<AllocationRun> runs, RunCallback callback) {
   const uint64_t known_count = count_blocks(runs);

@@ -29,6 +29,8 @@ class VolumeReader {
   void get_allocation(BlockRange range, Sequence as_of, RunCallback callback);
   // A run is zero if it has not been written after `since`, through `as_of`.
   void get_changes(BlockRange range, Sequence since, Sequence as_of, RunCallback callback);
+  // Tells whether any block from `first_block` on has been written after `since`.
+  void find_change(Sequence since, uint64_t first_block, std::function<void(bool)> callback);
 
   // Call it when the view has changed.
   void update_parent();

@@ -10,6 +10,8 @@ namespace {
 // How long an attached client has to find a new primary before it counts as absent.
 constexpr Duration kPrimaryDiscoveryTimeout = 3 * kClientKeepaliveInterval;
 constexpr size_t kMaxRecordedClients = 64;
+constexpr uint64_t kPermitStride = 2 * kOwnerStride;
+constexpr uint64_t kRevocationStride = 128 * kPermitStride;
 
 bool has_flag(const ClientRequest& request, uint32_t flag) {
   return (request.flags & flag) != 0;
@@ -52,7 +54,14 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
       start_time_(runtime.get_time()),
       newest_(find_newest_attachment(copy)),
       permit_deadline_(start_time_ + std::chrono::seconds(newest_.handover_seconds)),
-      last_write_sequence_(copy.get_last_sequence()) {}
+      max_last_write_(copy.watermark),
+      was_opened_(newest_.last_owner != 0) {
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero) {
+      record_write(entry.sequence);
+    }
+  }
+}
 
 ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   const ClientRequest& header = request.header;
@@ -72,6 +81,24 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   return ReplyStatus::kOk;
 }
 
+std::optional<Sequence> AttachFence::find_sequence_to_scan(const PendingRequest& request) const {
+  const std::optional<WriteClaim> claim = decode_claim(request.data.span());
+  if (!claim || newest_.owner >= claim->owner_limit || claim->generation == newest_.generation ||
+      claim->sequence < min_last_write_ || claim->sequence >= max_last_write_) {
+    return std::nullopt;
+  }
+  return claim->sequence;
+}
+
+void AttachFence::record_scan(Sequence sequence, bool has_later_write) {
+  if (sequence < min_last_write_) return;  // A write has entered the log during the scan.
+  if (has_later_write) {
+    min_last_write_ = sequence + 1;
+  } else {
+    max_last_write_ = sequence;
+  }
+}
+
 bool AttachFence::may_append(Operation operation) const {
   return operation != Operation::kInspect &&
          (operation != Operation::kRequestClaim || newest_.last_owner == 0);
@@ -84,11 +111,13 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request) 
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
   const Decision decision = decide_operation(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
-    if (attachment->generation != newest_.generation) highest_connection_number_ = 0;
+    if (attachment->generation != newest_.generation) {
+      highest_connection_number_ = 0;
+      mark_disconnected_readers();
+    }
     newest_ = *attachment;
     std::erase_if(users_, [this](const auto& user) {
-      return user.second.owner != 0 ? get_permit_number(user.second.owner) <= newest_.owner
-                                    : clients_.get_presence(user.first) == ClientPresence::kAbsent;
+      return user.second.owner != 0 && get_permit_number(user.second.owner) <= newest_.owner;
     });
   }
   return decision;
@@ -141,7 +170,9 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
     return encode_claim(make_claim(request));
   if (operation < Operation::kInspect) return {};
   const Attachment& attachment = copy_.attachment;
-  AttachmentReport report{.has_standbys = static_cast<uint16_t>(is_handover_pending())};
+  AttachmentReport report{
+      .has_standbys = static_cast<uint16_t>(is_handover_pending()),
+      .may_omit_clients = static_cast<uint16_t>(was_opened_ && is_discovering_clients())};
   std::string lines;
   if (attachment.client != ClientId{}) {
     report.has_holder = 1;
@@ -150,7 +181,8 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
     lines = clients_.describe_client(attachment.client) + '\n';
   }
   for (const auto& [client, user] : users_) {
-    if (client != attachment.client) lines += clients_.describe_client(client) + '\n';
+    if (client == attachment.client || !is_user_present(client, user)) continue;
+    lines += clients_.describe_client(client) + '\n';
   }
   if (has_permit()) {
     report.handover_seconds =
@@ -171,6 +203,7 @@ ReplyStatus AttachFence::admit_user(const PendingRequest& request) {
   if (!has_flag(header, kReaderFlag | kStandbyFlag)) return ReplyStatus::kOk;
   if (const auto user = users_.find(request.client); user != users_.end()) {
     user->second.is_idle = has_flag(header, kIdleFlag);
+    user->second.may_have_ended = false;
     return ReplyStatus::kOk;
   }
   // An abandoned attempt must not undo its client's detach.
@@ -178,13 +211,28 @@ ReplyStatus AttachFence::admit_user(const PendingRequest& request) {
   if (change != last_changes_.end() && header.connection_number < change->connection_number) {
     return ReplyStatus::kSuperseded;
   }
-  // The new reader may be an earlier one that has restarted.
-  std::erase_if(users_, [this](const auto& user) {
-    return user.second.owner == 0 &&
-           clients_.get_presence(user.first) != ClientPresence::kConnected;
-  });
+  mark_disconnected_readers();
   users_[request.client] = {header.owner, has_flag(header, kIdleFlag)};
   return ReplyStatus::kOk;
+}
+
+void AttachFence::mark_disconnected_readers() {
+  if (users_.size() >= kMaxRecordedClients) {
+    std::erase_if(users_,
+                  [this](const auto& user) { return !is_user_present(user.first, user.second); });
+  }
+  for (auto& [client, user] : users_) {
+    user.may_have_ended =
+        user.owner == 0 && clients_.get_presence(client) != ClientPresence::kConnected;
+  }
+}
+
+bool AttachFence::is_user_present(ClientId client, const User& user) const {
+  return !user.may_have_ended || clients_.get_presence(client) == ClientPresence::kConnected;
+}
+
+bool AttachFence::is_discovering_clients() const {
+  return runtime_.get_time() < start_time_ + kPrimaryDiscoveryTimeout;
 }
 
 bool AttachFence::record_change(const PendingRequest& request) {
@@ -236,7 +284,7 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
   const ReplyStatus status = check_other_writers(request);
   if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kOk;
   // An uncommitted write would void the claim.
-  return last_write_sequence_ > copy_.watermark ? ReplyStatus::kUnavailable : status;
+  return max_last_write_ > copy_.watermark ? ReplyStatus::kUnavailable : status;
 }
 
 AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) {
@@ -260,15 +308,16 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
     if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
     return replace_holder(request, claim.owner);
   }
-  const bool is_unwritten = last_write_sequence_ <= claim.sequence ||
+  const bool is_unwritten = max_last_write_ <= claim.sequence ||
                             claim.generation == newest_.generation ||
                             is_bug_seeded("claim_survives_a_write");
   const bool is_current =
       claim.is_current(newest_.owner) && claim.owner_limit <= newest_.last_owner + 1;
   if (!(is_current && is_unwritten) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
-  const bool has_permit_claim =
-      is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0;
+  const bool has_permit_claim = is_handover_pending() && claim.is_handover() &&
+                                claim.owner_limit % kOwnerStride == 0 &&
+                                newest_.last_owner - claim.owner_limit < kRevocationStride;
   const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
   if (status != ReplyStatus::kOk) return status;
   return replace_holder(request, claim.owner);
@@ -294,8 +343,8 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
   Attachment changed = newest_;
   if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
-  changed.last_owner =
-      get_permit_number(changed.last_owner) + (timeout_seconds == 0 ? 1 : 2 * kOwnerStride);
+  changed.last_owner = get_permit_number(changed.last_owner) +
+                       (timeout_seconds == 0 ? kRevocationStride + 1 : kPermitStride);
   changed.handover_seconds = timeout_seconds;
   return changed;
 }
@@ -329,12 +378,13 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   const bool is_rollback = request.client == ClientId{};
   std::vector<ClientId> writers;
   for (const auto& [client, user] : users_) {
+    if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
   }
   if (newest_.client != ClientId{}) writers.push_back(newest_.client);
   std::erase(writers, request.client);
-  const bool is_discovering = runtime_.get_time() < start_time_ + kPrimaryDiscoveryTimeout;
-  bool may_be_alive = is_discovering && (!writers.empty() || newest_.last_owner > newest_.owner);
+  bool may_be_alive =
+      is_discovering_clients() && (!writers.empty() || newest_.last_owner > newest_.owner);
   for (const ClientId writer : writers) {
     const ClientPresence presence = clients_.get_presence(writer);
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;

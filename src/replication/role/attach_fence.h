@@ -11,7 +11,8 @@
 //
 // A permit raises last_owner to a multiple of kOwnerStride, above every number granted so far. That
 // is the owner_limit of the claims granted while handover_seconds is not 0, so earlier clients
-// cannot void them, and the first of them to attach voids all others.
+// cannot void them, and the first of them to attach voids all others. A revocation raises
+// last_owner by much more than a permit does, which tells its claims from those of later permits.
 
 #include <map>
 #include <optional>
@@ -36,7 +37,12 @@ class AttachFence {
   // Records the request's connection number, and returns kOk if the request may take effect now.
   // A write is checked on arrival and again when it enters the log.
   ReplyStatus check_request(const PendingRequest& request);
-  void record_write(Sequence sequence) { last_write_sequence_ = sequence; }
+  void record_write(Sequence sequence) { min_last_write_ = max_last_write_ = sequence; }
+
+  // The sequence of the request's claim, if only the store can tell whether a write has followed
+  // it. Until record_scan has the answer, decide_change assumes that one has.
+  std::optional<Sequence> find_sequence_to_scan(const PendingRequest& request) const;
+  void record_scan(Sequence sequence, bool has_later_write);
 
   // Whether decide_change can return an attachment.
   bool may_append(Operation operation) const;
@@ -63,6 +69,8 @@ class AttachFence {
   struct User {
     uint64_t owner = 0;    // 0 for a reader.
     bool is_idle = false;  // See kIdleFlag.
+    // This reader may have restarted under another identifier, so it counts only while connected.
+    bool may_have_ended = false;
   };
 
   struct LastChange {
@@ -72,6 +80,9 @@ class AttachFence {
 
   // Records a reader or a standby, and returns kOk if it may read.
   ReplyStatus admit_user(const PendingRequest& request);
+  void mark_disconnected_readers();
+  bool is_user_present(ClientId client, const User& user) const;
+  bool is_discovering_clients() const;
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
   Decision decide_operation(const PendingRequest& request);
@@ -100,9 +111,12 @@ class AttachFence {
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_deadline_;
   uint64_t highest_connection_number_ = 0;
-  // No later entry is a write. The log does not say which of an earlier epoch's entries were.
-  Sequence last_write_sequence_;
-  // They announce themselves in each epoch. An absent reader stays until another client comes,
+  // The bounds of the last write's sequence. The log does not keep the entries that it has applied.
+  Sequence min_last_write_ = 0;
+  Sequence max_last_write_;
+  // An earlier epoch may have had users.
+  const bool was_opened_;
+  // They announce themselves in each epoch. An absent reader counts until another client comes,
   // because it may be restarting.
   std::map<ClientId, User> users_;
   // One per recent client, oldest first. The generation cannot fence an abandoned attach if the

@@ -99,7 +99,9 @@ TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   EXPECT_EQ(submit_claim(kThirdClient, revoked_claim), ReplyStatus::kAttachedElsewhere);
   EXPECT_FALSE(request_claim(kThirdClient).is_granted());
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  EXPECT_EQ(submit_claim(kThirdClient, revoked_claim), ReplyStatus::kAttachedElsewhere);
   const WriteClaim claim = request_claim(kThirdClient);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
   world.run_for(61s);
   copy.attachment = fence->expire_permit();
   EXPECT_EQ(submit_claim(kThirdClient, claim), ReplyStatus::kOk);

@@ -160,6 +160,10 @@ void Primary::change_attachment(PendingRequest request) {
   if (fence_.may_append(request.header.operation) && !log_.can_append(EntryKind::kAttach, 0)) {
     return send_refusal(request, ReplyStatus::kUnavailable);
   }
+  if (const std::optional<Sequence> sequence = fence_.find_sequence_to_scan(request)) {
+    scan_for_writes(*sequence);
+    return send_refusal(request, ReplyStatus::kWaitingForWriter);
+  }
   const auto decision = fence_.decide_change(request);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
@@ -172,6 +176,14 @@ void Primary::change_attachment(PendingRequest request) {
   }
   Buffer report = fence_.make_report(request);
   send_when_confirmed({std::move(request), log_.request_confirmation()}, status, std::move(report));
+}
+
+void Primary::scan_for_writes(Sequence since) {
+  if (std::exchange(is_scanning_, true)) return;
+  reader_.find_change(since, 0, [this, since](bool has_change) {
+    is_scanning_ = false;
+    fence_.record_scan(since, has_change);
+  });
 }
 
 void Primary::advance_queues() {

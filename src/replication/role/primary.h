@@ -55,6 +55,7 @@ class Primary {
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
   void change_attachment(PendingRequest request);
+  void scan_for_writes(Sequence since);
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
@@ -80,6 +81,7 @@ class Primary {
   std::deque<CommitWaiter> commit_queue_;  // Ascending by sequence.
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
+  bool is_scanning_ = false;
   std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.
 };
 

@@ -208,6 +208,40 @@ TEST_F(MigrationTest, WriteOfAHolderThatWasSilentAtTheOpenVoidsTheClaim) {
   expect_fenced(second);
 }
 
+TEST_F(MigrationTest, NewPrimaryFindsOutWhetherADeadHolderHasWrittenSinceAClaim) {
+  const Handle first = start_writer(0);
+  cluster->get_gateways()[0].get_host().pause();
+  cluster->run_for(10s);
+  const Handle second = open_export(1).value();
+  cluster->get_gateways()[0].get_host().resume();
+  EXPECT_TRUE(write_sector(first, 'a'));
+  cluster->get_gateways()[0].lose_power();
+  cluster->run_for(10s);
+  const Handle third = open_export(1).value();
+  allow_handover(1s);
+  cluster->run_for(2s);
+  fail_primary();
+  expect_fenced(second);
+  EXPECT_TRUE(write_sector(third, 'b'));
+}
+
+TEST_F(MigrationTest, GuestThatHasNotWrittenCountsAgainWhenItsGatewayResumes) {
+  const Handle guest = open_export(0).value();
+  cluster->get_gateways()[0].get_host().pause();
+  cluster->run_for(10s);
+  EXPECT_EQ(read_sector(open_export(1).value()), 0);
+  cluster->get_gateways()[0].get_host().resume();
+  cluster->run_for(10s);
+  EXPECT_FALSE(send_command({})->readers.empty());
+}
+
+TEST_F(MigrationTest, NewPrimaryReportsThatItMayNotKnowEveryClient) {
+  fail_primary();
+  EXPECT_TRUE(send_command({})->may_omit_clients);
+  cluster->run_for(5s);
+  EXPECT_FALSE(send_command({})->may_omit_clients);
+}
+
 TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
   const Handle source = start_writer(0);
   allow_handover(5s);
