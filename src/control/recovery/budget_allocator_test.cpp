@@ -203,6 +203,17 @@ TEST_F(BudgetAllocatorTest, OpposingFlowWaitsUntilItsRepliesFit) {
   EXPECT_THAT(get_rate(1, 0), is_nearly(0.975 * kBudget));
 }
 
+TEST_F(BudgetAllocatorTest, SlowOpposingFlowKeepsRoomForRepliesToSmallFrames) {
+  set_budgets({64 * kKiB, 10 * kBudget, 100 * kBudget});
+  add_flow(0, 1);
+  run_for(1s);
+  const double unopposed_rate = get_rate(0, 1);
+  add_flow(1, 0);
+  run_for(1s);
+  // The reply to a one-block fill and the acknowledgements are about a tenth of its size.
+  EXPECT_THAT((unopposed_rate - get_rate(0, 1)) / get_rate(1, 0), AllOf(Ge(0.09), Le(0.13)));
+}
+
 TEST_F(BudgetAllocatorTest, RepliesKeepTheirRoomUntilTheOpposingLeaseExpires) {
   add_flow(0, 1);
   add_flow(1, 0);
