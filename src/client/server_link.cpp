@@ -26,7 +26,7 @@ ServerLink::ServerLink(Runtime& runtime, const RouteDirectory& directory,
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
-  unanswered_requests_.emplace(request.request_id, &user);
+  unanswered_requests_.emplace(request.request_id, UnansweredRequest{&user, runtime_.get_time()});
   channel_->send(request, std::move(payload));
   monitor_.set_waiting(true);
 }
@@ -116,8 +116,10 @@ void ServerLink::handle_frame(Frame& frame) {
   }
   const auto entry = unanswered_requests_.find(reply.request_id);
   if (entry == unanswered_requests_.end()) return;
-  User* user = entry->second;
+  const auto [user, send_time] = entry->second;
   unanswered_requests_.erase(entry);
+  const Duration latency = runtime_.get_time() - send_time;
+  monitor_.record_reply(send_time, latency - std::clamp(reply.server_time, 0ns, latency));
   monitor_.set_waiting(!unanswered_requests_.empty());
   user->handle_reply(*this, reply, std::move(frame.payload));
 }

@@ -55,6 +55,11 @@ class ServerLink final : private ChannelMonitor::Owner {
   std::string describe() const;
 
  private:
+  struct UnansweredRequest {
+    User* user = nullptr;
+    MonotonicTime send_time;
+  };
+
   void open_channel();
   void close_channel(const Error& error);
   void handle_ready();
@@ -71,7 +76,7 @@ class ServerLink final : private ChannelMonitor::Owner {
 
   absl::btree_map<VolumeId, User*> users_;
   // Never iterated.
-  boost::unordered_flat_map<uint64_t, User*> unanswered_requests_;
+  boost::unordered_flat_map<uint64_t, UnansweredRequest> unanswered_requests_;
   std::unique_ptr<Channel> channel_;
   std::string last_error_;
 

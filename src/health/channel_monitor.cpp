@@ -58,6 +58,19 @@ void ChannelMonitor::record_echo(MonotonicTime ping_time) {
   start_timer(now);
 }
 
+// Unlike a ping, a request waits behind all queued data, so only a ping can show a slow path.
+void ChannelMonitor::record_reply(MonotonicTime send_time, Duration round_trip) {
+  if (round_trip * HealthEstimator::kTimeoutFactor > estimator_.get_timeout() || is_lagging()) {
+    sampled_request_time_ = MonotonicTime::min();
+    return;
+  }
+  sampled_request_time_ = std::max(sampled_request_time_, send_time);
+  round_trip_ = round_trip;
+  const MonotonicTime now = runtime_.get_time();
+  estimator_.record_delay(round_trip, now);
+  estimator_.record_latency(round_trip, now);
+}
+
 void ChannelMonitor::record_refusal() {
   if (!is_bug_seeded("refused_connection_is_no_evidence")) set_health(Health::kUnreachable);
 }
@@ -73,13 +86,14 @@ bool ChannelMonitor::should_reconnect() const {
 // The peer's pings postpone this side's, so an idle link carries one exchange per interval.
 MonotonicTime ChannelMonitor::get_next_ping_time() const {
   const MonotonicTime receive_time = std::max(owner_.get_last_receive_time(), last_ping_time_);
-  if (!wait_start_time_ && !is_lagging()) {
-    return std::min(receive_time + idle_interval_,
-                    last_ping_time_ + std::max(idle_interval_, kLimits.max_timeout / 2));
-  }
+  const MonotonicTime sample_time = std::max(last_ping_time_, sampled_request_time_);
+  const MonotonicTime deadline = sample_time + std::max(idle_interval_, kLimits.max_timeout / 2);
+  if (!wait_start_time_ && !is_lagging()) return std::min(receive_time + idle_interval_, deadline);
   const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);
-  return std::min({std::max(receive_time, start_time) + estimator_.get_timeout() / 3,
-                   last_ping_time_ + kSampleIntervalFactor * kLimits.min_timeout});
+  // The first reply of a wait gets some time to provide the sample.
+  return std::min(std::max(receive_time, start_time) + estimator_.get_timeout() / 3,
+                  std::clamp(start_time + kLimits.min_timeout / 3,
+                             sample_time + kSampleIntervalFactor * kLimits.min_timeout, deadline));
 }
 
 MonotonicTime ChannelMonitor::get_silence_start_time(MonotonicTime ping_time) const {

@@ -45,6 +45,9 @@ class ChannelMonitor {
   // A connection attempt counts as a ping too. Returns the time that the echo must carry.
   MonotonicTime record_ping();
   void record_echo(MonotonicTime ping_time);
+  // The request of `send_time` was answered, and the network took `round_trip` of that time. This
+  // replaces a periodic ping, unless the round trip is long enough to change the timeout.
+  void record_reply(MonotonicTime send_time, Duration round_trip);
   void record_refusal();
 
   Health get_health() const { return health_; }
@@ -83,6 +86,8 @@ class ChannelMonitor {
   std::optional<MonotonicTime> wait_start_time_;
   std::optional<MonotonicTime> unanswered_ping_time_;
   MonotonicTime last_ping_time_;
+  // When the latest request was sent whose reply replaced a ping.
+  MonotonicTime sampled_request_time_ = MonotonicTime::min();
   // The deadline has passed, and the bytes that arrived meanwhile are being read.
   bool is_in_grace_period_ = false;
   MonotonicTime timer_deadline_ = MonotonicTime::max();

@@ -32,6 +32,19 @@ class ChannelMonitorTest : public testing::Test, public ChannelMonitor::Owner {
     world.schedule(round_trip, echo, &host.get_event_group());
   }
 
+  // Sends `count` requests, each of which is answered after `latency` and followed by `pause`.
+  void exchange_requests(int count, Duration latency, Duration pause) {
+    for (int index = 0; index < count; ++index) {
+      const MonotonicTime send_time = host.get_time();
+      monitor.set_waiting(true);
+      world.run_for(latency);
+      receive_time = host.get_time();
+      monitor.record_reply(send_time, latency);
+      monitor.set_waiting(false);
+      world.run_for(pause);
+    }
+  }
+
   Duration measure_detection() {
     is_silent = true;
     monitor.set_waiting(true);
@@ -66,6 +79,32 @@ TEST_F(ChannelMonitorTest, IdleChannelSendsOnePingPerInterval) {
   ping_count = 0;
   world.run_for(10s);
   EXPECT_NEAR(ping_count, 50, 1);
+}
+
+TEST_F(ChannelMonitorTest, TimelyRepliesReplacePings) {
+  ping_count = 0;
+  exchange_requests(100, 1ms, 150ms);
+  EXPECT_EQ(ping_count, 0);
+  EXPECT_EQ(measure_detection(), kMinTimeout);
+}
+
+TEST_F(ChannelMonitorTest, QueuedRequestsNeitherReplacePingsNorRaiseTheTimeout) {
+  ping_count = 0;
+  exchange_requests(100, 45ms, 0ms);
+  EXPECT_GE(ping_count, 8);
+  EXPECT_LE(measure_detection(), kMinTimeout);
+}
+
+TEST_F(ChannelMonitorTest, RepliesToOldRequestsDoNotHideOneWayCut) {
+  const MonotonicTime cut_time = host.get_time();
+  is_silent = true;
+  monitor.set_waiting(true);
+  while (host.get_time() < cut_time + kMaxDetectionTime + 3 * kMinTimeout) {
+    receive_time = host.get_time();
+    monitor.record_reply(cut_time, 1ms);
+    world.run_for(20ms);
+  }
+  EXPECT_EQ(monitor.get_health(), Health::kUnreachable);
 }
 
 TEST_F(ChannelMonitorTest, TimeoutRisesWithTheRoundTrip) {

@@ -35,6 +35,8 @@ class PeerLink {
   // session before this call has then arrived.
   virtual uint64_t request_echo(VolumeId volume) = 0;
   virtual uint64_t get_echoed_number() const = 0;
+  // See ChannelMonitor::record_reply.
+  virtual void record_reply(MonotonicTime send_time, Duration round_trip) = 0;
 
   // Discards the frame if there is no session.
   template <PackedStruct Header>

@@ -45,6 +45,9 @@ class Link final : public PeerLink,
   proto::ServerCondition get_condition() const override { return peer_condition_; }
   uint64_t request_echo(VolumeId volume) override;
   uint64_t get_echoed_number() const override { return echoed_number_; }
+  void record_reply(MonotonicTime send_time, Duration round_trip) override {
+    monitor_.record_reply(send_time, round_trip);
+  }
 
   bool has_just_recovered() const { return monitor_.has_just_recovered(); }
   // Neither side has needed the link for a while.

@@ -59,6 +59,8 @@ void PrimaryLog::handle_join_reply(const JoinReply& reply) {
 void PrimaryLog::handle_append_reply(const AppendReply& reply) {
   // The two clocks' rates differ.
   buddy_load_ = {std::max(runtime_.get_time() - reply.echo_time, Duration::zero()), reply.advice};
+  if (reply.durable_sequence == get_copy().get_last_sequence())
+    link_->record_reply(last_send_time_, buddy_load_.round_trip);
   record_buddy_progress(reply.durable_sequence);
 }
 
@@ -82,9 +84,9 @@ void PrimaryLog::poll() {
 
 void PrimaryLog::send_entry(const LogEntry& entry) {
   sent_watermark_ = get_copy().watermark;
-  link_->send(
-      Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), runtime_.get_time()},
-      encode_entry_payload(entry));
+  last_send_time_ = runtime_.get_time();
+  link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), last_send_time_},
+              encode_entry_payload(entry));
 }
 
 void PrimaryLog::record_buddy_progress(Sequence durable_sequence) {

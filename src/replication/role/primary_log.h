@@ -67,6 +67,7 @@ class PrimaryLog {
   uint64_t join_request_session_;
   Sequence buddy_durable_sequence_;
   Sequence sent_watermark_;
+  MonotonicTime last_send_time_{};
   BuddyLoad buddy_load_;
 };
 
