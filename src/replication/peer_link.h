@@ -7,6 +7,7 @@
 #include "health/health.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
+#include "rpc/peer_messages.h"
 
 namespace buddy {
 
@@ -37,6 +38,9 @@ class PeerLink {
   virtual uint64_t get_echoed_number() const = 0;
   // See ChannelMonitor::record_reply.
   virtual void record_reply(MonotonicTime send_time, Duration round_trip) = 0;
+
+  // Sends it with this session's next frame, which is at the latest a ping. Requires a session.
+  virtual void queue_watermark(const Watermark& watermark) = 0;
 
   // Discards the frame if there is no session.
   template <PackedStruct Header>

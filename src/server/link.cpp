@@ -90,7 +90,7 @@ void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   if (session_ == 0) return;
   heartbeat.condition = static_cast<uint32_t>(context_.condition);
   heartbeat.needs_link = is_needed_ ? 1 : 0;
-  connection_->get_channel().send(heartbeat, std::move(padding), Priority::kUrgent);
+  send_frame(PeerHeartbeat::kType, encode_struct(heartbeat), std::move(padding), Priority::kUrgent);
 }
 
 void Link::send_padded_ping(size_t padding_bytes) {
@@ -102,7 +102,13 @@ void Link::send_padded_ping(size_t padding_bytes) {
 
 void Link::send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) {
   if (session_ == 0) return;
+  send_queued_watermarks();
   connection_->get_channel().send_frame(type, header, std::move(payload), priority);
+}
+
+void Link::send_queued_watermarks() {
+  for (const Watermark& watermark : watermarks_) connection_->get_channel().send(watermark);
+  watermarks_.clear();
 }
 
 void Link::add_wait_count(int count) {
@@ -162,6 +168,7 @@ void Link::start_session() {
 void Link::close_connection() {
   connection_.reset();
   session_ = 0;
+  watermarks_.clear();
 }
 
 void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "health/channel_monitor.h"
 #include "replication/peer_link.h"
@@ -48,6 +49,7 @@ class Link final : public PeerLink,
   void record_reply(MonotonicTime send_time, Duration round_trip) override {
     monitor_.record_reply(send_time, round_trip);
   }
+  void queue_watermark(const Watermark& watermark) override { watermarks_.push_back(watermark); }
 
   bool has_just_recovered() const { return monitor_.has_just_recovered(); }
   // Neither side has needed the link for a while.
@@ -70,6 +72,7 @@ class Link final : public PeerLink,
   void handle_health_change() override;
 
   void send_padded_ping(size_t padding_bytes);
+  void send_queued_watermarks();
   void connect_if_due();
   void start_session();
   void close_connection();
@@ -85,6 +88,7 @@ class Link final : public PeerLink,
   Duration connect_delay_;
   uint64_t session_ = 0;
   uint64_t session_count_ = 0;
+  std::vector<Watermark> watermarks_;
 
   ChannelMonitor monitor_;
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;

@@ -78,7 +78,7 @@ void PrimaryLog::poll() {
   }
   if (is_joined() && sent_watermark_ < get_copy().watermark) {
     sent_watermark_ = get_copy().watermark;
-    link_->send(Watermark{volume_, epoch_, sent_watermark_});
+    link_->queue_watermark({volume_, epoch_, sent_watermark_});
   }
 }
 
