@@ -23,11 +23,15 @@ class ControllerProcess final : public Controller {
               .on_state_changed = std::bind_front(&ControllerProcess::handle_state_change, this),
               .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); },
               .get_leaderless_disk_count = [this] { return monitor_.get_leaderless_count(); }}),
-        monitor_(runtime, log_.get_state(), connections_,
-                 [this](DiskId disk) {
-                   if (is_handling_close_) presence_.handle_closed_connection(disk);
-                   if (leader_) leader_->handle_disk_change(disk);
-                 }),
+        monitor_(
+            runtime, log_.get_state(), connections_,
+            [this](DiskId disk) {
+              if (is_handling_close_) presence_.handle_closed_connection(disk);
+              if (leader_) leader_->handle_disk_change(disk);
+            },
+            [this](DiskId disk) {
+              if (leader_) leader_->handle_overdue_heartbeat(disk);
+            }),
         processes_(runtime, options_, log_, connections_),
         presence_(runtime, log_.get_state(), monitor_),
         query_sources_{runtime, log_, monitor_, presence_, processes_, connections_},

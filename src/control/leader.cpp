@@ -127,6 +127,15 @@ void Leader::handle_disk_change(DiskId disk) {
   if (context_.state.disks.find(disk) != nullptr) planner_.on_disk_changed(disk);
 }
 
+// Idle links are rarely pinged, so the partners would notice a failure later than the controller.
+void Leader::handle_overdue_heartbeat(DiskId disk) {
+  for (const DiskId id : placement_.get_partners(context_.get_disk(disk))) {
+    const Disk& partner = context_.get_disk(id);
+    if (sessions_.has_session(partner))
+      sessions_.get_outbox(partner).add_overdue_disks(to_integer(disk));
+  }
+}
+
 void Leader::handle_session_change(const Disk& disk) {
   copies_.handle_session_change(disk);
   verifier_.handle_session_change(disk);

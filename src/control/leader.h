@@ -26,6 +26,7 @@ class Leader {
   void handle_closed_connection(ConnectionId connection);
   void handle_state_changes(const StateChanges& changes);
   void handle_disk_change(DiskId disk);
+  void handle_overdue_heartbeat(DiskId disk);
   void collect_metrics(MetricList& metrics) const { planner_.collect_metrics(metrics); }
 
  private:

@@ -86,7 +86,7 @@ bool ChannelMonitor::should_reconnect() const {
 // The peer's pings postpone this side's, so an idle link carries one exchange per interval.
 MonotonicTime ChannelMonitor::get_next_ping_time() const {
   const MonotonicTime receive_time = std::max(owner_.get_last_receive_time(), last_ping_time_);
-  const MonotonicTime sample_time = std::max(last_ping_time_, sampled_request_time_);
+  const MonotonicTime sample_time = get_sample_time();
   const MonotonicTime deadline = sample_time + std::max(idle_interval_, kLimits.max_timeout / 2);
   if (!wait_start_time_ && !is_lagging()) return std::min(receive_time + idle_interval_, deadline);
   const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);

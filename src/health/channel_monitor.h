@@ -63,8 +63,13 @@ class ChannelMonitor {
   // After a common fault, the other paths may be about to recover too.
   bool has_just_recovered() const { return runtime_.get_time() < recovery_end_time_; }
   bool should_reconnect() const;
+  // No ping is unanswered, and the round trip was last measured at least `age` ago.
+  bool is_sample_older_than(Duration age) const {
+    return !unanswered_ping_time_ && runtime_.get_time() >= get_sample_time() + age;
+  }
 
  private:
+  MonotonicTime get_sample_time() const { return std::max(last_ping_time_, sampled_request_time_); }
   MonotonicTime get_next_ping_time() const;
   MonotonicTime get_silence_start_time(MonotonicTime ping_time) const;
   MonotonicTime get_overdue_time(MonotonicTime ping_time) const;

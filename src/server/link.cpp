@@ -11,10 +11,11 @@ namespace buddy {
 namespace {
 
 constexpr Duration kUnusedTimeout = 10s;
+constexpr Duration kIdlePingInterval = 500ms;
 
 // The higher disk waits longer, so that the two sides' pings do not cross.
 Duration get_idle_interval(DiskId disk, DiskId peer) {
-  return disk < peer ? kHeartbeatInterval : kHeartbeatInterval * 9 / 8;
+  return disk < peer ? kIdlePingInterval : kIdlePingInterval * 9 / 8;
 }
 
 }  // namespace
@@ -86,6 +87,10 @@ void Link::connect_if_due() {
   monitor_.record_ping();
 }
 
+void Link::probe_peer() {
+  if (monitor_.is_sample_older_than(ChannelMonitor::kLimits.min_timeout)) send_ping();
+}
+
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   if (session_ == 0) return;
   heartbeat.condition = static_cast<uint32_t>(context_.condition);
@@ -93,11 +98,12 @@ void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   send_frame(PeerHeartbeat::kType, encode_struct(heartbeat), std::move(padding), Priority::kUrgent);
 }
 
-void Link::send_padded_ping(size_t padding_bytes) {
+void Link::send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes) {
   const MonotonicTime time = monitor_.record_ping();
   if (session_ == 0) return;
-  send_heartbeat({.ping_number = ++ping_count_, .ping_time = time.time_since_epoch().count()},
-                 padding_bytes == 0 ? Buffer() : Buffer::allocate_zeroed(padding_bytes));
+  heartbeat.ping_number = ++ping_count_;
+  heartbeat.ping_time = time.time_since_epoch().count();
+  send_heartbeat(heartbeat, padding_bytes == 0 ? Buffer() : Buffer::allocate_zeroed(padding_bytes));
 }
 
 void Link::send_frame(FrameType type, ByteSpan header, Buffer payload, Priority priority) {
@@ -122,6 +128,7 @@ MonotonicTime Link::get_last_receive_time() const {
 
 void Link::handle_health_change() {
   if (!is_reachable()) log_event(LogLevel::kWarning, "peer_unreachable", "peer={:016x}", peer_);
+  if (monitor_.get_health() != Health::kHealthy) context_.on_impaired();
   context_.on_change();
 }
 
@@ -161,7 +168,7 @@ void Link::handle_close(Connection& /*connection*/, const Error& error) {
 void Link::start_session() {
   session_ = ++session_count_;
   connect_delay_ = kHeartbeatInterval;
-  send_padded_ping(is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);
+  send_with_ping({}, is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);
   context_.on_change();
 }
 
@@ -176,7 +183,14 @@ void Link::handle_heartbeat(const PeerHeartbeat& heartbeat) {
   const auto condition = static_cast<proto::ServerCondition>(heartbeat.condition);
   if (std::exchange(peer_condition_, condition) != condition) context_.on_change();
   if (heartbeat.ping_number != 0) {
-    send_heartbeat({.echoed_number = heartbeat.ping_number, .echoed_time = heartbeat.ping_time});
+    const PeerHeartbeat echo{.echoed_number = heartbeat.ping_number,
+                             .echoed_time = heartbeat.ping_time};
+    // One exchange then measures the link for both sides.
+    if (monitor_.is_sample_older_than(kIdlePingInterval / 2)) {
+      send_with_ping(echo);
+    } else {
+      send_heartbeat(echo);
+    }
   }
   if (heartbeat.echoed_number <= echoed_number_) return;
 

@@ -23,6 +23,8 @@ struct LinkContext {
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
   // A session began, or the health changed. It must not call back into the link.
   std::function<void()> on_change;
+  // A link became degraded or unreachable. LinkTable sets it.
+  std::function<void()> on_impaired;
   // See PeerLink::request_echo.
   std::function<void(VolumeId)> on_echo;
 };
@@ -59,6 +61,8 @@ class Link final : public PeerLink,
   void adopt_connection(std::unique_ptr<Connection> connection);
   // Call every kHeartbeatInterval. Connects to `address` if the link is needed and closed.
   void update_connection(const std::string& address, bool is_needed);
+  // Sends a ping unless the link has just been measured.
+  void probe_peer();
   // Tells the peer this disk's condition.
   void send_heartbeat(PeerHeartbeat heartbeat = {}, Buffer padding = {});
 
@@ -68,10 +72,10 @@ class Link final : public PeerLink,
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   MonotonicTime get_last_receive_time() const override;
-  void send_ping() override { send_padded_ping(0); }
+  void send_ping() override { send_with_ping({}); }
   void handle_health_change() override;
 
-  void send_padded_ping(size_t padding_bytes);
+  void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
   void send_queued_watermarks();
   void connect_if_due();
   void start_session();

@@ -5,7 +5,12 @@
 namespace buddy {
 
 LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
-    : context_(std::move(context)), addresses_(addresses) {}
+    : context_(std::move(context)), addresses_(addresses) {
+  // The fault may affect idle links too, and a failover is about to choose among them.
+  context_.on_impaired = [this] {
+    for (const auto& [peer, link] : links_) link->probe_peer();
+  };
+}
 
 std::shared_ptr<Link> LinkTable::get_link(DiskId peer) {
   std::shared_ptr<Link>& link = links_[peer];
@@ -24,6 +29,10 @@ void LinkTable::set_partners(const google::protobuf::RepeatedField<uint64_t>& pa
 void LinkTable::set_condition(proto::ServerCondition condition) {
   context_.condition = condition;
   for (const auto& [peer, link] : links_) link->send_heartbeat();
+}
+
+void LinkTable::probe_peer(DiskId peer) {
+  if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer();
 }
 
 void LinkTable::accept_connection(std::unique_ptr<Connection> connection,

@@ -19,6 +19,8 @@ class LinkTable {
   // Keeps warm links to `partners`, so that a failover needs no new connection.
   void set_partners(const google::protobuf::RepeatedField<uint64_t>& partners);
   void set_condition(proto::ServerCondition condition);
+  // Does nothing without a link to `peer`.
+  void probe_peer(DiskId peer);
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.

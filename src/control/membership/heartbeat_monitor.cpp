@@ -13,15 +13,21 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
 
+MonotonicTime get_overdue_time(const HeartbeatMonitor::Entry& entry) {
+  return entry.receive_time + kHeartbeatInterval + entry.estimator.get_timeout();
+}
+
 }  // namespace
 
 HeartbeatMonitor::HeartbeatMonitor(Runtime& runtime, const ClusterState& state,
                                    const ConnectionTable& connections,
-                                   std::function<void(DiskId)> on_changed)
+                                   std::function<void(DiskId)> on_changed,
+                                   std::function<void(DiskId)> on_overdue)
     : runtime_(runtime),
       state_(state),
       connections_(connections),
       on_changed_(std::move(on_changed)),
+      on_overdue_(std::move(on_overdue)),
       check_time_(runtime.get_time()),
       timer_(runtime.create_timer([this] { check_timeouts(); })) {
   timer_->start(kCheckInterval);
@@ -67,6 +73,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (entry.status.is_reachable)
     entry.estimator.record_delay(now - entry.receive_time - kHeartbeatInterval, now);
   entry.receive_time = now;
+  entry.is_overdue = false;
   entry.status.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.used_bytes = heartbeat.used_bytes();
@@ -99,8 +106,7 @@ Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const 
   if (!entry.status.is_reachable) return Duration::zero();
   // A pause of this process that check_timeouts has not yet discounted is no silence.
   const MonotonicTime now = std::min(runtime_.get_time(), check_time_ + kCheckInterval);
-  return std::max(entry.receive_time + kHeartbeatInterval + entry.estimator.get_timeout() - now,
-                  0ns);
+  return std::max(get_overdue_time(entry) - now, 0ns);
 }
 
 void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
@@ -133,6 +139,8 @@ void HeartbeatMonitor::check_timeouts() {
   for (Entry& entry : entries_) {
     if (!entry.status.is_reachable) continue;
     entry.receive_time = std::min(entry.receive_time + delay, now);
+    if (now >= get_overdue_time(entry) && !std::exchange(entry.is_overdue, true))
+      on_overdue_(entry.id);
     if (now - entry.receive_time > kFailureTimeout) set_reachable(entry, false);
   }
   if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();

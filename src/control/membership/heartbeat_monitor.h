@@ -27,15 +27,17 @@ class HeartbeatMonitor {
     ConnectionId connection{};
     MonotonicTime receive_time{};
     bool lacks_leader = false;
+    bool is_overdue = false;
     // The highest durable store position heard of, recorded or not.
     uint64_t position = 0;
     // Of the time by which heartbeats exceed their interval.
     HealthEstimator estimator{{.min_timeout = 25ms, .max_timeout = kFailureTimeout}};
   };
 
-  // `on_changed` reports changes of is_reachable and condition.
+  // `on_changed` reports changes of is_reachable and condition. `on_overdue` reports each
+  // overdue heartbeat of a reachable disk once.
   HeartbeatMonitor(Runtime& runtime, const ClusterState& state, const ConnectionTable& connections,
-                   std::function<void(DiskId)> on_changed);
+                   std::function<void(DiskId)> on_changed, std::function<void(DiskId)> on_overdue);
 
   // `changes` is null if the whole state was replaced.
   void handle_state_change(const StateChanges* changes);
@@ -66,6 +68,7 @@ class HeartbeatMonitor {
   const ClusterState& state_;
   const ConnectionTable& connections_;
   std::function<void(DiskId)> on_changed_;
+  std::function<void(DiskId)> on_overdue_;
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   uint32_t reachable_count_ = 0;

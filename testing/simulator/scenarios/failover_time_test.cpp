@@ -61,6 +61,17 @@ TEST_F(FailoverTimeTest, IsolatedServerIsReplacedWithin250Milliseconds) {
       250ms);
 }
 
+TEST_F(FailoverTimeTest, IdleBuddyReplacesPrimaryWhoseHeartbeatIsOverdue) {
+  ClusterOptions options = make_options();
+  for (options.seed = 1; options.seed <= 12; ++options.seed) {
+    start_cluster(options);
+    // The delays of the start no longer affect the timeouts.
+    cluster->run_for(61s + 41ms * options.seed);
+    cluster->isolate_process(*old_primary);
+    EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, 500ms));
+  }
+}
+
 TEST_F(FailoverTimeTest, RetransmissionOrResetOnOneLinkCausesNoFailover) {
   start_cluster();
   const Epoch epoch = get_epoch();

@@ -1,0 +1,47 @@
+// Counts the packets that serve no request. See journal/packet-census.md.
+
+#include <set>
+
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+class PacketCountTest : public ScenarioTest {
+ protected:
+  PacketCountTest() {
+    start_cluster();
+    cluster->run_for(3s);
+    cluster->get_frame_monitor().add_observer([this](const ObservedFrame& frame) {
+      send_times[{&frame.stream.source, &frame.stream.destination}].insert(
+          cluster->get_world().get_time());
+    });
+  }
+
+  // In both directions. Frames that are sent at the same time share a packet.
+  size_t count_packets(const SimulatedProcess& first, const SimulatedProcess& second) {
+    return send_times[{&first.get_host(), &second.get_host()}].size() +
+           send_times[{&second.get_host(), &first.get_host()}].size();
+  }
+
+  std::map<std::pair<const SimulatedHost*, const SimulatedHost*>, std::set<Duration>> send_times;
+};
+
+TEST_F(PacketCountTest, IdleLinkCarriesTwoExchangesPerSecond) {
+  cluster->run_for(10s);
+  EXPECT_NEAR(count_packets(*old_primary, *old_buddy), 2 * 10 * 3, 3);
+}
+
+TEST_F(PacketCountTest, WritesNeedNeitherPingsNorWatermarkPackets) {
+  constexpr size_t kWriteCount = 40;
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_TRUE(cluster->write_blocks(volume, 3));
+    cluster->run_for(250ms);
+  }
+  EXPECT_NEAR(count_packets(get_client(), *old_primary), 2 * kWriteCount, 2);
+  // The buddy has no requests of its own, so it pings after every second write.
+  EXPECT_LE(count_packets(*old_primary, *old_buddy), 3 * kWriteCount);
+}
+
+}  // namespace
+}  // namespace buddy
