@@ -92,6 +92,7 @@ void Replica::poll() {
   }
   if (auto* primary = find_role<Primary>()) primary->poll();
   if (auto* proposal = find_role<Proposal>()) advance_proposal(*proposal);
+  requester_.expire_failures();
   if (find_role<Proposal>() != nullptr) return;
 
   if (const auto* buddy = find_role<BuddyLog>();

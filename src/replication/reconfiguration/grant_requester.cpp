@@ -17,7 +17,6 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
                                                                  bool is_request_waiting) {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
-  std::erase_if(failures_, [now](const Failure& failure) { return failure.expiry <= now; });
   const Duration client_age = std::exchange(report.age, {});
   const PairReport previous = std::exchange(report_, report);
   if (!previous.has_fault() || report.is_stalled() != previous.is_stalled()) {
@@ -73,6 +72,11 @@ void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidat
       {std::move(candidate), is_reachable, host_.get_runtime().get_time() + kFailureLifetime});
   if (is_repeated) ++repeated_failure_count_;
   finish_attempt(is_repeated ? kHeartbeatInterval : 0s);
+}
+
+void GrantRequester::expire_failures() {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  std::erase_if(failures_, [now](const Failure& failure) { return failure.expiry <= now; });
 }
 
 void GrantRequester::reset() {

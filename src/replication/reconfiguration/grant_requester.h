@@ -26,6 +26,8 @@ class GrantRequester {
   // Ends the attempt, and reports the candidate as failed for a while. One that is unreachable is
   // reported as such instead, until it is reachable.
   void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
+  // Call it at each poll, also during a proposal, whose commit can wait for a whole outage.
+  void expire_failures();
   // A new configuration has been committed.
   void reset();
   // Since reset(): the failures of candidates that had just failed before.
