@@ -43,5 +43,37 @@ TEST_F(PacketCountTest, WritesNeedNeitherPingsNorWatermarkPackets) {
   EXPECT_LE(count_packets(*old_primary, *old_buddy), 3 * kWriteCount);
 }
 
+TEST_F(PacketCountTest, HealOpensNoLinkToCandidatesThatFailedLongAgo) {
+  ClusterOptions options = make_options(900, /*server_count=*/9);
+  options.settings.set_partner_count(2);
+  start_cluster(options);
+  cluster->run_for(15s);
+  bool is_prepared = false;
+  std::set<const SimulatedHost*> connected_hosts;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    is_prepared |= frame.type == FrameType::kPrepareReply;
+    if (frame.type == FrameType::kPeerHello && &frame.stream.source == &old_primary->get_host())
+      connected_hosts.insert(&frame.stream.destination);
+  });
+
+  // The primary tries the other zones' servers first, and then cannot commit its own zone's.
+  const auto& servers = cluster->get_servers();
+  size_t primary_index = 0;
+  while (&servers[primary_index] != old_primary) ++primary_index;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (index % options.zone_count != primary_index % options.zone_count)
+      partition_processes(*old_primary, servers[index]);
+  }
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return is_prepared; }));
+  isolate_from_controllers(*old_primary);
+  cluster->run_for(20s);
+
+  connected_hosts.clear();
+  get_network().heal_partitions();
+  cluster->run_for(5s);
+  EXPECT_EQ(connected_hosts.size(), options.settings.partner_count());
+}
+
 }  // namespace
 }  // namespace buddy
