@@ -55,11 +55,40 @@ configuration, which was confirmed before the new buddy reported. Options:
 1. Wait a few seconds for the servers that are alive. It fails whenever the new buddy starts last.
 2. Always wait for every disk. One absent server would leave every running pair without failover.
 3. Wait for every disk only if a member has restarted since the log was lost. Chosen. A running process was
-   checked by the earlier controller. The hole of servers that the backup lacks remains, but needs an old disk too.
+   checked by the earlier controller.
 
-A buddy acknowledges writes before its view arrives. If its primary's disk is then old or lost, nothing records
-that configuration's start sequence. The controller recognizes the longer log and refuses, but cannot recover
-those writes. Storing the start sequence with the promise would, at the cost measured above; it was not tried.
+## What the review added
+
+**A buddy acknowledged writes before its view arrived.** With an old or lost primary, nothing recorded that
+configuration, and 9 of 7,000 volumes in `simulate --restore` lost access to acknowledged writes.
+
+| option | outcome |
+| --- | --- |
+| Store the start sequence and the proposer with the promise | Not built. It describes one step, so two failovers without a view leave the first replaced member's coverage unknown. |
+| Hold the buddy's replies until its view arrives | Not built. Views are deferred in a mass failover, and a buddy may not reach a controller. |
+| The primary forwards its view before the first append | Chosen. The controller's proof is unchanged, and the buddy would have stored that view later anyway. |
+
+`check_no_later_writes` stays for the stores of 0.2.0, and for a tail that clients may have read.
+
+**An old disk that lacked only a fill counted as complete**, from its partner's view, and would have returned zeros. The
+copy's own older view cannot settle this, because "complete in epoch 7, promised epoch 9" is the state both after a
+handover and after a rejoin with a gap. Refilling every copy without the latest view would turn replays into full copies. So each copy
+stores the ranges that prepares skipped and that fills delivered, until a view shows it complete.
+
+**A server that the backup lacked was not awaited**, so an old primary and its replaced buddy served stale data. The only
+complete remedy is to let no restarted member continue without an operator, but the operator of an old disk cannot vouch
+for it. Waiting for the disks that some view names misses a new server with one volume. A broadcast of each
+admission costs 2,000 writes. Six servers now store each admission. They are the newest ones, so the records form a chain from
+the backup's servers to the last one. The hole remains only if all six are old, lost, or missed the message.
+
+**A second restore trusted the processes that had started during the first**, because they were running. Each report now
+says whether the process has been in a committed configuration of that volume.
+
+**After a false vouch, the skipped configuration's copy was deleted without a report.** The log now keeps the confirmed epoch, and a
+later view from before the restore marks its copy as diverged. That copy could still be chosen as an empty buddy between
+its registration and its first report.
+
+**Views omitted the copies on lost disks**, so a restore never used a removed disk that had returned. They now list them.
 
 ## What the random schedules found
 

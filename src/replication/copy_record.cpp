@@ -15,11 +15,30 @@ proto::VolumeView decode_record(const CopyState& copy) {
 void store_record(Store& store, const proto::VolumeView& record) {
   const VolumeId volume{record.volume()};
   const std::string bytes = record.SerializeAsString();
-  if (bytes != store.find_copy(volume)->record) store.set_copy_record(volume, bytes);
+  const CopyState* copy = store.find_copy(volume);
+  if (copy == nullptr || bytes != copy->record) store.set_copy_record(volume, bytes);
 }
 
-bool includes_parent_blocks(const FillProgress& progress) {
-  return progress.next_block == kMaxVolumeBlocks && progress.ranges.contains(kParentVersion);
+SequenceRanges get_finished_ranges(const FillProgress& progress) {
+  return progress.next_block == kMaxVolumeBlocks ? progress.ranges : SequenceRanges();
+}
+
+void replace_ranges(const SequenceRanges& ranges, RangeMessages& messages) {
+  messages.Clear();
+  encode_ranges(ranges, messages);
+}
+
+// The fields that describe one copy, and are no part of a view.
+void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& destination) {
+  *destination.mutable_damaged_blocks() = source.damaged_blocks();
+  *destination.mutable_skipped_ranges() = source.skipped_ranges();
+  *destination.mutable_filled_ranges() = source.filled_ranges();
+  destination.set_has_parent_blocks(source.has_parent_blocks());
+}
+
+bool is_complete_member(const proto::VolumeView& view, DiskId disk) {
+  return (view.primary() == to_integer(disk) && view.is_primary_complete()) ||
+         (view.buddy() == to_integer(disk) && view.is_buddy_complete());
 }
 
 }  // namespace
@@ -29,18 +48,18 @@ void store_view(Store& store, const proto::VolumeView& view) {
   if (copy == nullptr || !copy->exists) return;
   const proto::VolumeView stored = decode_record(*copy);
   if (view.epoch() < stored.epoch()) return;
-  if (stored.damaged_blocks().empty() && !stored.has_parent_blocks()) {
-    return store_record(store, view);
-  }
   proto::VolumeView record = view;
-  *record.mutable_damaged_blocks() = stored.damaged_blocks();
-  record.set_has_parent_blocks(stored.has_parent_blocks());
+  copy_local_fields(stored, record);
+  if (Epoch{view.epoch()} == copy->promise && is_complete_member(view, store.get_disk_id())) {
+    record.clear_skipped_ranges();
+    record.clear_filled_ranges();
+  }
   store_record(store, record);
 }
 
 std::string load_view(const CopyState& copy) {
   proto::VolumeView record = decode_record(copy);
-  record.clear_damaged_blocks();
+  copy_local_fields({}, record);
   return record.primary() == 0 ? std::string() : record.SerializeAsString();
 }
 
@@ -56,17 +75,42 @@ SequenceRanges load_damaged_blocks(const CopyState& copy) {
   return decode_ranges(decode_record(copy).damaged_blocks());
 }
 
-bool has_parent_blocks(const CopyState& copy) {
-  return includes_parent_blocks(copy.fill_progress) || decode_record(copy).has_parent_blocks();
+void store_skipped_range(Store& store, VolumeId volume, SequenceRange range) {
+  const CopyState* copy = store.find_copy(volume);
+  proto::VolumeView record = copy == nullptr ? proto::VolumeView() : decode_record(*copy);
+  const SequenceRanges stored = decode_ranges(record.skipped_ranges());
+  SequenceRanges skipped = stored.subtract({{range.through, kMaxSequence}});
+  skipped.add(range);
+  if (skipped == stored) return;
+  record.set_volume(to_integer(volume));
+  replace_ranges(skipped, *record.mutable_skipped_ranges());
+  store_record(store, record);
 }
 
-void preserve_parent_blocks_flag(Store& store, VolumeId volume) {
+void store_finished_fill(Store& store, VolumeId volume) {
   const CopyState* copy = store.find_copy(volume);
-  if (copy == nullptr || !includes_parent_blocks(copy->fill_progress)) return;
+  if (copy == nullptr) return;
+  SequenceRanges filled = get_finished_ranges(copy->fill_progress);
+  if (filled.empty()) return;
   proto::VolumeView record = decode_record(*copy);
   record.set_volume(to_integer(volume));
-  record.set_has_parent_blocks(true);
+  record.set_has_parent_blocks(has_parent_blocks(*copy));
+  filled.add(decode_ranges(record.filled_ranges()));
+  replace_ranges(filled, *record.mutable_filled_ranges());
   store_record(store, record);
+}
+
+SequenceRanges list_missing_ranges(const CopyState& copy) {
+  const proto::VolumeView record = decode_record(copy);
+  SequenceRanges missing = decode_ranges(record.skipped_ranges());
+  missing.add({copy.get_last_sequence(), kMaxSequence});
+  return missing.subtract(decode_ranges(record.filled_ranges()))
+      .subtract(get_finished_ranges(copy.fill_progress));
+}
+
+bool has_parent_blocks(const CopyState& copy) {
+  return get_finished_ranges(copy.fill_progress).contains(kParentVersion) ||
+         decode_record(copy).has_parent_blocks();
 }
 
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // The record that a store keeps with each copy: the latest view, for a restore of the control
-// plane, the blocks that are known to be damaged, and whether a clone has its parent's blocks.
+// plane, the blocks that are known to be damaged, and the data that the copy has not received.
 
 #include <string>
 
@@ -20,11 +20,18 @@ std::string load_view(const CopyState& copy);
 void store_damaged_blocks(Store& store, VolumeId volume, const SequenceRanges& blocks);
 SequenceRanges load_damaged_blocks(const CopyState& copy);
 
+// Call it before a prepare that keeps the log through range.after, and continues it after
+// range.through. Creates the copy if necessary.
+void store_skipped_range(Store& store, VolumeId volume, SequenceRange range);
+// Call it before another fill replaces the copy's fill progress.
+void store_finished_fill(Store& store, VolumeId volume);
+// The sequences that have reached the copy neither through its log nor through a fill. Unlike the
+// coverage in another server's view, this is also right for an old disk.
+SequenceRanges list_missing_ranges(const CopyState& copy);
+
 // Whether a fill that includes kParentVersion has finished on this copy. The parent's blocks arrive
 // outside the log, so neither the promise nor the watermark shows that an old disk lacks them.
 bool has_parent_blocks(const CopyState& copy);
-// Keeps has_parent_blocks true when another fill replaces the progress. Call it before that.
-void preserve_parent_blocks_flag(Store& store, VolumeId volume);
 // Whether `copy` would return zeros for the parent's blocks if it served a volume with `lineage`.
 // False for a former clone of release 0.2.0, where a later fill may have replaced the evidence.
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage);

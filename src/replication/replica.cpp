@@ -122,26 +122,39 @@ void Replica::end_role() {
   role_.emplace<std::monostate>();
 }
 
-void Replica::handle_view(const proto::VolumeView& message) {
-  VolumeView view = decode_view(message);
-  const bool is_deleted = view.primary == DiskId{} && view.buddy == DiskId{};
-  if (view.epoch < view_.epoch && !is_deleted) return;
+bool Replica::try_store_view(const proto::VolumeView& message, const VolumeView& view) {
   if (view.has_member(disk_) && view.epoch != Epoch{}) {
     if (get_promise() < view.epoch) {
-      return host_.retire_disk(fmt::format("volume {}: member of epoch {} with promise {}", volume_,
-                                           view.epoch, get_promise()));
+      host_.retire_disk(fmt::format("volume {}: member of epoch {} with promise {}", volume_,
+                                    view.epoch, get_promise()));
+      return false;
     }
     // The copy has been released since, so the view is from a deposed leader.
     const CopyState& copy = *host_.get_store().find_copy(volume_);
-    if (!copy.exists) return;
+    if (!copy.exists) return false;
     if (view.lineage && view.is_complete(disk_) && lacks_parent_blocks(copy, *view.lineage) &&
         !is_bug_seeded("member_without_parent_blocks_serves")) {
-      return host_.retire_disk(
+      host_.retire_disk(
           fmt::format("volume {}: the complete member lacks its parent's blocks", volume_));
+      return false;
     }
   }
-
   store_view(host_.get_store(), message);
+  return true;
+}
+
+// Only a restore reads it. The replica acts on the controller's views alone.
+void Replica::handle_forwarded_view(PeerLink& link, const proto::VolumeView& view) {
+  const Epoch epoch{view.epoch()};
+  if (find_role<BuddyLog>(link, epoch) != nullptr && view_.epoch < epoch) {
+    try_store_view(view, decode_view(view));
+  }
+}
+
+void Replica::handle_view(const proto::VolumeView& message) {
+  VolumeView view = decode_view(message);
+  const bool is_deleted = view.primary == DiskId{} && view.buddy == DiskId{};
+  if ((view.epoch < view_.epoch && !is_deleted) || !try_store_view(message, view)) return;
   const bool is_new_epoch = view.epoch != view_.epoch;
   view_ = std::move(view);
   lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
@@ -412,10 +425,11 @@ void Replica::try_accept_prepare() {
     received->tail.erase(received->tail.begin());
     ++received->header.start_sequence;
   }
-  store.accept_prepare(
-      volume_,
-      {prepare.epoch, prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through,
-       prepare.start_sequence, prepare.attachment, std::move(received->tail)});
+  const Sequence keep_through =
+      prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through;
+  store_skipped_range(store, volume_, {keep_through, prepare.start_sequence});
+  store.accept_prepare(volume_, {prepare.epoch, keep_through, prepare.start_sequence,
+                                 prepare.attachment, std::move(received->tail)});
   record_role_epoch(prepare.epoch);
   role_.emplace<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }

@@ -30,6 +30,7 @@ class Replica {
   bool is_member() const { return view_.has_member(disk_); }
   bool is_primary() const { return find_role<Primary>() != nullptr; }
   bool has_role() const { return !std::holds_alternative<std::monostate>(role_); }
+  bool is_restarted() const { return is_restarted_; }
   // The other member could take over this server's role.
   bool has_healthy_partner() const {
     return partner_link_ && partner_link_->get_health() == Health::kHealthy;
@@ -51,6 +52,7 @@ class Replica {
   // From a peer.
   void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
                       std::vector<LogEntry> tail);
+  void handle_forwarded_view(PeerLink& link, const proto::VolumeView& view);
   void handle_append(PeerLink& link, const Append& append, LogEntry entry);
   void handle_message(PeerLink& link, const PrepareReply& reply);
   void handle_message(PeerLink& link, const Join& join);
@@ -93,6 +95,8 @@ class Replica {
   template <typename Role>
   Role* find_role(const PeerLink& link, Epoch epoch);
 
+  // Stores `message`, which decodes to `view`, unless the copy contradicts it.
+  bool try_store_view(const proto::VolumeView& message, const VolumeView& view);
   Epoch get_promise() const;
   Epoch get_role_epoch() const;
   void record_role_epoch(Epoch epoch);

@@ -36,6 +36,17 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
       if (tail) get_replica(prepare.volume).handle_prepare(link, prepare, std::move(*tail));
       return tail.has_value();
     }
+    case FrameType::kForwardedView: {
+      ForwardedView header;
+      proto::VolumeView view;
+      if (!frame.decode_header(header) ||
+          !view.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size())) ||
+          VolumeId{view.volume()} != header.volume) {
+        return false;
+      }
+      get_replica(header.volume).handle_forwarded_view(*link, view);
+      return true;
+    }
     case FrameType::kBlockRequest: {
       BlockRequest request;
       if (!frame.decode_header(request)) return false;

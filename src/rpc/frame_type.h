@@ -29,6 +29,7 @@ enum class FrameType : uint16_t {
   kPrepareReply = 42,
   kBlockRequest = 43,
   kBlockReply = 44,
+  kForwardedView = 45,
 
   // Fill source and fill target: fill_messages.h.
   kFillOpen = 64,

@@ -84,6 +84,13 @@ struct AppendReply {
   DiskAdvice advice;
 };
 
+// Precedes the first Append of each link session, because the controller's view may reach the buddy
+// later or never. The payload is the primary's serialized VolumeView.
+struct ForwardedView {
+  static constexpr FrameType kType = FrameType::kForwardedView;
+  VolumeId volume{};
+};
+
 // Carries the watermark when no Append follows.
 struct Watermark {
   static constexpr FrameType kType = FrameType::kWatermark;

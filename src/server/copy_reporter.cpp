@@ -3,12 +3,13 @@
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
 #include "replication/lineage/snapshot_list.h"
+#include "rpc/range_codec.h"
 #include "rpc/timing.h"
 
 namespace buddy {
-namespace {
 
-void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& report) {
+void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const {
+  const CopyState* copy = host_.get_store().find_copy(volume);
   report.set_volume(to_integer(volume));
   report.set_is_missing(copy == nullptr || !copy->exists);
   if (copy == nullptr) return;
@@ -20,9 +21,11 @@ void encode_copy(VolumeId volume, const CopyState* copy, proto::CopyReport& repo
   report.set_last_snapshot_sequence(find_last_snapshot(*copy));
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));
   report.set_proposed_candidate(to_integer(copy->proposed_candidate));
+  encode_ranges(list_missing_ranges(*copy), *report.mutable_missing_ranges());
+  const auto replica = replicas_.get_replicas().find(volume);
+  report.set_is_restarted(replica == replicas_.get_replicas().end() ||
+                          replica->second.is_restarted());
 }
-
-}  // namespace
 
 void CopyReporter::send_reports_if_due() {
   Runtime& runtime = host_.get_runtime();
@@ -47,14 +50,13 @@ void CopyReporter::send_reports_if_due() {
     current_bytes.emplace_hint(current_bytes.end(), volume, copy.stored_bytes);
     const auto reported = reported_bytes_.find(volume);
     if (reported != reported_bytes_.end() && reported->second == copy.stored_bytes) continue;
-    encode_copy(volume, &copy, *host_.get_control_batch().add_copy_reports());
+    encode_copy(volume, *host_.get_control_batch().add_copy_reports());
   }
   reported_bytes_ = std::move(current_bytes);
 }
 
 void CopyReporter::answer_query(VolumeId volume) {
-  encode_copy(volume, host_.get_store().find_copy(volume),
-              *host_.get_control_batch().add_queried_copies());
+  encode_copy(volume, *host_.get_control_batch().add_queried_copies());
 }
 
 }  // namespace buddy

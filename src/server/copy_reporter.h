@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replication/replica_host.h"
+#include "replication/replica_table.h"
 
 namespace buddy {
 
@@ -10,14 +10,18 @@ namespace buddy {
 // failover.
 class CopyReporter {
  public:
-  explicit CopyReporter(ReplicaHost& host) : host_(host) {}
+  CopyReporter(ReplicaHost& host, const ReplicaTable& replicas)
+      : host_(host), replicas_(replicas) {}
 
   // Call every kHeartbeatInterval.
   void send_reports_if_due();
   void answer_query(VolumeId volume);
 
  private:
+  void encode_copy(VolumeId volume, proto::CopyReport& report) const;
+
   ReplicaHost& host_;
+  const ReplicaTable& replicas_;
   uint64_t session_ = 0;
   MonotonicTime next_report_time_{};
   MonotonicTime next_full_report_time_{};

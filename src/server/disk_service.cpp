@@ -37,7 +37,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       fill_receiver_(*this, statistics_),
       scrubber_(*this, control_.get_scrub_position(),
                 [this](ScrubPosition position) { control_.save_scrub_position(position); }),
-      copy_reporter_(*this),
+      copy_reporter_(*this, replicas_),
       acceptor_(runtime, options.credential,
                 [this](std::unique_ptr<Connection> connection, Frame& frame) {
                   route_connection(std::move(connection), frame);

@@ -236,8 +236,8 @@ class Store {
   // Reads and scans in flight still call back, with unspecified content.
   virtual void release_copy(VolumeId volume, Epoch number) = 0;
 
-  // Replaces CopyState::record, which lasts until a release. The copy exists, and `record` is not
-  // empty.
+  // Replaces CopyState::record, which lasts until a release. `record` is not empty. Creates the
+  // copy if none exists.
   virtual void set_copy_record(VolumeId volume, std::string_view record) = 0;
 
   // At most 256 bytes that belong to the store's owner.

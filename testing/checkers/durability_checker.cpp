@@ -146,8 +146,7 @@ bool is_degraded(Deployment& deployment, const Volume& volume) {
   // A restore forgets which copies were on a lost disk.
   return std::ranges::any_of(volume.lost_copies, is_damaged, &Copy::disk) ||
          is_damaged(volume.primary) || is_damaged(volume.buddy) ||
-         observations.volumes_with_forgotten_copies.contains(volume.id) ||
-         (observations.was_control_plane_wiped && !observations.damaged_disks.empty());
+         observations.volumes_with_forgotten_copies.contains(volume.id);
 }
 
 Result<> check_members_equal(const std::vector<InspectedCopy>& copies, uint64_t block) {

@@ -7,6 +7,18 @@
 #include "control/recovery/copy_operations.h"
 
 namespace buddy {
+namespace {
+
+proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optional<Sequence> limit) {
+  proto::LogEntry entry;
+  proto::WatermarkLimitEntry& change = *entry.mutable_set_watermark_limit();
+  change.set_volume(to_integer(volume));
+  change.set_disk(disk.index);
+  if (limit) change.set_limit(*limit);
+  return entry;
+}
+
+}  // namespace
 
 // The target of a move lacks each block that was overwritten before its fill read it, and an old
 // log may lack that write too. Such a copy is redundant, so it is deleted with its fill progress.
@@ -43,11 +55,32 @@ void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& chang
 }
 
 void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage& message) {
+  for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
   for (const proto::CopyCheck& result : message.checked_copies()) {
     const auto limit = sender.watermark_limits.find(VolumeId{result.volume()});
     if (limit != sender.watermark_limits.end() && limit->second == result.limit())
       handle_result(sender, result);
   }
+}
+
+// A false vouch or a forced confirmation can make a restore miss a configuration. The volume then
+// reuses the sequences of that configuration's copies, so none of their entries can be trusted.
+void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& report) {
+  const ClusterState& state = context_.state;
+  const VolumeId id{report.volume()};
+  if (state.restored_term == 0 || disk.watermark_limits.contains(id)) return;
+  const Volume* volume = state.volumes.find(id);
+  proto::VolumeView view;
+  if (volume == nullptr || volume->is_unconfirmed || volume->confirmed_epoch == Epoch{} ||
+      volume->is_member(disk.id) || !view.ParseFromString(report.stored_view()) ||
+      is_bug_seeded("missed_configuration_is_not_reported")) {
+    return;
+  }
+  const Epoch epoch{view.epoch()};
+  if (epoch <= volume->confirmed_epoch || get_term(epoch) > state.restored_term) return;
+  // As a pending change of the volume, it defers the release of the unrecorded copy.
+  context_.add_volume_entry(id, make_limit_entry(id, disk, 0));
+  check_copy_when_applied(disk, id);
 }
 
 // The view ends the copy's role, so the answer is final.
@@ -104,12 +137,7 @@ void CopyVerifier::handle_result(const Disk& disk, const proto::CopyCheck& resul
 }
 
 void CopyVerifier::set_limit(VolumeId volume, const Disk& disk, std::optional<Sequence> limit) {
-  proto::LogEntry entry;
-  proto::WatermarkLimitEntry& change = *entry.mutable_set_watermark_limit();
-  change.set_volume(to_integer(volume));
-  change.set_disk(disk.index);
-  if (limit) change.set_limit(*limit);
-  context_.queue.add_entry(std::move(entry));
+  context_.queue.add_entry(make_limit_entry(volume, disk, limit));
 }
 
 }  // namespace buddy

@@ -34,6 +34,7 @@ class CopyVerifier {
   // Does nothing unless the copy has a limit.
   void check_copy(const Disk& disk, VolumeId volume);
   void check_copy_when_applied(const Disk& disk, VolumeId volume);
+  void handle_report(const Disk& disk, const proto::CopyReport& report);
   void handle_result(const Disk& disk, const proto::CopyCheck& result);
   void set_limit(VolumeId volume, const Disk& disk, std::optional<Sequence> limit);
 

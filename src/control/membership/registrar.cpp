@@ -1,5 +1,7 @@
 #include "control/membership/registrar.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
@@ -10,6 +12,7 @@ namespace {
 
 // A refused server registers again every second.
 constexpr Duration kRefusalLifetime = 3s;
+constexpr size_t kAdmissionRecipientCount = 6;
 
 // The registration stays pending without a reply, and is reconsidered at the next heartbeat.
 auto make_deferral() {
@@ -265,7 +268,9 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.set_start_position(heartbeat.durable_position());
   disk_entry.set_previous_incarnation(message.registration().stored_incarnation());
   const Disk* known_disk = context_.state.disks.find(DiskId{heartbeat.disk()});
-  disk_entry.set_is_returning(known_disk != nullptr && known_disk->is_lost);
+  const bool is_new = known_disk == nullptr && message.registration().cluster_id() == 0;
+  const bool is_returning = known_disk != nullptr && known_disk->is_lost;
+  disk_entry.set_is_returning(is_returning);
   const uint64_t log_index = context_.queue.add_entry(std::move(entry));
   if (known_disk != nullptr) {
     fence_disk(*known_disk, log_index, "a later process has registered the disk");
@@ -275,17 +280,31 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
             description.name(), description.loop_index(), heartbeat.disk(), description.zone());
   waiting_registrations_[connection].is_queued = true;
   const auto loop = queued_loops_.emplace(description.name(), description.loop_index()).first;
-  context_.queue.call_when_applied([this, connection, heartbeat, is_first, loop] {
-    queued_loops_.erase(loop);
-    const auto waiting = waiting_registrations_.find(connection);
-    if (waiting == waiting_registrations_.end()) return;
-    waiting->second.is_queued = false;
-    const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
-    if (disk.is_lost || context_.has_pending_change(disk)) return;
-    // A running process does not wait for the reply, so only a new session repeats its reports.
-    if (!is_first) return context_.connections.close(connection, "its first reports were dropped");
-    accept_process(connection, heartbeat, is_first);
-  });
+  context_.queue.call_when_applied(
+      [this, connection, heartbeat, is_first, is_new, is_returning, loop] {
+        queued_loops_.erase(loop);
+        const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
+        if (is_new || is_returning) announce_admission(disk, is_returning);
+        const auto waiting = waiting_registrations_.find(connection);
+        if (waiting == waiting_registrations_.end()) return;
+        waiting->second.is_queued = false;
+        if (disk.is_lost || context_.has_pending_change(disk)) return;
+        // A running process does not wait for the reply, so only a new session repeats its reports.
+        if (!is_first)
+          return context_.connections.close(connection, "its first reports were dropped");
+        accept_process(connection, heartbeat, is_first);
+      });
+}
+
+void Registrar::announce_admission(const Disk& disk, bool is_returning) {
+  std::set<const ServerRecord*> servers{disk.server};
+  for (const Disk* recipient : std::views::reverse(context_.state.disks_by_index)) {
+    if (!sessions_.has_session(*recipient) || !servers.insert(recipient->server).second) continue;
+    proto::Admissions& admissions = *sessions_.get_outbox(*recipient).mutable_admissions();
+    is_returning ? admissions.add_returned_disks(to_integer(disk.id))
+                 : admissions.add_new_disks(to_integer(disk.id));
+    if (servers.size() > kAdmissionRecipientCount) return;
+  }
 }
 
 void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat,

@@ -122,6 +122,12 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
     view.add_retained(to_integer(copy.disk));
     add_address(recipient, copy.disk);
   }
+  for (const Copy& copy : volume->lost_copies) {
+    proto::CopyCoverage& lost = add_irregular_copy(copy, view);
+    lost.set_is_lost(true);
+    if (const Disk& disk = context_.get_disk(copy.disk); disk.is_unverified(*volume))
+      lost.set_watermark_limit(disk.watermark_limits.at(id));
+  }
 }
 
 void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {

@@ -3,6 +3,7 @@
 #include "common/seeded_bug.h"
 #include "control/state/view_codec.h"
 #include "rpc/lineage.h"
+#include "rpc/range_codec.h"
 
 namespace buddy {
 
@@ -25,6 +26,8 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .last_sequence = report.last_sequence(),
       .is_missing = report.is_missing(),
       .has_parent_blocks = report.has_parent_blocks(),
+      .is_restarted = report.is_restarted(),
+      .missing_ranges = decode_ranges(report.missing_ranges()),
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
@@ -69,7 +72,21 @@ Volume ReportedVolume::merge_views(Volume volume) const {
     }
   }
   if (!is_bug_seeded("restore_assumes_parent_blocks")) remove_missing_parent_blocks(volume);
+  if (!is_bug_seeded("restore_assumes_filled_ranges")) remove_missing_ranges(volume);
   return volume;
+}
+
+// Another server's view may include a fill that an old disk lacks.
+void ReportedVolume::remove_missing_ranges(Volume& volume) const {
+  const proto::Lineage& lineage = volume.get_lineage();
+  // A clone's fills may omit kParentVersion. See remove_missing_parent_blocks.
+  const Sequence after = lineage.has_parent() || lineage.has_copied_parent() ? kParentVersion : 0;
+  for (Copy& copy : volume.copies) {
+    if (!has_report(copy.disk)) continue;
+    const Sequence through = volume.is_member(copy.disk) ? volume.start_sequence : kMaxSequence;
+    copy.coverage =
+        copy.coverage.subtract(reports_.at(copy.disk).missing_ranges.intersect({{after, through}}));
+  }
 }
 
 // While a clone has a parent, its views count a copy as complete without the parent's blocks.
@@ -114,13 +131,18 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
   std::vector<const Disk*> disks;
   for (const DiskId id : proposers) {
     const Disk* disk = state.disks.find(id);
-    if (disk != nullptr && has_restarted_since_log_loss(state, *disk)) disks.push_back(disk);
+    if (disk == nullptr) continue;
+    // The process may have started during an earlier restore, which could not check its disk.
+    const bool is_unchecked = volume.is_member(id) && has_report(id) &&
+                              reports_.at(id).is_restarted &&
+                              !is_bug_seeded("second_restore_trusts_running_members");
+    if (is_unchecked || has_restarted_since_log_loss(state, *disk)) disks.push_back(disk);
   }
   return disks;
 }
 
-// A buddy acknowledges writes before its view arrives. Without them, a candidate's log ends where
-// its proposer's does.
+// A candidate's log ends where its proposer's did. If it is longer now, it has a tail that clients
+// may have read, or writes that version 0.2.0 acknowledged before the candidate had a view.
 Result<> ReportedVolume::check_no_later_writes(const ClusterState& state,
                                                const Volume& volume) const {
   const Proposal proposal = find_last_proposal(volume).value_or(Proposal{});
@@ -138,8 +160,9 @@ Result<> ReportedVolume::check_no_later_writes(const ClusterState& state,
         continue;
       }
       return make_error(ErrorCode::kFailedPrecondition,
-                        "{} has writes of epoch {} that {} lacks, and only an old or lost disk can "
-                        "have had that epoch's view; to give up those writes, pass --force",
+                        "{} has writes of epoch {} that {} lacks, but no view of that epoch; start "
+                        "every other server, then pass --force to give up those writes, which only "
+                        "version 0.2.0 or earlier can have acknowledged",
                         describe_disk(state, reporter), report.promise, describe_disk(state, disk));
     }
   }

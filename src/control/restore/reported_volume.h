@@ -45,7 +45,8 @@ class ReportedVolume {
   // The disks that could have proposed a successor, and that may be old.
   std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
                                                     const Volume& volume) const;
-  // Fails if a copy may have writes of a successor whose view was on an old or lost disk.
+  // Fails if a copy without a view may have entries of a successor whose proposer's disk is old or
+  // lost.
   Result<> check_no_later_writes(const ClusterState& state, const Volume& volume) const;
   // Fails, naming the missing evidence, unless the reports so far show that no successor has served
   // a request. Both members have reported.
@@ -63,6 +64,8 @@ class ReportedVolume {
     Sequence last_sequence = 0;
     bool is_missing = false;
     bool has_parent_blocks = false;
+    bool is_restarted = false;
+    SequenceRanges missing_ranges;
     Proposal proposal;
     // A release deletes it.
     std::optional<Volume> view;
@@ -73,6 +76,7 @@ class ReportedVolume {
     }
   };
 
+  void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
 

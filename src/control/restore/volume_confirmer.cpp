@@ -27,7 +27,11 @@ VolumeConfirmer::VolumeConfirmer(LeaderContext& context, ServerSessions& session
 
 void VolumeConfirmer::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   if (context_.state.restored_term == 0) return;
-  if (message.has_all_copy_reports()) reported_disks_.insert(sender.id);
+  if (message.has_all_copy_reports()) {
+    reported_disks_.insert(sender.id);
+    unreported_admissions_.erase(sender.id);
+    if (!is_bug_seeded("restore_ignores_admissions")) handle_admissions(message.admissions());
+  }
   for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
   for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
 }
@@ -44,6 +48,19 @@ bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
   const Volume* volume = context_.state.volumes.find(id);
   return volume != nullptr ? volume->is_unconfirmed
                            : context_.state.unrecorded_volume_ids.contains(to_integer(id));
+}
+
+void VolumeConfirmer::handle_admissions(const proto::Admissions& admissions) {
+  for (const uint64_t id : admissions.new_disks()) {
+    if (context_.state.disks.find(DiskId{id}) == nullptr)
+      unreported_admissions_.emplace(DiskId{id});
+  }
+  for (const uint64_t id : admissions.returned_disks()) {
+    const Disk* disk = context_.state.disks.find(DiskId{id});
+    if (disk != nullptr && disk->is_lost && disk->incarnation == 0) {
+      unreported_admissions_.insert(disk->id);
+    }
+  }
 }
 
 void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport& report) {
@@ -105,6 +122,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     return {};
   }
   volume.is_unconfirmed = false;
+  volume.confirmed_epoch = volume.epoch;
   if (const Sequence snapshot = reports.get_last_snapshot_sequence();
       volume.lineage || snapshot != 0) {
     volume.lineage = std::make_shared<const proto::Lineage>(
@@ -150,15 +168,18 @@ Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
   const ReportedVolume& reports = reports_.at(volume.id);
   for (const Disk* restarted : reports.list_restarted_proposers(state, volume)) {
     const bool is_trusted = restarted->is_vouched && !reports.is_member_old(volume, restarted->id);
-    if (awaited_disk_ == nullptr || is_trusted ||
-        is_bug_seeded("restore_trusts_restarted_members")) {
-      continue;
+    if (is_trusted || is_bug_seeded("restore_trusts_restarted_members")) continue;
+    const auto make_report_error = [&](DiskId awaited, std::string_view remedy) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has restarted, so its disk may be old, and {} has not reported whether "
+                        "it has a later configuration; start that server, {} if it is "
+                        "permanently lost, or run `buddy vouch` if no disk is an old copy",
+                        describe_disk(state, restarted->id), describe_disk(state, awaited), remedy);
+    };
+    if (awaited_disk_ != nullptr) return make_report_error(awaited_disk_->id, "remove it");
+    if (!unreported_admissions_.empty()) {
+      return make_report_error(*unreported_admissions_.begin(), "pass --force");
     }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has restarted, so its disk may be old, and {} has not reported whether "
-                      "it has a later configuration; start that server, remove it if it is "
-                      "permanently lost, or run `buddy vouch` if no disk is an old copy",
-                      describe_disk(state, restarted->id), describe_disk(state, awaited_disk_->id));
   }
   // Dropping a retained copy would replace a replay with a full copy.
   for (const Copy& copy : volume.copies) {

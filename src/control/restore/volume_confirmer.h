@@ -25,6 +25,7 @@ class VolumeConfirmer {
 
  private:
   bool needs_confirmation(VolumeId id) const;
+  void handle_admissions(const proto::Admissions& admissions);
   void handle_report(const Disk& sender, const proto::CopyReport& report);
   Volume get_latest_volume(VolumeId id) const;
   Result<> try_confirmation(Volume volume, bool is_forced);
@@ -54,6 +55,9 @@ class VolumeConfirmer {
   std::map<VolumeId, ReportedVolume> reports_;
   // Those that have listed all their copies.
   std::set<DiskId> reported_disks_;
+  // Those that were admitted after the backup, as far as servers have reported it, and that are not
+  // in reported_disks_.
+  std::set<DiskId> unreported_admissions_;
   // Null only if the last review has found no report missing, and none has been added since.
   const Disk* awaited_disk_ = nullptr;
   // Those that this leader has retired because a report showed them to be rolled back.

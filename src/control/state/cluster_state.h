@@ -61,6 +61,8 @@ struct Volume {
   // Restored from a backup, and the servers' reports have not yet confirmed the configuration. The
   // volume gets no grant, fill or release.
   bool is_unconfirmed = false;
+  // The epoch that the last restore has confirmed, or 0.
+  Epoch confirmed_epoch{};
   // Null if the volume never had a snapshot or a parent.
   std::shared_ptr<const proto::Lineage> lineage;
 

@@ -273,6 +273,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   volume.max_bytes_per_second = specification.limits().max_bytes_per_second();
   volume.creation_request_id = entry.creation_request_id();
   volume.is_unconfirmed = entry.is_unconfirmed();
+  volume.confirmed_epoch = Epoch{entry.confirmed_epoch()};
   if (entry.has_lineage()) set_lineage(volume, entry.lineage());
   state_.volume_ids[volume.name] = id;
   state_.last_volume_id = std::max(state_.last_volume_id, id);

@@ -51,6 +51,9 @@ Volume decode_volume(const proto::VolumeView& view) {
     if (irregular.has_watermark_limit() && !is_bug_seeded("restore_forgets_unverified_copy")) {
       volume.copies.push_back({.disk = DiskId{irregular.disk()},
                                .restored_watermark_limit = irregular.watermark_limit()});
+    } else if (irregular.is_lost() && !volume.is_member(DiskId{irregular.disk()}) &&
+               !is_bug_seeded("restore_forgets_lost_copy")) {
+      volume.copies.push_back({.disk = DiskId{irregular.disk()}});
     }
     const auto copy = std::ranges::find(volume.copies, DiskId{irregular.disk()}, &Copy::disk);
     if (copy == volume.copies.end()) continue;

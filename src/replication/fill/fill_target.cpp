@@ -24,7 +24,7 @@ bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload pay
   if (!is_bug_seeded("fill_omits_snapshots") &&
       !merge_snapshots(store, header.volume, payload.snapshots))
     return false;
-  preserve_parent_blocks_flag(store, header.volume);
+  store_finished_fill(store, header.volume);
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(payload.extents);
   if (!damaged.empty() && !is_bug_seeded("fill_target_ignores_damage_markers")) {
     // Creates the copy, so that the damage is recorded before the progress that includes it.

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -83,6 +84,11 @@ void PrimaryLog::poll() {
 }
 
 void PrimaryLog::send_entry(const LogEntry& entry) {
+  if (std::exchange(view_session_, joined_session_) != joined_session_ &&
+      !is_bug_seeded("view_is_not_forwarded")) {
+    const std::string view = load_view(get_copy());
+    link_->send(ForwardedView{volume_}, Buffer::copy_from(std::as_bytes(std::span(view))));
+  }
   sent_watermark_ = get_copy().watermark;
   last_send_time_ = runtime_.get_time();
   link_->send(Append{volume_, epoch_, sent_watermark_, encode_entry_header(entry), last_send_time_},

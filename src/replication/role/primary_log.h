@@ -65,6 +65,7 @@ class PrimaryLog {
   LocalLog log_;
   uint64_t joined_session_;
   uint64_t join_request_session_;
+  uint64_t view_session_ = 0;  // The last one with a ForwardedView.
   Sequence buddy_durable_sequence_;
   Sequence sent_watermark_;
   MonotonicTime last_send_time_{};

@@ -104,6 +104,29 @@ TEST_F(DamageTest, RebuildPassesDamagedBlockAndKeepsItsOnlyIntactVersion) {
   EXPECT_EQ(get_status().traffic().repaired_block_count(), 2);
 }
 
+TEST_F(DamageTest, RemovedDiskRepairsTheMembersAfterARestore) {
+  start_without_scrub();
+  proto::AdminRequest request;
+  request.mutable_read_backup();
+  *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  rebuild_around_damage();
+  cluster->run_for(2s);
+  expect_loss_of_block();
+  ASSERT_TRUE(remove_by_force(*old_buddy));
+  // Begins an epoch whose views are from after the removal.
+  old_primary->kill();
+  old_primary->start();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->run_for(2s);
+  cluster->wipe_control_plane();
+  old_buddy->start();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->execute_request(request));
+  cluster->run_for(20s);
+  EXPECT_TRUE(read_block(kBlock));
+  expect_convergence();
+}
+
 TEST_F(DamageTest, CheckerExcusesOnlyTheMarkersThatAFillHasSent) {
   start_without_scrub();
   rebuild_around_damage();

@@ -238,19 +238,123 @@ TEST_F(RestoreScenarioTest, RestartedMembersWaitForEveryOtherServer) {
   expect_convergence();
 }
 
-TEST_F(RestoreScenarioTest, WritesOfABuddyWithoutViewAreNotGivenUp) {
+TEST_F(RestoreScenarioTest, ConfigurationThatAFalseVouchSkippedIsReported) {
   start_with_backup();
   const auto old_files = old_primary->get_host().get_disk().take_snapshot();
-  cluster->add_step_trigger(ProtocolStep::kPrepare, 0s, [&](auto&, SimulatedHost& candidate) {
-    isolate_from_controllers(*cluster->find_server(candidate));
-  });
-  replace_buddy();
-  ASSERT_TRUE(cluster->write_blocks(volume, 4));
-  const Epoch epoch = get_epoch();
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  SimulatedServer& new_buddy = get_buddy();
+  cluster->run_for(2s);
   lose_all_power();
   cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&new_buddy);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  ASSERT_TRUE(cluster->run_until([&] { return is_confirmed(); }));
+  new_buddy.start();
+  cluster->run_for(10s);
+  EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
+}
+
+TEST_F(RestoreScenarioTest, RestartedMembersWaitForServerThatBackupLacks) {
+  start_with_backup(make_options(900, 2));
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  SimulatedServer& added = cluster->add_server();
+  cluster->run_for(3s);
+  ASSERT_EQ(&replace_buddy(), &added);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&added);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("added after the backup"));
+  added.start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, RestartedMembersWaitForDiskThatBackupListsAsLost) {
+  start_cluster(make_options(900, 3));
+  cluster->crash_server(*old_buddy);
+  cluster->run_for(2s);
+  remove_server(*old_buddy);
+  take_backup();
+  old_buddy->start();
+  ASSERT_TRUE(wait_until_synchronized());
+  cluster->run_for(5s);
+  SimulatedServer& primary = get_primary();
+  if (is_member(*old_buddy)) move_off(*old_buddy);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+  const auto old_files = primary.get_host().get_disk().take_snapshot();
+  ASSERT_EQ(&replace_buddy(), old_buddy);
+  lose_all_power();
+  cluster->roll_back_server(primary, old_files);
+  restore_backup(old_buddy);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(old_buddy->get_name()));
+  old_buddy->start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, SecondRestoreStillDistrustsMembersThatRestartedBeforeTheFirst) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  SimulatedServer& new_buddy = replace_buddy();
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&new_buddy);
+  restore_backup(&new_buddy);
+  EXPECT_THAT(confirm_volume(false), HasSubstr(new_buddy.get_name()));
+  new_buddy.start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, WritesSurviveOnBuddyThatNoControllerHasSentAView) {
+  for (const bool is_primary_lost : {false, true}) {
+    start_with_backup();
+    const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+    cluster->isolate_process(*old_buddy);
+    ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+    isolate_from_controllers(get_buddy());
+    ASSERT_TRUE(cluster->write_blocks(volume, 3));
+    lose_all_power();
+    cluster->roll_back_server(*old_primary, old_files);
+    if (is_primary_lost) old_primary->destroy_host();
+    restore_backup();
+    if (is_primary_lost) remove_server(*old_primary);
+    EXPECT_EQ(confirm_volume(is_primary_lost), "");
+    expect_convergence();
+  }
+}
+
+TEST_F(RestoreScenarioTest, OldDiskThatLacksOnlyAFillIsFilledAgain) {
+  start_with_backup(make_options(kShortWaitSeconds, 6));
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  SimulatedServer& new_buddy = get_buddy();
+  const auto old_files = new_buddy.get_host().get_disk().take_snapshot();
+  ASSERT_TRUE(wait_until_synchronized());
+  cluster->run_for(2s);
+  lose_all_power();
+  // Not marked as damaged, so the checker compares its blocks with its recorded coverage.
+  new_buddy.get_host().get_disk().restore_snapshot(old_files);
+  cluster->get_observations().volumes_with_forgotten_copies.insert(volume);
   restore_backup();
-  EXPECT_FALSE(is_confirmed() && get_epoch() < epoch);
+  EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
+  expect_convergence();
+  EXPECT_GE(cluster->get_fill_bytes(), 2 * kPrefilledBytes);
+}
+
+TEST_F(RestoreScenarioTest, RemovedDiskThatReturnsSuppliesTheOldestData) {
+  start_with_backup();
+  replace_buddy();
+  remove_server(*old_buddy);
+  replace_buddy();
+  lose_all_power();
+  cluster->mark_disks_damaged(*old_primary);
+  old_primary->destroy_host();
+  restore_backup();
+  remove_server(*old_primary);
+  EXPECT_EQ(confirm_volume(true), "");
+  expect_convergence();
 }
 
 TEST_F(RestoreScenarioTest, VolumeKeepsItsNameWhenCopyWithoutViewReportsFirst) {

@@ -101,7 +101,6 @@ class ControlPlaneRestore {
       if (std::ranges::any_of(observations_.histories[id].get_sectors(), is_acknowledged)) {
         expected_names_[id] = volume.name;
       }
-      if (!volume.lost_copies.empty()) observations_.volumes_with_forgotten_copies.insert(id);
       sizes_[id] = volume.size_bytes;
       for (const Copy& copy : volume.copies) {
         if (copy.keep_through != 0) retaining_servers_.insert(&cluster_.get_server(copy.disk));
@@ -197,12 +196,6 @@ class ControlPlaneRestore {
       server.start();
       cluster_.run_for(kReportDelay);
       reply = cluster_.execute_request(request);
-    }
-    if (!observations_.damaged_disks.empty() && has_message("give up those writes")) {
-      // Only an old or lost disk had the latest view. The refusal is the right answer.
-      ++observations_.counters["restore.lost_view"];
-      observations_.deleted_volumes.emplace(id, name);
-      return {};
     }
     if (has_message("pass --force")) {
       ++observations_.counters["restore.forced_confirmation"];
