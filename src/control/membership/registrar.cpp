@@ -41,6 +41,15 @@ bool is_unrecorded_member(const ClusterState& state, const Disk& disk) {
   });
 }
 
+// A disk that a backup lists as lost may have returned and received copies since. One that is lost
+// after the restore leaves no record in an unconfirmed volume.
+bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
+  if (is_bug_seeded("restore_trusts_lost_disks")) return false;
+  return disk.incarnation == 0 || std::ranges::any_of(state.volumes, [](const auto& entry) {
+           return entry.second.is_unconfirmed;
+         });
+}
+
 }  // namespace
 
 Registrar::Registrar(LeaderContext& context, ServerSessions& sessions,
@@ -162,9 +171,8 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
   }
   RETURN_IF_ERROR(close_if_outdated(connection, disk));
   const bool is_foreign = message.registration().description().name() != disk.server->name;
-  // A disk that a backup lists as lost may have returned and received copies since.
-  const bool is_needed = !disk.lost_volumes.empty() ||
-                         (disk.incarnation == 0 && !is_bug_seeded("restore_trusts_lost_disks"));
+  const bool is_needed =
+      !disk.lost_volumes.empty() || may_have_unconfirmed_copies(context_.state, disk);
   if (is_foreign && is_needed) return make_foreign_disk_error(disk);
   const Result<> is_current = check_store_is_current(message, disk);
   if (!is_current && !is_bug_seeded("old_lost_disk_returns")) {

@@ -325,6 +325,37 @@ TEST_F(RestoreScenarioTest, WritesSurviveOnBuddyThatNoControllerHasSentAView) {
   }
 }
 
+// Version 0.2.0 could leave such a store.
+TEST_F(RestoreScenarioTest, WritesWithoutAnyViewAreGivenUpOnlyByForce) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  SimulatedServer& new_buddy = replace_buddy();
+  cluster->run_for(2s);
+  proto::VolumeView empty_record;
+  empty_record.set_volume(to_integer(volume));
+  new_buddy.list_stores().front()->set_copy_record(volume, empty_record.SerializeAsString());
+  cluster->run_for(1s);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup();
+  EXPECT_THAT(confirm_volume(false), HasSubstr("give up those writes"));
+}
+
+TEST_F(RestoreScenarioTest, RemovalOfRunningServerCanBeUndoneUntilTheConfirmation) {
+  start_with_backup();
+  lose_all_power();
+  cluster->mark_disks_damaged(*old_primary);
+  old_primary->destroy_host();
+  restore_backup();
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  cluster->run_for(3s);
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+  remove_server(*old_primary);
+  cluster->run_for(8s);
+  EXPECT_EQ(confirm_volume(true), "");
+  expect_convergence();
+}
+
 TEST_F(RestoreScenarioTest, OldDiskThatLacksOnlyAFillIsFilledAgain) {
   start_with_backup(make_options(kShortWaitSeconds, 6));
   cluster->crash_server(*old_buddy);
