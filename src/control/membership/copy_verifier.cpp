@@ -47,6 +47,12 @@ void CopyVerifier::handle_session_change(const Disk& disk) {
 
 void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& change) {
   for (const DiskId disk : change.former_disks) check_copy(context_.get_disk(disk), change.id);
+  // A restore takes limits from the views, which can be after the disk's session has begun.
+  const ClusterState& state = context_.state;
+  if (const Volume* volume = state.restored_term == 0 ? nullptr : state.volumes.find(change.id);
+      volume != nullptr && !is_bug_seeded("restored_limit_is_not_checked")) {
+    for (const Copy& copy : volume->copies) check_copy(context_.get_disk(copy.disk), change.id);
+  }
   auto entry = waiting_copies_.lower_bound({change.id, DiskId{}});
   while (entry != waiting_copies_.end() && entry->first == change.id) {
     check_copy(context_.get_disk(entry->second), change.id);

@@ -356,6 +356,27 @@ TEST_F(RestoreScenarioTest, RemovalOfRunningServerCanBeUndoneUntilTheConfirmatio
   expect_convergence();
 }
 
+// In some seeds all reports arrive before the volume has any record.
+TEST_F(RestoreScenarioTest, UncheckedCopyThatBackupLacksIsChecked) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    ClusterOptions options = make_options(900, 3);
+    options.seed = seed;
+    start_with_backup(options);
+    volume = cluster->create_volume();
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
+    const ServerPair pair = cluster->get_pair(volume);
+    cluster->crash_server(pair.primary);
+    cluster->crash_server(pair.buddy);
+    pair.primary.start();
+    cluster->run_for(5s);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    ASSERT_TRUE(cluster->write_blocks(volume, 1));
+    stop_clients();
+    restore_backup();
+    expect_convergence();
+  }
+}
+
 TEST_F(RestoreScenarioTest, OldDiskThatLacksOnlyAFillIsFilledAgain) {
   start_with_backup(make_options(kShortWaitSeconds, 6));
   cluster->crash_server(*old_buddy);
