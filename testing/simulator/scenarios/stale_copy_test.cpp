@@ -177,7 +177,9 @@ TEST_F(StaleCopyTest, ViewAfterReconnectionStoresTheControlLogPosition) {
   isolate_from_controllers(*old_buddy);
   old_primary->kill();
   old_primary->start();
-  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  // A write would make the primary forward the view.
+  ASSERT_TRUE(cluster->run_until([this, epoch = get_epoch()] { return get_epoch() > epoch; }));
+  cluster->run_for(100ms);
   ASSERT_EQ(&get_buddy(), old_buddy);
   const Store& store = *old_buddy->list_stores().front();
   const std::string owner_record = store.get_owner_record();
