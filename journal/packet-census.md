@@ -50,6 +50,8 @@ and were pinged until they had been unused for 10 s.
 | Hold-down | 60,100 | 32,200 |
 | Pings in the hold-down, relative to no fault | 2.0x | 1.16x |
 
+With only the first three changes, the hold-down had 42,700 segments/s, and 52,900 in its first second.
+
 ## What the longer idle interval costs
 
 The stall of one write in the simulator, as the mean and the maximum in ms over 12 to 20 phases of the timers:
