@@ -57,6 +57,7 @@ Simulator figures unless stated.
 | 50 ms of queue for 100 ms is an overload | In a fault-free reference run, 250 ms of slow replies shrank the window, and a busy volume stalled for 971 ms | 100 ms for 1 s. The price: 40 tenants with 4 KiB requests stall quiet volumes for 0.5 s instead of 0.19 s |
 | The lowest delay ever is a safe base for the overload window | After a step to 150 ms, a volume stayed at its minimum rate | A delay that remains at the minimum rate is accepted |
 | The base follows a slower path soon enough | After a step to 30 ms, one 2 MiB write took over 5 s | A request that takes 2 s to send doubles the window |
+| A volume's requests can leave in order | With mixed sizes at 70% of the server links, small writes waited behind their own volume's large ones: a fault-free p99 of 2,228 ms, against 295 with the fixed window and 950 at `4b5aa8b` | Small requests overtake: 94 ms |
 
 The client's part has 27 constants where it had 29, and is not shorter: 484 lines against 418, of which about 35 came out of
 `VolumeSession`.
@@ -74,7 +75,8 @@ transfer time, and the other had 119 of 2,048 writes left.
 
 `FairnessTest` asserts the goals, and reports each miss as a skipped test with its cause. That replaces the limits of
 3, 4 and 8 times the unloaded p99. The old window's `IgnoresJitterAndPauses` and its failing seed 5 went with it, and
-`FlowControlTest` covers jitter and pauses.
+`FlowControlTest` covers jitter and pauses. Held seeds 810009412, 810031851, 935014036 and 935017304 of `4b5aa8b`
+left one block per round trip for a large write. `LargeWriteKeepsStallBoundAfterRoundTripRises` tests that kind.
 
 ## Left
 

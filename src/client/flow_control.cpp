@@ -45,23 +45,29 @@ FlowControl::FlowControl(SharedState& shared) : shared_(shared) {
 bool FlowControl::check_window(const VolumeRequest& request, MonotonicTime now) {
   if (overload_window_.compute_free_bytes(bytes_in_flight_, now) == 0) return false;
   if (is_ordinary(request, now)) return true;
-  if (is_draining(now)) return bytes_in_flight_ == 0;
-  return bulk_window_.compute_free_bytes(bytes_in_flight_, now) > 0;
+  if (is_draining(now)) return bulk_bytes_in_flight_ == 0;
+  return bulk_window_.compute_free_bytes(bulk_bytes_in_flight_, now) > 0;
+}
+
+Duration FlowControl::get_pacing_delay(const VolumeRequest& request, MonotonicTime now) const {
+  return next_send_time_ <= now || is_ordinary(request, now) ? Duration::zero()
+                                                             : next_send_time_ - now;
 }
 
 uint64_t FlowControl::get_part_bytes(const VolumeRequest& request, MonotonicTime now) {
   // A nearly full window is exceeded, which avoids tiny parts.
-  const auto get_limit = [&](CongestionWindow& window) {
-    return std::max(window.compute_free_bytes(bytes_in_flight_, now), window.get_size_bytes() / 2);
+  const auto get_limit = [&](CongestionWindow& window, uint64_t used_bytes) {
+    return std::max(window.compute_free_bytes(used_bytes, now), window.get_size_bytes() / 2);
   };
-  uint64_t part_bytes = std::min(max_part_bytes_, get_limit(overload_window_));
+  uint64_t part_bytes = std::min(max_part_bytes_, get_limit(overload_window_, bytes_in_flight_));
   if (!is_ordinary(request, now)) {
     if (is_draining(now)) return kBlockBytes;
     const uint64_t window_bytes = bulk_window_.get_size_bytes();
     const uint64_t congested_bytes = std::max(window_bytes / kPartsPerCongestedWindow,
                                               std::min(window_bytes / 2, kMaxOrdinaryRequestBytes));
-    part_bytes = std::min(
-        part_bytes, bulk_window_.is_congested(now) ? congested_bytes : get_limit(bulk_window_));
+    part_bytes = std::min(part_bytes, bulk_window_.is_congested(now)
+                                          ? congested_bytes
+                                          : get_limit(bulk_window_, bulk_bytes_in_flight_));
   }
   return std::max<uint64_t>(part_bytes / kBlockBytes, 1) * kBlockBytes;
 }
@@ -70,10 +76,12 @@ void FlowControl::add_attempt(RequestPart& part) {
   const MonotonicTime now = part.send_time;
   part.charged_bytes = get_charge_bytes(part);
   bytes_in_flight_ += part.charged_bytes;
-  if (part.offset_bytes <= part.request->offset_bytes) request_start_time_ = now;
   overload_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
-  if (is_ordinary(*part.request, now)) return ordinary_limiter_.consume(now, 1);
-  bulk_window_.add_attempt(part.charged_bytes, bytes_in_flight_, now);
+  part.is_bulk = !is_ordinary(*part.request, now);
+  if (!part.is_bulk) return ordinary_limiter_.consume(now, 1);
+  if (part.offset_bytes <= part.request->offset_bytes) request_start_time_ = now;
+  bulk_bytes_in_flight_ += part.charged_bytes;
+  bulk_window_.add_attempt(part.charged_bytes, bulk_bytes_in_flight_, now);
   if (!bulk_window_.is_congested(now)) return;
   const double share =
       static_cast<double>(part.charged_bytes) / static_cast<double>(bulk_window_.get_size_bytes());
@@ -82,9 +90,10 @@ void FlowControl::add_attempt(RequestPart& part) {
 }
 
 void FlowControl::remove_attempt(RequestPart& part) {
+  if (part.is_bulk) bulk_bytes_in_flight_ -= part.charged_bytes;
   bytes_in_flight_ -= std::exchange(part.charged_bytes, 0);
   overload_window_.remove_attempt(bytes_in_flight_);
-  bulk_window_.remove_attempt(bytes_in_flight_);
+  bulk_window_.remove_attempt(bulk_bytes_in_flight_);
 }
 
 void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) {
@@ -122,10 +131,12 @@ void FlowControl::handle_success(const RequestPart& part, const ClientReply& rep
       .max_timely_delay = kOverloadQueueDelay,
       .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
       .max_window_bytes = kMaxBytesInFlight,
-      .is_request_overdue = now >= request_start_time_ + kMaxDetectionTime};
+      .is_request_overdue = part.is_bulk && now >= request_start_time_ + kMaxDetectionTime};
   overload_window_.handle_sample(sample);
 
   const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));
+  if (!part.is_bulk) return;
+  sample.bytes_in_flight = bulk_bytes_in_flight_ + sample.size_bytes;
   sample.queue_delay = network_time - base;
   sample.max_timely_delay = std::clamp(base * 3 / 2, kMinBulkQueueDelay, kMaxBulkQueueDelay);
   if (reply.advice.is_contended != 0) {
@@ -140,11 +151,14 @@ bool FlowControl::is_draining(MonotonicTime now) const {
          BaseDelay::is_drain_time(shared_.runtime.get_wall_time());
 }
 
-bool FlowControl::is_ordinary(const VolumeRequest& request, MonotonicTime now) const {
+bool FlowControl::is_small(const VolumeRequest& request) {
   const bool has_data =
       request.operation == Operation::kRead || request.operation == Operation::kWrite;
-  return (!has_data || request.length_bytes <= kMaxOrdinaryRequestBytes) &&
-         ordinary_limiter_.get_delay(now) == Duration::zero();
+  return !has_data || request.length_bytes <= kMaxOrdinaryRequestBytes;
+}
+
+bool FlowControl::is_ordinary(const VolumeRequest& request, MonotonicTime now) const {
+  return is_small(request) && ordinary_limiter_.get_delay(now) == Duration::zero();
 }
 
 }  // namespace buddy

@@ -40,12 +40,12 @@ class FlowControl {
 
   explicit FlowControl(SharedState& shared);
 
+  static bool is_small(const VolumeRequest& request);
+
   // Whether a part of `request` may be sent now.
   bool check_window(const VolumeRequest& request, MonotonicTime now);
   // How long a part that fits the windows must still wait.
-  Duration get_pacing_delay(MonotonicTime now) const {
-    return std::max(next_send_time_ - now, Duration::zero());
-  }
+  Duration get_pacing_delay(const VolumeRequest& request, MonotonicTime now) const;
   // The longest part into which `request` is split.
   uint64_t get_part_bytes(const VolumeRequest& request, MonotonicTime now);
 
@@ -73,6 +73,7 @@ class FlowControl {
   MonotonicTime next_send_time_{};
   MonotonicTime request_start_time_{};  // When the latest first part of a request was sent.
   uint64_t bytes_in_flight_ = 0;
+  uint64_t bulk_bytes_in_flight_ = 0;
   uint64_t max_part_bytes_ = kMaxRequestBytes;
 };
 

@@ -23,7 +23,7 @@ class FlowControlTest : public testing::Test {
     const MonotonicTime now = host.get_time();
     uint64_t sent_bytes = 0;
     while (attempts.size() < kMaxRequestsInFlight && control.check_window(request, now) &&
-           control.get_pacing_delay(now) == 0s) {
+           control.get_pacing_delay(request, now) == 0s) {
       RequestPart part{
           .request = requests.begin(),
           .operation = Operation::kRead,

@@ -64,7 +64,9 @@ struct RequestPart {
   uint64_t connection_number = 0;
   uint32_t refusal_count = 0;  // In this epoch.
   MonotonicTime send_time{};
-  uint64_t charged_bytes = 0;  // By FlowControl.
+  // Set by FlowControl.
+  uint64_t charged_bytes = 0;
+  bool is_bulk = false;
 
   // The data bytes that travel in either direction.
   uint64_t get_transfer_bytes() const;

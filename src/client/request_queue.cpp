@@ -51,10 +51,10 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
   admit_waiting_requests();
 }
 
-RequestPart RequestQueue::take_ready_part(uint64_t max_bytes) {
-  const auto request = ready_.front();
+RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {
+  const auto request = ready_[index];
   RequestPart part = split_next_part(request, max_bytes);
-  if (request->split_bytes == request->length_bytes) ready_.erase(ready_.begin());
+  if (request->split_bytes == request->length_bytes) std::erase(ready_, request);
   return part;
 }
 

@@ -25,8 +25,9 @@ class RequestQueue {
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }
-  const VolumeRequest& get_next_ready() const { return *ready_.front(); }
-  RequestPart take_ready_part(uint64_t max_bytes);
+  // Oldest first.
+  const std::vector<RequestList::iterator>& get_ready_requests() const { return ready_; }
+  RequestPart take_ready_part(size_t index, uint64_t max_bytes);
 
  private:
   void admit_waiting_requests();
@@ -34,7 +35,7 @@ class RequestQueue {
   // At most kMaxRequestsInFlight, which bounds the cost of the conflict checks.
   RequestList admitted_;
   RequestList waiting_;
-  std::vector<RequestList::iterator> ready_;  // Oldest first.
+  std::vector<RequestList::iterator> ready_;
   size_t blocked_count_ = 0;
 };
 

@@ -176,6 +176,12 @@ TEST_F(ClientRequestTest, HeldRequestsLeaveWindow) {
   EXPECT_EQ(list_received_ranges().size(), 3U);
 }
 
+TEST_F(ClientRequestTest, SmallRequestOvertakesBacklogOfLargeOnes) {
+  volume->read(0, kMaxBytesInFlight, {});
+  volume->read(kGiB, kBlockBytes, {});
+  EXPECT_THAT(list_received_ranges().back(), FieldsAre(Operation::kRead, kGiB, kBlockBytes));
+}
+
 // Seed 150001946.
 TEST_F(ClientRequestTest, SendsOldestRequestFirstWhileWindowIsFull) {
   const Buffer data = Buffer::allocate_zeroed(kMaxRequestBytes);

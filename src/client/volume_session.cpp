@@ -208,12 +208,13 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
 void VolumeSession::start_ready_parts() {
   if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight &&
-         check_window(queue_.get_next_ready()) && !is_throttled()) {
+         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight) {
+    const std::optional<size_t> index = find_sendable_request();
+    if (!index || is_throttled()) return;
     const MonotonicTime now = context_.runtime.get_time();
-    const VolumeRequest& request = queue_.get_next_ready();
-    RequestPart& part =
-        parts_.emplace_back(queue_.take_ready_part(flow_control_.get_part_bytes(request, now)));
+    const VolumeRequest& request = *queue_.get_ready_requests()[*index];
+    RequestPart& part = parts_.emplace_back(
+        queue_.take_ready_part(*index, flow_control_.get_part_bytes(request, now)));
     bytes_in_flight_ += part.get_transfer_bytes();
     if (context_.options.on_request_sent && request.split_bytes == request.length_bytes) {
       context_.options.on_request_sent(now - request.submit_time);
@@ -228,17 +229,31 @@ void VolumeSession::start_ready_parts() {
   }
 }
 
+// A small request overtakes large ones that wait for the bulk window.
+std::optional<size_t> VolumeSession::find_sendable_request() {
+  const auto& requests = queue_.get_ready_requests();
+  if (check_window(*requests.front())) return 0;
+  const auto small = std::ranges::find_if(
+      requests, [](RequestList::iterator request) { return FlowControl::is_small(*request); });
+  if (small == requests.end() || !check_window(**small)) return std::nullopt;
+  return small - requests.begin();
+}
+
 bool VolumeSession::check_window(const VolumeRequest& request) {
   const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
   if (primary == nullptr || !primary->is_ready()) return false;
-  return flow_control_.check_window(request, context_.runtime.get_time()) ||
-         is_bug_seeded("window_is_ignored");
+  if (is_bug_seeded("window_is_ignored")) return true;
+  const MonotonicTime now = context_.runtime.get_time();
+  if (!flow_control_.check_window(request, now)) return false;
+  const Duration delay = flow_control_.get_pacing_delay(request, now);
+  if (delay > Duration::zero()) throttle_timer_->start(delay);
+  return delay == Duration::zero();
 }
 
 bool VolumeSession::is_throttled() {
+  if (!operation_limiter_.is_limited() && !byte_limiter_.is_limited()) return false;
   const MonotonicTime now = context_.runtime.get_time();
-  const Duration delay = std::max({operation_limiter_.get_delay(now), byte_limiter_.get_delay(now),
-                                   flow_control_.get_pacing_delay(now)});
+  const Duration delay = std::max(operation_limiter_.get_delay(now), byte_limiter_.get_delay(now));
   if (delay == Duration::zero()) return false;
   throttle_timer_->start(delay);
   return true;
