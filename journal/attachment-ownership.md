@@ -158,3 +158,15 @@ untagged remote guest at its second restart. The gateway refuses it only after i
 A proxy that does not fork sends the same bytes from the same process as `nbdcopy`. Letting only the connections that
 were open before the first write count as one client would still take a stale reconnect for the holder's. So the gateway
 has a list of command names, which can only make it refuse more.
+
+## A reply that the client never got
+
+One of 56,000 schedules ended with a guest that reconnected to a deleted volume for ever. The gateway refused it
+as a new client, because its session had ended, although it had closed with a write outstanding. The simulated stream
+discarded an unsent reply before the gateway asked whether everything had been delivered.
+
+That looked like a defect of the simulator alone, since the real stream keeps its queue. But the real one reports
+a close from a timer, and discards whatever is sent in between. A gateway that read the primary's reply and the client's
+close in one loop iteration therefore saw an idle connection too. With a paused gateway, the client's resent write
+then reverted another client's later one, on both transports. A stream now reports an orderly shutdown only if
+no byte was unsent or discarded.

@@ -110,3 +110,13 @@ fences every ended session first told that process to reopen its store. Only the
 | `IgnoresJitterAndPauses` expects 768 KiB instead of 8 MiB | Acceptable. A queue that often empties now bounds the window on purpose, a new test asserts that, and jitter still may not shrink it below that bound |
 | `Cluster.pause` waits until the process has stopped | Stricter: the fault is certain to be in effect |
 | `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |
+
+## Zeroes in a standby's read
+
+Ordering a standby's reads raised two false alarms in 56,000 schedules. Each write has unique content, but all zeroes
+look alike. A standby read old zeroes while a write and then a zeroing were queued. The history took that as proof
+that the zeroing had taken effect, and rejected the correct read of the write that followed.
+
+A read now stands for the earliest request that was possible during it and explains its result. That accepts only
+this additional order, which is linearizable. Zeroes that follow a read of the write still exclude that write.
+A standby may also no longer read a write that a fenced client submits during the read.

@@ -1,8 +1,10 @@
 """Who may write a volume, as a reconnecting QEMU client sees it."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -57,6 +59,25 @@ def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway
                    "the volume is taken from the paused gateway")
         gateway.process.send_signal(signal.SIGCONT)
         assert "write failed" in qemu.read_output()
+    assert read_byte(cluster) == 0x22
+
+
+def test_write_whose_reply_arrives_with_the_close_never_reverts_later_write(cluster, gateway):
+    client = nbd.NBD()
+    client.connect_uri(gateway.get_uri("disk"))
+    client.pwrite(b"\x10" * 4 * KIB, 0)
+    cluster.pause(*cluster.get_servers())
+    client.aio_pwrite(b"\x11" * 4 * KIB, 0)
+    time.sleep(0.1)  # The gateway forwards the write.
+    gateway.process.send_signal(signal.SIGSTOP)
+    cluster.resume(*cluster.get_servers())
+    wait_until(lambda: read_byte(cluster) == 0x11, "the primary has answered the write")
+    del client  # Closes the socket without a disconnect command.
+    gateway.process.send_signal(signal.SIGCONT)
+
+    wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+    with contextlib.suppress(nbd.Error), connect_uri(gateway.get_uri("disk")) as reconnected:
+        reconnected.pwrite(b"\x11" * 4 * KIB, 0)
     assert read_byte(cluster) == 0x22
 
 

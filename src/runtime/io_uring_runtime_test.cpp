@@ -167,6 +167,17 @@ TEST_F(EventLoopTest, DeliversMixedSendsInOrder) {
   ASSERT_TRUE(run_until([&] { return accepted_[0].error.has_value(); }));
 }
 
+TEST_F(EventLoopTest, ShutdownIsNotOrderlyIfASendWasDiscarded) {
+  listen(address_);
+  Endpoint client(loop_->connect(address_));
+  ASSERT_TRUE(run_until([&] { return !accepted_.empty(); }));
+  client.stream.reset();
+  ASSERT_TRUE(run_until([&] { return accepted_[0].error.has_value(); }));
+  EXPECT_TRUE(accepted_[0].stream->has_peer_shut_down());
+  accepted_[0].stream->send(make_pattern(1, 1));
+  EXPECT_FALSE(accepted_[0].stream->has_peer_shut_down());
+}
+
 TEST_F(EventLoopTest, PausedReceiverAppliesBackPressure) {
   listen(address_);
   const Endpoint client(loop_->connect(address_));

@@ -90,6 +90,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns the queue to append to, or null if the bytes are to be discarded.
   SendQueue* prepare_send() {
+    // on_closed runs after the end of the stream, and the peer never gets what is sent in between.
+    has_peer_shut_down_ = false;
     if (state_ == State::kClosed) return nullptr;
     if (!send_timer_->is_started()) send_timer_->start(Duration::zero());
     return &send_queue_;
@@ -271,7 +273,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // An `error_number` of 0 is the end of the stream.
   void fail_transfer(int error_number) {
     int unacknowledged_bytes = 0;
-    has_peer_shut_down_ = error_number == 0 &&
+    has_peer_shut_down_ = error_number == 0 && get_unsent_bytes() == 0 &&
                           ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
                           unacknowledged_bytes == 0;
     const bool is_unanswered =

@@ -79,8 +79,7 @@ void NbdSocket::handle_drained() {
 
 void NbdSocket::handle_close(const Error& error) {
   has_peer_closed_ = error.code == ErrorCode::kConnectionClosed;
-  has_peer_shut_down_ = stream_->has_peer_shut_down() && !is_input_stopped_ && backlog_.empty() &&
-                        get_unsent_bytes() == 0;
+  has_peer_shut_down_ = stream_->has_peer_shut_down() && !is_input_stopped_ && backlog_.empty();
   close();
 }
 

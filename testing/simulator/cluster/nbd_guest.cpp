@@ -48,7 +48,7 @@ class GuestVolume final : public AttachedVolume {
         process_id_(options.is_local && !is_proxied_
                         ? fmt::format("process-{:x}", host.generate_random())
                         : ""),
-        export_name_(host.generate_random() % 4 == 0
+        export_name_(options.may_use_tag && host.generate_random() % 4 == 0
                          ? fmt::format("{}+{:x}", name, host.generate_random())
                          : name),
         on_opened_(std::move(on_opened)),

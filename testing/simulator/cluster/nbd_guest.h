@@ -26,6 +26,8 @@ struct GuestOptions {
   bool may_force = false;
   // The guest accepts a read-only export.
   bool is_reader = false;
+  // Some attachments add a tag to the export name.
+  bool may_use_tag = true;
 };
 
 // The gateway cannot tell the guest from an earlier client of its address or proxy. A guest with a

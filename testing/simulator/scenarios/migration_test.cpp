@@ -30,10 +30,10 @@ class MigrationTest : public ScenarioTest {
   }
 
   // A new guest. Its requests are outside the volume's history, so the tests check its data.
-  Result<Handle> open_export(size_t gateway_index) {
+  Result<Handle> open_export(size_t gateway_index, GuestOptions options = {}) {
     SimulatedHost& host = cluster->get_world().add_host(fmt::format("vm-{}", guests.size()));
-    const std::string address = fmt::format("gateway-{}:{}", gateway_index, kNbdPort);
-    Client& guest = *guests.emplace_back(create_nbd_guest(host, {.gateway_addresses = {address}}));
+    options.gateway_addresses = {fmt::format("gateway-{}:{}", gateway_index, kNbdPort)};
+    Client& guest = *guests.emplace_back(create_nbd_guest(host, std::move(options)));
     return wait_for<Handle>([&](auto callback) {
       guest.attach_volume(cluster->get_volume(volume).name, false, std::move(callback));
     });
@@ -111,6 +111,18 @@ TEST_F(MigrationTest, GuestOfADeletedVolumeDoesNotReachTheNextOfThatName) {
   restart_gateway(0);
   expect_fenced(old_guest);
   EXPECT_TRUE(cluster->read_written_blocks(volume));
+}
+
+TEST_F(MigrationTest, GuestThatClosedBeforeARefusalWasSentStaysFenced) {
+  const Handle stale_guest = open_export(0, {.is_local = false, .may_use_tag = false}).value();
+  const Handle writer = start_writer(0);
+  static_cast<void>(wait_for<void>([&](auto callback) { writer->detach(std::move(callback)); }));
+  // The guest times out meanwhile, so the gateway reads its write and its close together.
+  SimulatedHost& host = cluster->get_gateways()[0].get_host();
+  cluster->record_fault("pause", host.get_name());
+  host.pause();
+  cluster->get_world().schedule(10s, [&host] { host.resume(); });
+  expect_fenced(stale_guest);
 }
 
 TEST_F(MigrationTest, NewGuestOfAGatewayThatMissedADeletionDoesNotOpenTheDeletedVolume) {

@@ -270,7 +270,8 @@ void SimulatedConnection::run_handlers(End& end) {
   const Error error =
       end.pending_error.value_or(Error{ErrorCode::kConnectionClosed, "connection closed by peer"});
   const auto handlers = end.handlers;
-  end.has_peer_shut_down = !end.pending_error && end.segments.empty();
+  end.has_peer_shut_down =
+      !end.pending_error && end.segments.empty() && end.get_unsent_bytes() == 0;
   close(end);
   if (handlers->on_closed) handlers->on_closed(error);
 }
