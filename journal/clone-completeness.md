@@ -65,7 +65,9 @@ The next 9,000 schedules found two stalls, where a clone's primary was cut off f
 Writes kept succeeding, so the client must count the time since its *oldest* request progressed before it asks for a
 handover.
 
-The workload also runs through the schedules' restores, but they do **not** find the second defect: with the restore's and
-the member's check both removed, none of seeds 1 to 2,500 with `--restore` reported a wrong read. The old disk must
-precede the copy of the parent, and none of its volumes may have changed its epoch since. I suspect that this is too
-rare under faults. Only `OldCloneDiskTest` and `test_snapshots.py` cover it.
+The workload also runs through the schedules' restores. At first they did not find the second defect: with its checks
+removed, none of seeds 1 to 2,500 with `--restore` reported a wrong read. The old disk was taken under load and faults, so
+it nearly always missed a reconfiguration or a write, which gave it away. Half of these restores now pause the re-copy
+for a while, and take the old disk when the clients have stopped. With the three checks removed, 8 of the first 830 seeds
+then read zeros, first seed 10, and all 8 pass with the checks. Two more seeds found the same defect for an ordinary
+fill, whose blocks an old disk lacked.

@@ -30,6 +30,7 @@ class ControlPlaneRestore {
     if (lineage_ != nullptr) {
       RETURN_IF_ERROR(restore_service(cluster_));
       RETURN_IF_ERROR(lineage_->pause());
+      if (random_.generate_bool(0.5)) RETURN_IF_ERROR(copy_disk_before_recopy());
     }
     destroy_control_plane();
     RETURN_IF_ERROR(restore_backup());
@@ -69,6 +70,24 @@ class ControlPlaneRestore {
     injector_.stop();
     if (cluster_.run_until([this] { return cluster_.get_administrator().is_idle(); })) return {};
     return make_violation("restore: an administrative request is never answered");
+  }
+
+  // A disk that misses a reconfiguration or a write is easy to recognize as old. This one misses
+  // only the re-copy that has accumulated under a budget of 0.
+  Result<> copy_disk_before_recopy() {
+    const uint64_t budget = cluster_.get_state().settings.server_bytes_per_second();
+    run_for_up_to(20s);
+    RETURN_IF_ERROR(cluster_.execute_request(make_budget_request(0)));
+    lineage_->resume();
+    run_for_up_to(10s);
+    workload_.stop();
+    RETURN_IF_ERROR(lineage_->pause());
+    run_for_up_to(3s);
+    if (observations_.displaced_server.empty())
+      old_files_ = old_server_->get_host().get_disk().take_snapshot();
+    RETURN_IF_ERROR(cluster_.execute_request(make_budget_request(budget)));
+    run_for_up_to(20s);
+    return {};
   }
 
   void destroy_control_plane() {
