@@ -67,6 +67,7 @@ Result<> LineageWorkload::pause() {
 
 Result<> LineageWorkload::finish() {
   RETURN_IF_ERROR(pause());
+  RETURN_IF_ERROR(repeat_deletions());
   RETURN_IF_ERROR(wait_until("the copy of a clone's parent",
                              [this] { return cluster_.get_state().clones.empty(); }));
   for (auto& [path, snapshot] : snapshots_) {
@@ -309,6 +310,7 @@ void LineageWorkload::delete_volume(const std::string& name) {
     return;
   }
   volumes_.at(name).is_busy = true;
+  deleted_volumes_.insert(get_record(name).id);
   const auto on_reply = [=, this](const Reply& reply) {
     client_.record_result(name, drop_value(reply));
     volumes_.erase(name);
@@ -316,6 +318,20 @@ void LineageWorkload::delete_volume(const std::string& name) {
   volumes_.at(name).model->get_session().close_handle([=, this] {
     cluster_.get_administrator().submit_request(make_delete_request(name), on_reply);
   });
+}
+
+Result<> LineageWorkload::repeat_deletions() {
+  for (const VolumeId id : deleted_volumes_) {
+    if (cluster_.get_state().volumes.find(id) == nullptr) continue;
+    client_.count_event("repeated_deletion");
+    const Volume volume = cluster_.get_volume(id);
+    for (const proto::VolumeSnapshot& snapshot : volume.get_lineage().snapshots()) {
+      RETURN_IF_ERROR(cluster_.execute_request(
+          *make_delete_snapshot_request(volume.name + "@" + snapshot.name())));
+    }
+    RETURN_IF_ERROR(cluster_.execute_request(make_delete_request(volume.name)));
+  }
+  return {};
 }
 
 Result<> LineageWorkload::check_members(ModelledVolume& model, VolumeId id, Sequence as_of) {

@@ -4,6 +4,7 @@
 // sizes. They overlap with each other and with the random requests of each ModelledVolume.
 
 #include <map>
+#include <set>
 
 #include "simulator/schedule/modelled_volume.h"
 
@@ -61,6 +62,8 @@ class LineageWorkload {
   void clone_snapshot(const std::string& path);
   void roll_back_volume(const std::string& path);
   void delete_volume(const std::string& name);
+  // A deleted volume can return with a restore. As documented, the operator deletes it again.
+  Result<> repeat_deletions();
   // Reads `model` as of `as_of` from each member's store, since clients reach only the primary.
   Result<> check_members(ModelledVolume& model, VolumeId id, Sequence as_of);
 
@@ -70,7 +73,8 @@ class LineageWorkload {
   // Its requests wait for service, which the deployment's administrator may have to restore.
   SimulatedAdministrator administrator_;
   std::map<std::string, VolumeEntry> volumes_;
-  std::map<std::string, SnapshotEntry> snapshots_;  // By VOLUME@NAME.
+  std::map<std::string, SnapshotEntry> snapshots_;      // By VOLUME@NAME.
+  std::set<VolumeId, std::greater<>> deleted_volumes_;  // Clones precede their parents.
   uint64_t name_count_ = 0;
   size_t unfinished_clone_count_ = 0;
   EventQueue::Event step_event_;
