@@ -149,6 +149,7 @@ class GuestVolume final : public AttachedVolume {
             .on_reply = [this](const auto& reply, ByteSpan data) { handle_reply(reply, data); },
             .on_closed = [this](const Error& error) { handle_close(error); }});
     silence_timer_->start(kOpenTimeout);
+    initial_reset_count_ = host_.get_network().get_reset_count();
   }
 
   void handle_open(const nbd::ExportDescription& description) {
@@ -228,6 +229,9 @@ class GuestVolume final : public AttachedVolume {
 
   void handle_close(const Error& error) {
     connection_.reset();
+    // The gateway cannot tell a reset by the network from that of a killed client.
+    has_abandoned_connection_ |= error.message == "connection reset by peer" &&
+                                 host_.get_network().get_reset_count() != initial_reset_count_;
     const bool has_identity = !process_id_.empty() || export_name_.find('+') != std::string::npos;
     CHECK(!(has_identity && is_identity_refusal(error)));
     if (on_opened_) {
@@ -274,6 +278,7 @@ class GuestVolume final : public AttachedVolume {
   int refusal_count_ = 0;
   bool is_refused_ = false;
   bool has_abandoned_connection_ = false;
+  uint64_t initial_reset_count_ = 0;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;

@@ -10,7 +10,7 @@
 namespace buddy {
 
 inline constexpr auto kNbdPort = "10809";
-// Ends the error of a refused guest that is behind the proxy, or has abandoned a connection itself.
+// Ends the error of a refused guest that is behind the proxy, or whose connection was aborted.
 inline constexpr auto kUncertainGuestSuffix = " (after an uncertain reconnect)";
 
 struct GuestOptions {

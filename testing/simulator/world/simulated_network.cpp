@@ -97,6 +97,7 @@ bool SimulatedNetwork::is_backing_off(const SimulatedHost& first,
 }
 
 void SimulatedNetwork::reset_connections(const SimulatedHost& first, const SimulatedHost* second) {
+  ++reset_count_;
   for (const auto& connection : list_connections()) {
     if (connection->is_between(first, second)) connection->reset();
   }
