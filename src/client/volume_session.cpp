@@ -54,6 +54,7 @@ void VolumeSession::submit(VolumeRequest request) {
   if (!validity || (request.length_bytes == 0 && has_range)) {
     return completions_->push(std::move(request));
   }
+  idle_flag_ = request.flags & kIdleFlag;
   is_detaching_ = is_detach && !attach_.is_reader();
   if (attach_.is_standby() && request.is_modification() && !std::exchange(is_taking_over_, true)) {
     enqueue({.operation = Operation::kAttach, .data = attach_.encode_standby_claim()},
@@ -295,7 +296,7 @@ void VolumeSession::resend_in_new_epoch() {
   send_unsent_parts();
   // The log does not record standbys and readers.
   if (attach_.needs_announcement() && queue_.is_empty()) {
-    enqueue({.operation = Operation::kInspect}, context_.options.io_timeout);
+    enqueue({.operation = Operation::kInspect, .flags = idle_flag_}, context_.options.io_timeout);
   }
 }
 

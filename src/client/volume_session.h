@@ -106,6 +106,8 @@ class VolumeSession final : public ServerLink::User,
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;
   bool is_detaching_ = false;
+  // kIdleFlag if the latest submitted request had it, which a new primary must learn too.
+  uint32_t idle_flag_ = 0;
 
   RequestQueue queue_;
   // The parts in flight: sent, or waiting for the link, flow_control_ or retry_timer_.
