@@ -171,7 +171,8 @@ void LineageSession::finish_request(uint64_t number) {
 }
 
 void LineageSession::fail_request(uint64_t number, const Error& error) {
-  check_request_error(error);
+  // A standby whose permit has expired takes the volume from a disconnected holder.
+  if (!standby_ || error.code != ErrorCode::kFenced) check_request_error(error);
   end_attempt(number);
   if (is_contention(error)) drop_handles();
   advance_later();
