@@ -20,6 +20,8 @@ class ContentionDetector {
     return now < (volume == latest_.volume ? previous_ : latest_).expiry;
   }
 
+  bool has_several_volumes(MonotonicTime now) const { return now < previous_.expiry; }
+
  private:
   struct Activity {
     VolumeId volume{};

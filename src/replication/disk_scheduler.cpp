@@ -119,7 +119,9 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
     sample_.all_operations[direction].add_sample(latency);
     if (operation.is_disk_idle) sample_.idle_operations[direction].add_sample(latency);
   }
-  const bool is_shared = contention_.is_contended(operation.volume, now);
+  const bool is_shared = operation.work_class == Class::kBackground
+                             ? contention_.has_several_volumes(now)
+                             : contention_.is_contended(operation.volume, now);
   const Duration target =
       unloaded.get_estimate() * 5 / 4 + (is_shared ? kContendedQueueDelay : kUncontendedQueueDelay);
   if (latency <= target) {

@@ -92,6 +92,18 @@ TEST_F(DiskSchedulerTest, FollowsChangesOfUnloadedLatency) {
   EXPECT_LT(device.busy_until - world.get_time(), 1ms);
 }
 
+TEST_F(DiskSchedulerTest, ScrubDoesNotDrainTheDiskOfOneVolume) {
+  latency = 2ms;
+  start_loop(add_reader(), 128 * kKiB, 64);
+  Reader& scrub = readers.emplace_back(scheduler, VolumeId{});
+  scrub.queue.set_class(DiskScheduler::Class::kBackground);
+  for (Duration time{}; time < 2s; time += 20ms) {
+    world.schedule(time, [&] { submit_read(scrub, 128 * kKiB, [] {}); });
+  }
+  world.run_for(1s);
+  EXPECT_GT(measure_utilization(), 0.995);
+}
+
 TEST_F(DiskSchedulerTest, DestroyedQueueReturnsItsShareOfTheLimit) {
   latency = 1h;
   start_loop(add_reader(), 256 * kKiB, 32);
