@@ -48,6 +48,7 @@ class CopyOperations final : public RecoveryContext {
   size_t count_parent_copies(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;
   bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
+  bool take_token(VolumeId volume) override { return context_.take_token(volume); }
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
 
  private:

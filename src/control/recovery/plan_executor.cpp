@@ -47,18 +47,38 @@ PlanExecutor::PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalance
 
 VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   PlanHints hints{.move = rebalancer_.find_move(volume.id)};
+  bool is_rejoin_allowed = false;
   if (const auto entry = tasks_.find(volume.id); entry != tasks_.end()) {
     const VolumeTask& task = entry->second;
+    is_rejoin_allowed = task.is_rejoin_allowed;
     hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
     hints.failure_count = task.failure_count;
   }
-  return plan_volume(inputs_, volume, hints);
+  VolumePlan plan = plan_volume(inputs_, volume, hints);
+  if (is_rejoin(plan) && !is_rejoin_allowed) {
+    plan.step = PlanStep::kWait;
+    plan.wait_reason = WaitReason::kFlapping;
+  }
+  return plan;
+}
+
+// A hold-down limits the returns to a server that the leader has missed. Only the tokens limit
+// those after other faults, such as a link between the members that keeps failing.
+bool PlanExecutor::update_rejoin_permission(VolumeId volume, VolumeTask& task,
+                                            const VolumePlan& plan) {
+  if (plan.step == PlanStep::kFill && plan.priority == FillPriority::kReplay)
+    task.is_rejoin_allowed = false;
+  if (plan.step != PlanStep::kWait) return false;
+  const bool has_taken_token =
+      plan.wait_reason == WaitReason::kFlapping && context_.take_token(volume);
+  task.is_rejoin_allowed |= has_taken_token || plan.wait_reason == WaitReason::kAbsentCopy;
+  return has_taken_token;
 }
 
 void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoin) {
   ++work_count_;
   const Volume* volume = context_.get_state().volumes.find(id);
-  const VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
+  VolumePlan plan = volume != nullptr ? get_plan(*volume) : VolumePlan{};
   if (plan.step == PlanStep::kNone) rebalancer_.end_move(id);
   if (plan.step == PlanStep::kNone && plan.released_disk == DiskId{}) {
     const auto task = tasks_.find(id);
@@ -69,6 +89,7 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   }
 
   VolumeTask& task = tasks_[id];
+  if (update_rejoin_permission(id, task, plan)) plan = get_plan(*volume);
   if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
     task.directive_epoch = {};
     recent_directives_.erase(id);

@@ -99,6 +99,8 @@ class RecoveryContext {
   // the proposer has no session, or both members are complete and the volume's token bucket is
   // empty.
   virtual bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) = 0;
+  // Draws on that bucket. False if it is empty.
+  virtual bool take_token(VolumeId volume) = 0;
 
   // Sets the lease's number and heartbeat_time, sends it, and returns the number; 0 if the source
   // has no session. The lease ends within add_drift_margin(duration) of this call. The core sends

@@ -16,7 +16,8 @@ constexpr double kPayloadShare = 0.89;
 
 // Indexed by WaitReason and by FillPriority.
 constexpr std::array<const char*, kWaitReasonCount> kWaitReasonLabels = {
-    "unconfirmed", "no_member", "missing_data", "new_buddy", "absent_copy", "no_space", "parent"};
+    "unconfirmed", "no_member", "missing_data", "new_buddy",
+    "absent_copy", "no_space",  "parent",       "flapping"};
 constexpr std::array<const char*, kFillPriorityCount> kPriorityNames = {
     "service restoration", "urgent repair",           "replay", "full copy", "pre-copy for a drain",
     "copy of its parent",  "pre-copy for rebalancing"};
@@ -101,6 +102,9 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
                          format_size(volume.get_reserved_bytes()));
     case WaitReason::kParent:
       return "a complete copy of its parent";
+    case WaitReason::kFlapping:
+      return fmt::format("up to a minute before it returns to {}, because its pair keeps failing",
+                         get_server_name(plan.target));
   }
   return {};
 }

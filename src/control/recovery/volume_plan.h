@@ -27,10 +27,11 @@ enum class WaitReason : uint8_t {
   kNewBuddy,     // The remaining member has yet to replace the other.
   kAbsentCopy,   // The target is awaited or held down.
   kNoSpace,
-  kParent,  // No copy of a clone's parent can send its blocks.
+  kParent,    // No copy of a clone's parent can send its blocks.
+  kFlapping,  // A rejoin needs a token, and the volume's bucket is empty.
 };
 
-inline constexpr size_t kWaitReasonCount = 7;
+inline constexpr size_t kWaitReasonCount = 8;
 
 // A planned replacement of the member `from`.
 struct Move {

@@ -104,6 +104,33 @@ TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
   }
 }
 
+// The leader hears both members throughout, so no hold-down applies.
+TEST_F(RecoveryLoadTest, VolumeStopsReturningToAFlappingLink) {
+  start_cluster({});
+  int failover_count = 0;
+  for (int round = 0; round < 30; ++round) {
+    const Epoch epoch = get_epoch();
+    partition_processes(*old_primary, *old_buddy);
+    submit_write(3);
+    cluster->run_for(2800ms);
+    failover_count += get_epoch() != epoch ? 1 : 0;
+    get_network().heal_partitions();
+    cluster->run_for(5s);
+  }
+  // The first, and one per token: 10, and 3 from these 4 minutes.
+  EXPECT_LE(failover_count, 14);
+  EXPECT_TRUE(wait_until_synchronized(65s));
+}
+
+TEST_F(RecoveryLoadTest, RejoinFollowsALongLinkFailureWithinOneBackOff) {
+  start_cluster({});
+  partition_processes(*old_primary, *old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  cluster->run_for(8min + 20s);
+  get_network().heal_partitions();
+  EXPECT_TRUE(wait_until_synchronized(30s));
+}
+
 TEST_F(RecoveryLoadTest, StatusWarnsIfTwoZonesCouldNotCarryTheLoad) {
   for (const std::string resource : {"disks", "event loops"}) {
     SCOPED_TRACE(resource);
