@@ -89,6 +89,16 @@ gives rebuilds their share of a saturated disk, and the scrub no longer needs a 
 
 ## What the pacing costs
 
-An idle cluster with 75 affected volumes per disk also needs 27 s. In the fleet simulator, 2,000 servers healed a 60 s outage in 37 s,
+At first an idle cluster was paced too: three simulated servers with 200 volumes healed in 32 s. Pacing protects nothing there, so
+idle disks now take a turn every 5 ms, and that heal takes 7 s, of which 5 s are the hold-down. One request per second still restores the pacing.
+
+In the fleet simulator, 2,000 servers healed a 60 s outage in 37 s,
 where the budget implies 7.5 s. They replayed 1.17 times the bytes that changed during the cut, of which the hold-down explains about half.
 The 50,000 swaps ended within 40 s.
+
+## What a review found
+
+- **Rejoins without tokens flapped.** The leader does not see a fault of the link between two members, so no hold-down applies.
+  With that link down for 2.8 s in every 8 s, all 60 failures stalled the volume. With one token per such rejoin, 18 do.
+  A repeated directive takes no further token, so a long failure cannot empty the bucket.
+- **The scrub made a single volume's disk contended,** and the resulting drains cost that volume 4% of a simulated disk.

@@ -70,6 +70,7 @@ void TrafficStatistics::write_report(proto::Statistics& report, uint64_t repaire
   report.set_version(get_product_version());
   report.set_interval_microseconds((now - report_time_.value_or(now - 1s)) / 1us);
   report_time_ = now;
+  report.set_is_idle(is_idle(now));
   write_volume_reports(report, now);
   total_.repaired_block_count = repaired_block_count;
   report.set_read_count(total_.read_count - reported_.read_count);

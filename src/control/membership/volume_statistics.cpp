@@ -1,11 +1,15 @@
 #include "control/membership/volume_statistics.h"
 
+#include <algorithm>
+
 namespace buddy {
 namespace {
 
 // A window is current until this many times its length has passed.
 constexpr double kWindowLifetimeFactor = 2;
 constexpr double kSecondsPerMicrosecond = 1e-6;
+// Servers report every second.
+constexpr Duration kIdleReportLifetime = 2s;
 
 double convert_to_seconds(uint64_t microseconds) {
   return static_cast<double>(microseconds) * kSecondsPerMicrosecond;
@@ -26,6 +30,10 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
     entries_[volume->id].used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
   }
   const proto::Statistics& statistics = message.statistics();
+  if (message.has_statistics()) {
+    idle_expiries_.resize(state_.disks.size(), MonotonicTime::min());
+    idle_expiries_[sender.index] = statistics.is_idle() ? now + kIdleReportLifetime : now;
+  }
   if (statistics.volume_window_microseconds() == 0) return;
   windows_.resize(state_.disks.size());
   windows_[sender.index] = {now, convert_to_seconds(statistics.volume_window_microseconds())};
@@ -111,6 +119,14 @@ double VolumeStatistics::get_request_rate(VolumeId volume, MonotonicTime now) co
 double VolumeStatistics::get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const {
   const double seconds = get_window_seconds(disk.index, now);
   return seconds == 0 ? 0 : divide(windows_[disk.index].max_volume_bytes, seconds);
+}
+
+bool VolumeStatistics::are_disks_idle(VolumeId id, MonotonicTime now) const {
+  const Volume* volume = state_.volumes.find(id);
+  return volume != nullptr && std::ranges::all_of(volume->copies, [&](const Copy& copy) {
+           const uint32_t index = state_.disks.find(copy.disk)->index;
+           return index < idle_expiries_.size() && now < idle_expiries_[index];
+         });
 }
 
 std::vector<const Volume*> VolumeStatistics::find_top_volumes(proto::TrafficOrder order,

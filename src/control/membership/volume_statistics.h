@@ -26,6 +26,7 @@ class VolumeStatistics {
   // These have the contracts of RecoveryContext.
   double get_request_rate(VolumeId volume, MonotonicTime now) const;
   double get_busiest_volume_rate(const Disk& disk, MonotonicTime now) const;
+  bool are_disks_idle(VolumeId id, MonotonicTime now) const;
 
  private:
   struct Window {
@@ -55,7 +56,9 @@ class VolumeStatistics {
   double compute_rank(const Entry& entry, proto::TrafficOrder order, MonotonicTime now) const;
 
   const ClusterState& state_;
-  std::vector<Window> windows_;  // By Disk::index.
+  // Both by Disk::index.
+  std::vector<Window> windows_;
+  std::vector<MonotonicTime> idle_expiries_;
   boost::unordered_flat_map<VolumeId, Entry> entries_;
 };
 

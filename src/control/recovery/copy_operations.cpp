@@ -88,6 +88,10 @@ double CopyOperations::get_busiest_volume_rate(DiskId disk) const {
   return statistics_.get_busiest_volume_rate(context_.get_disk(disk), context_.runtime.get_time());
 }
 
+bool CopyOperations::are_disks_idle(VolumeId volume) const {
+  return statistics_.are_disks_idle(volume, context_.runtime.get_time());
+}
+
 uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {
   return placement_.get_reservable_bytes(context_.get_disk(disk));
 }

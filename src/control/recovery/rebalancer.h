@@ -66,7 +66,7 @@ class Rebalancer {
   std::function<void(VolumeId)> on_move_started_;
   std::map<VolumeId, ActiveMove> moves_;
   std::map<DiskId, PendingChange> pending_changes_;
-  ReturnQueue swaps_;
+  ReturnQueue swaps_{std::bind_front(&RecoveryContext::are_disks_idle, &context_)};
   MonotonicTime next_update_time_;
   VolumeId last_examined_volume_{};
   size_t next_disk_index_ = 0;

@@ -65,6 +65,8 @@ class RecoveryContext {
   // per second of any volume whose primary is `disk`.
   virtual double get_request_rate(VolumeId volume) const = 0;
   virtual double get_busiest_volume_rate(DiskId disk) const = 0;
+  // Every disk with a copy of `volume` has just reported that it serves no requests of any volume.
+  virtual bool are_disks_idle(VolumeId volume) const = 0;
 
   // What full copies and new volumes may still reserve there, above the floor and the reserve.
   virtual uint64_t get_reservable_bytes(DiskId disk) const = 0;

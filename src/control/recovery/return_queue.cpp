@@ -28,7 +28,8 @@ std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
       backlogs_.erase(disk);
       continue;
     }
-    turns_.emplace((turn_time < now - kMaxLateness ? now : turn_time) + backlog.interval, disk);
+    turns_.emplace((turn_time < now - kMaxLateness ? now : turn_time) + get_interval(backlog),
+                   disk);
     const VolumeId volume = backlog.order.extract(backlog.order.begin()).value().second;
     backlog.urgencies.erase(volume);
     return volume;
@@ -36,10 +37,16 @@ std::optional<VolumeId> ReturnQueue::pop(MonotonicTime now) {
   return std::nullopt;
 }
 
+Duration ReturnQueue::get_interval(const Backlog& backlog) const {
+  return are_disks_idle_(backlog.order.begin()->second) ? std::min(backlog.interval, kIdleInterval)
+                                                        : backlog.interval;
+}
+
 Duration ReturnQueue::estimate_remaining_time() const {
   Duration time{};
   for (const auto& [disk, backlog] : backlogs_) {
-    time = std::max(time, backlog.interval * std::ssize(backlog.order));
+    if (backlog.order.empty()) continue;
+    time = std::max(time, get_interval(backlog) * std::ssize(backlog.order));
   }
   return time;
 }

@@ -6,7 +6,7 @@ namespace buddy {
 namespace {
 
 TEST(ReturnQueueTest, EachDiskTakesItsMostUrgentVolumeOncePerInterval) {
-  ReturnQueue queue;
+  ReturnQueue queue([](VolumeId) { return false; });
   queue.push(DiskId{1}, VolumeId{1}, 5);
   queue.push(DiskId{1}, VolumeId{2}, 1);
   queue.push(DiskId{1}, VolumeId{2}, 9);
@@ -23,7 +23,7 @@ TEST(ReturnQueueTest, EachDiskTakesItsMostUrgentVolumeOncePerInterval) {
 }
 
 TEST(ReturnQueueTest, LongBacklogIsSpreadOverTheMaximumDuration) {
-  ReturnQueue queue;
+  ReturnQueue queue([](VolumeId) { return false; });
   for (uint64_t id = 1; id <= 1000; ++id) queue.push(DiskId{1}, VolumeId{id}, 0);
   EXPECT_EQ(queue.estimate_remaining_time(), ReturnQueue::kMaxDuration);
   size_t popped_count = 0;

@@ -131,6 +131,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
     return request_rates.contains(volume) ? request_rates.at(volume) : 0;
   }
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
+  bool are_disks_idle(VolumeId /*volume*/) const override { return false; }
   bool take_token(VolumeId /*volume*/) override { return true; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
   uint64_t get_reservable_bytes(DiskId disk) const override {

@@ -131,6 +131,33 @@ TEST_F(RecoveryLoadTest, RejoinFollowsALongLinkFailureWithinOneBackOff) {
   EXPECT_TRUE(wait_until_synchronized(30s));
 }
 
+TEST_F(RecoveryLoadTest, RejoinsArePacedOnlyWhileThereAreRequests) {
+  for (const bool has_requests : {false, true}) {
+    SCOPED_TRACE(has_requests);
+    start_cluster({.server_count = 3});
+    cluster->set_sample_probabilities(0, 0);
+    std::map<VolumeId, DiskId> primaries;
+    while (primaries.size() < 90) {
+      const VolumeId id = cluster->create_volume();
+      ASSERT_TRUE(cluster->write_blocks(id, 0));
+      primaries[id] = cluster->get_volume(id).primary;
+    }
+    cluster->isolate_process(*old_buddy);
+    for (const auto& [id, primary] : primaries) ASSERT_TRUE(cluster->write_blocks(id, 0));
+    get_network().heal_partitions();
+    // The hold-down takes 5 s of these.
+    for (Duration time{}; time < 8s; time += 100ms) {
+      if (has_requests) submit_write(3);
+      cluster->run_for(100ms);
+    }
+    const bool is_restored = std::ranges::all_of(primaries, [&](const auto& entry) {
+      return cluster->is_synchronized(entry.first) &&
+             cluster->get_volume(entry.first).primary == entry.second;
+    });
+    EXPECT_EQ(is_restored, !has_requests);
+  }
+}
+
 TEST_F(RecoveryLoadTest, StatusWarnsIfTwoZonesCouldNotCarryTheLoad) {
   for (const std::string resource : {"disks", "event loops"}) {
     SCOPED_TRACE(resource);
