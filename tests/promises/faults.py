@@ -60,6 +60,12 @@ def disable_rebalancing(testbed):
     testbed.cluster.run("settings", "set", "is_rebalance_enabled=true")
 
 
+def kill_cluster(testbed):
+    testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
+    testbed.guest_gateway.stop(signal.SIGKILL)
+    testbed.cluster.kill(*testbed.processes)
+
+
 def run_competitor(testbed, options, volumes):
     """Returns the number of its attaches that succeeded."""
     recorder = testbed.start_recorder(options, volumes, "--competing", "--duration", OUTAGE_SECONDS)
@@ -332,11 +338,29 @@ def force_attach(testbed):
 @register_fault
 def kill_every_process(testbed):
     with testbed.log_fault("every process is down", testbed.volumes, errors=["timeout", "closed"]):
-        testbed.cluster.send_signal(signal.SIGKILL, *testbed.processes)
-        testbed.guest_gateway.stop(signal.SIGKILL)
-        testbed.cluster.kill(*testbed.processes)
+        kill_cluster(testbed)
         testbed.cluster.up()
         testbed.guest_gateway.start()
+
+
+@register_fault
+def vouch_while_zone_stays_down(testbed):
+    """Every process is killed, and two zones return. The stall bound counts from `buddy vouch`."""
+    absent = set(testbed.select_processes(zone=testbed.random.choice(ZONES))) - {"gateway-1"}
+    with disable_rebalancing(testbed):
+        with testbed.log_fault("every process is down or waits for a peer", testbed.volumes,
+                               errors=["timeout", "closed"]):
+            kill_cluster(testbed)
+            # As after a reboot, no etcd member can tell that its disk is current.
+            for name in testbed.select_processes(role="etcd"):
+                (testbed.get_data_directory(name) / "etcd/member/fingerprint").unlink(
+                    missing_ok=True)
+            testbed.cluster.start(*(testbed.processes.keys() - absent))
+            testbed.guest_gateway.start()
+            released = testbed.cluster.run_json("vouch")
+        time.sleep(LONG_OUTAGE_SECONDS)
+        testbed.cluster.start(*absent)
+    assert len(released["etcd_members"]) == 2 and released["disks"], released
 
 
 @register_fault

@@ -120,6 +120,27 @@ def interrupt_guest_gateway(testbed):
 
 
 @register_fault
+def read_while_guests_reconnect(testbed):
+    """Readers open the volumes of disconnected guests, on their gateway and on another one.
+
+    The guests resume without an error, and the readers then see their writes.
+    """
+    gateway, volumes = testbed.guest_gateway, testbed.guest_volumes
+    with PrivateGateway(testbed.cluster) as other_gateway, contextlib.ExitStack() as stack:
+        with (testbed.log_fault("the guests are paused", volumes, errors=[]),
+              pause_recorders(testbed.guests)):
+            gateway.restart(signal.SIGKILL)
+            readers = []
+            for reader_gateway in (gateway, other_gateway):
+                readers += stack.enter_context(run_guests(
+                    testbed, reader_gateway, volumes, "--standby", host=GUEST_HOSTS[1],
+                    kind="read"))
+        wait_for_results(testbed.guests, PROGRESS_REQUEST_COUNT, kind="write")
+        with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
+            wait_for_results(readers, PROGRESS_REQUEST_COUNT, kind="read")
+
+
+@register_fault
 def start_second_guests(testbed):
     """They try the guests' gateway, from each host, and another gateway."""
     with PrivateGateway(testbed.cluster) as other_gateway:
