@@ -187,7 +187,8 @@ def has_void_claim(history, request):
     volume, session = request["volume"], request["session"]
     (attach,) = (attach for attach in history.attaches[volume] if attach.get("session") == session)
     writes = [write for write in history.requests[volume]
-              if write["kind"] != "read" and overlaps(write, attach["start"], request["end"])]
+              if write["kind"] != "read" and write.get("error") != "EPERM"
+              and overlaps(write, attach["start"], request["end"])]
     return (any(write["header"]["client"] != request["header"]["client"] for write in writes)
             and not any(write["session"] == session and is_acknowledged_write(write)
                         for write in writes))

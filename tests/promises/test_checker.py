@@ -237,6 +237,20 @@ def test_snapshot_holds_a_prefix_of_the_writes_and_never_changes(write_record, c
     assert list_broken_promises(paths) == expected
 
 
+@pytest.mark.parametrize("own_entry, other_entry, is_expected", [
+    (make_read(3, 4, 0), make_write(5, 6, 7), True),
+    (make_read(3, 4, 7), make_write(1, 2, 7), False),
+    (make_read(3, 4, 0), make_read(5, 6, 0), False),
+    (make_read(3, 4, 0), make_write(5, 6, 7, error="EPERM"), False),
+    (make_write(3, 4, 6), make_write(5, 6, 7), False)])
+def test_only_first_write_after_another_clients_write_is_refused(write_record, own_entry,
+                                                                 other_entry, is_expected):
+    paths = [write_record([own_entry, make_write(7, 8, 8, error="EPERM")], is_competing=True),
+             write_record([other_entry], is_competing=True)]
+    violations = check_promises(paths, [])["errors"].violations
+    assert any(violation.startswith(paths[0].name) for violation in violations) != is_expected
+
+
 @pytest.mark.parametrize("last_write, snapshot_value, expected", [
     (make_write(2.1, 2.2, 8), 8, []), (make_write(2.1, 30, 8), 8, []),
     (make_write(2.1, 2.2, 8), 7, ["linearizability"]), (make_write(8, 9, 8), 7, ["final reads"])])
