@@ -37,8 +37,11 @@ constexpr int kLatenciesPerDrain = 50;
 
 }  // namespace
 
-void DiskScheduler::UnloadedLatency::add_sample(Duration latency) {
-  samples_[sample_count_++ % samples_.size()] = latency;
+void DiskScheduler::UnloadedLatency::add_sample(MonotonicTime start_time, MonotonicTime end_time) {
+  // Overlapping operations share one delay, such as that behind the tail of a prepare.
+  if (start_time < last_end_time_) return;
+  last_end_time_ = end_time;
+  samples_[sample_count_++ % samples_.size()] = end_time - start_time;
   auto sorted = samples_;
   std::ranges::sort(sorted, std::ranges::greater());
   estimate_ = sorted[(std::min(sample_count_, sorted.size()) - 1) / 2];
@@ -110,7 +113,7 @@ void DiskScheduler::adjust_limit(const Permit& permit) {
   UnloadedLatency& unloaded = unloaded_latencies_[static_cast<size_t>(operation.direction)];
   if (operation.is_disk_unloaded) {
     // A scan consists of many device operations.
-    if (operation.work_class == Class::kForeground) unloaded.add_sample(latency);
+    if (operation.work_class == Class::kForeground) unloaded.add_sample(operation.start_time, now);
     is_draining_ = false;
     next_drain_time_ = now + std::max(kMinDrainInterval, kLatenciesPerDrain * latency);
   }

@@ -52,13 +52,14 @@ class DiskScheduler {
   // The latencies of the latest operations that found the disk unloaded.
   class UnloadedLatency {
    public:
-    void add_sample(Duration latency);
+    void add_sample(MonotonicTime start_time, MonotonicTime end_time);
     // The median.
     Duration get_estimate() const { return estimate_; }
 
    private:
     std::array<Duration, 8> samples_{};
     size_t sample_count_ = 0;
+    MonotonicTime last_end_time_ = MonotonicTime::min();
     Duration estimate_{};
   };
 

@@ -104,6 +104,23 @@ TEST_F(DiskSchedulerTest, ScrubDoesNotDrainTheDiskOfOneVolume) {
   EXPECT_GT(measure_utilization(), 0.995);
 }
 
+TEST_F(DiskSchedulerTest, DelayedBatchesDoNotRaiseUnloadedLatency) {
+  Reader& light = add_reader();
+  for (int count = 0; count < 8; ++count) {
+    submit_read(light, kBlockBytes, [] {});
+    world.run_for(1ms);
+  }
+  // Each time, 100 ms of unscheduled I/O delay four reads.
+  for (int round = 0; round < 2; ++round) {
+    device.enqueue_bytes(world.get_time(), 100 * kMiB);
+    for (int count = 0; count < 4; ++count) submit_read(light, kBlockBytes, [] {});
+    world.run_for(110ms);
+  }
+  for (int count = 0; count < 2; ++count) start_loop(add_reader(), 128 * kKiB, 128);
+  world.run_for(100ms);
+  EXPECT_LT(device.busy_until - world.get_time(), 1ms);
+}
+
 TEST_F(DiskSchedulerTest, DestroyedQueueReturnsItsShareOfTheLimit) {
   latency = 1h;
   start_loop(add_reader(), 256 * kKiB, 32);
