@@ -63,7 +63,7 @@ class CongestionWindow {
   // Prevents bursts until the next sample.
   void handle_overdue_attempt() { is_unanswered_ = true; }
   // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
-  void handle_loss();
+  void handle_loss(MonotonicTime now);
 
  private:
   // The replies since the last timely one.
@@ -87,6 +87,7 @@ class CongestionWindow {
   MonotonicTime expiry_time_{};
   MonotonicTime decrease_time_ = MonotonicTime::min();
   MonotonicTime congestion_end_time_ = MonotonicTime::min();
+  MonotonicTime loss_time_ = MonotonicTime::min();
   bool is_unanswered_ = false;  // An attempt was overdue or lost after the last sample.
   std::optional<LatePeriod> late_period_;
 };

@@ -105,7 +105,7 @@ void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) 
 void FlowControl::finish_attempt(RequestPart& part) {
   remove_attempt(part);
   const MonotonicTime now = shared_.runtime.get_time();
-  if (now >= part.send_time + kLossLatency) overload_window_.handle_loss();
+  if (now >= part.send_time + kLossLatency) overload_window_.handle_loss(now);
 }
 
 void FlowControl::handle_success(const RequestPart& part, const ClientReply& reply,

@@ -137,6 +137,22 @@ TEST_F(FlowControlTest, UnusedWindowExpires) {
             FlowControl::kBulkLimits.initial_bytes + FlowControl::kBulkLimits.client_burst_bytes);
 }
 
+TEST_F(FlowControlTest, LossSuspendsBursts) {
+  request.length_bytes = kBlockBytes;
+  const uint64_t burst_bytes = send_parts([] { return 1h; });
+  world.run_for(2s);
+  for (Attempt& attempt : attempts) control.finish_attempt(attempt.part);
+  attempts.clear();
+  // The window passes its initial size, and at most doubles per round trip.
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_LE(send_parts([] { return 100ms; }), kBlockBytes << round);
+    world.run_for(200ms);
+    receive_replies();
+  }
+  world.run_for(30s);
+  EXPECT_EQ(send_parts([] { return 1ms; }), burst_bytes);
+}
+
 TEST_F(FlowControlTest, SendsOneBlockAfterLoss) {
   send_parts([] { return 1h; });
   world.run_for(2s);
