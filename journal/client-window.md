@@ -71,6 +71,26 @@ abandoned and sent again. Awaiting a prepare on a link that was lagging already 
 than the attempt timeout. With a timeout that grows after repeated failures, 199 of 200 seeds finish within twice the
 transfer time, and the other had 119 of 2,048 writes left.
 
+The test later failed in 7 of 300 seeds. The prepares were suspected again, but the traces showed repeated collapses.
+After a loss, a window regained the client's 1 MiB burst as soon as it had grown to its initial size, and that burst
+alone is 2 s of this queue. A loss now suspends a volume's bursts for 20 s, as a decrease does, but still lets its
+window double. Then 0 of 1,000 seeds failed. The mean is 46 s, and the slowest took 63 of the permitted 64 s.
+
+The first collapse remains. In the slowest seeds, 6 to 8 MiB of prepares fill the queue for 15 to 20 s. Awaiting a
+prepare also on a link that has just recovered changed nothing in 200 seeds. A limit on the prepares in flight and a
+back-off after a failed one were not tried, because both could delay a real failover.
+
+## An inflated estimate of the unloaded disk
+
+`FairnessTest.BacklogOfZoneCutStaysWithTenantAndClears` failed in 20 of 200 seeds, with quiet stalls of up to 1.6 s
+some seconds after the failover. The tails of prepares bypass `DiskScheduler`, so the small writes that waited 100 ms
+behind them counted as unloaded, and one batch of them replaced all eight samples of the median. The scheduler then
+kept 100 to 300 ms of work in the device, and corrected only one sample per drain. In the worst seeds the disk was
+reported as slow, and its volumes moved.
+
+Operations that overlap now count as one sample. Then 0 of 200 seeds failed. The median of the later stall fell from
+139 to 89 ms, and its maximum to 171 ms.
+
 ## Tests
 
 `FairnessTest` asserts the goals, and reports each miss as a skipped test with its cause. That replaces the limits of
