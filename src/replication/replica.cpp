@@ -223,7 +223,7 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
   if ((grant.link->get_health() == Health::kUnreachable || is_no_gain) &&
       !is_bug_seeded("faulty_candidate_is_prepared")) {
     abandon_grant(epoch);
-    return requester_.record_candidate_failure(grant.link);
+    return requester_.record_candidate_failure(grant.link, is_no_gain && grant.link->is_lagging());
   }
   requester_.finish_attempt();
   end_role();

@@ -63,20 +63,23 @@ void GrantRequester::finish_attempt(Duration delay) {
   next_send_time_ = host_.get_runtime().get_time() + delay;
 }
 
-void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidate) {
+void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidate,
+                                              bool is_due_to_lag) {
   const bool is_repeated = std::erase_if(failures_, [&](const Failure& failure) {
                              return failure.link == candidate;
                            }) > 0;
   const bool is_reachable = candidate->is_reachable();
-  failures_.push_back(
-      {std::move(candidate), is_reachable, host_.get_runtime().get_time() + kFailureLifetime});
+  failures_.push_back({std::move(candidate), is_reachable, is_due_to_lag,
+                       host_.get_runtime().get_time() + kFailureLifetime});
   if (is_repeated) ++repeated_failure_count_;
   finish_attempt(is_repeated ? kHeartbeatInterval : 0s);
 }
 
 void GrantRequester::expire_failures() {
   const MonotonicTime now = host_.get_runtime().get_time();
-  std::erase_if(failures_, [now](const Failure& failure) { return failure.expiry <= now; });
+  std::erase_if(failures_, [now](const Failure& failure) {
+    return failure.expiry <= now || (failure.is_due_to_lag && !failure.link->is_lagging());
+  });
 }
 
 void GrantRequester::reset() {

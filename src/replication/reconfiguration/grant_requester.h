@@ -24,8 +24,9 @@ class GrantRequester {
   // Ends the attempt, and starts none for `delay` unless the report changes.
   void finish_attempt(Duration delay = {});
   // Ends the attempt, and reports the candidate as failed for a while. One that is unreachable is
-  // reported as such instead, until it is reachable.
-  void record_candidate_failure(std::shared_ptr<PeerLink> candidate);
+  // reported as such instead, until it is reachable. With `is_due_to_lag`, the failure also ends
+  // when the link stops lagging.
+  void record_candidate_failure(std::shared_ptr<PeerLink> candidate, bool is_due_to_lag = false);
   // Call it at each poll, also during a proposal, whose commit can wait for a whole outage.
   void expire_failures();
   // A new configuration has been committed.
@@ -38,6 +39,7 @@ class GrantRequester {
     // Holding it reconnects to an unreachable candidate.
     std::shared_ptr<PeerLink> link;
     bool was_reachable = false;
+    bool is_due_to_lag = false;
     MonotonicTime expiry;
   };
 
