@@ -67,10 +67,13 @@ TEST_F(PacketCountTest, HealOpensNoLinkToCandidatesThatFailedLongAgo) {
   cluster->isolate_process(*old_buddy);
   ASSERT_TRUE(cluster->run_until([&] { return is_prepared; }));
   isolate_from_controllers(*old_primary);
-  cluster->run_for(20s);
+  // The failures expire after 5 s, and the uncommitted buddy may end the proposal after 10 s.
+  cluster->run_for(7s);
 
   connected_hosts.clear();
   get_network().heal_partitions();
+  // A new grant could need a further link.
+  isolate_from_controllers(*old_primary);
   cluster->run_for(5s);
   EXPECT_EQ(connected_hosts.size(), options.settings.partner_count());
 }
