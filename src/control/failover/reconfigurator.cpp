@@ -217,8 +217,10 @@ const Disk* Reconfigurator::find_directed_candidate(const Volume& volume, const 
   const auto entry = directives_.find(volume.id);
   if (entry == directives_.end()) return nullptr;
   const Directive& directive = entry->second;
+  // A failover can precede the leader's notice of the absence, whose hold-down must still apply.
+  if (context_.monitor.get_status(*directive.candidate).change_time > directive.start_time)
+    return nullptr;
   const bool is_valid = directive.epoch == volume.epoch && directive.proposer == &sender &&
-
                         finder.get_failure_rank(*directive.candidate) == 0 &&
                         finder.rate_disk(*directive.candidate).health != Health::kUnreachable;
   return is_valid ? directive.candidate : nullptr;
