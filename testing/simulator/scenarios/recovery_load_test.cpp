@@ -131,6 +131,16 @@ TEST_F(RecoveryLoadTest, RejoinFollowsALongLinkFailureWithinOneBackOff) {
   EXPECT_TRUE(wait_until_synchronized(30s));
 }
 
+TEST_F(RecoveryLoadTest, HoldDownAppliesIfTheFailoverPrecededTheAbsence) {
+  start_cluster({});
+  cluster->run_for(2s);
+  replace_buddy();
+  cluster->run_for(1s);
+  get_network().heal_partitions();
+  EXPECT_FALSE(cluster->run_until([&] { return is_member(*old_buddy); }, 5s));
+  EXPECT_TRUE(wait_until_synchronized(3s));
+}
+
 TEST_F(RecoveryLoadTest, RejoinsArePacedOnlyWhileThereAreRequests) {
   for (const bool has_requests : {false, true}) {
     SCOPED_TRACE(has_requests);
