@@ -125,31 +125,39 @@ def read_while_guests_reconnect(testbed):
 
     The guests resume without an error, and the readers then see their writes.
     """
-    gateway, volumes = testbed.guest_gateway, testbed.guest_volumes
-    with PrivateGateway(testbed.cluster) as other_gateway, contextlib.ExitStack() as stack:
+    volumes = testbed.add_guest_volumes()
+    with (PrivateGateway(testbed.cluster) as gateway,
+          PrivateGateway(testbed.cluster) as other_gateway,
+          run_guests(testbed, gateway, volumes) as guests, contextlib.ExitStack() as stack):
         with (testbed.log_fault("the guests are paused", volumes, errors=[]),
-              pause_recorders(testbed.guests)):
+              pause_recorders(guests)):
             gateway.restart(signal.SIGKILL)
             readers = []
             for reader_gateway in (gateway, other_gateway):
                 readers += stack.enter_context(run_guests(
                     testbed, reader_gateway, volumes, "--standby", host=GUEST_HOSTS[1],
                     kind="read"))
-        wait_for_results(testbed.guests, PROGRESS_REQUEST_COUNT, kind="write")
+        wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind="write")
         with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
             wait_for_results(readers, PROGRESS_REQUEST_COUNT, kind="read")
 
 
 @register_fault
 def start_second_guests(testbed):
-    """They try the guests' gateway, from each host, and another gateway."""
-    with PrivateGateway(testbed.cluster) as other_gateway:
+    """They try the guests' gateway, from each host, and another gateway.
+
+    The standing remote guest has a tag, so new volumes get holders without one.
+    """
+    new_volumes = testbed.add_guest_volumes()
+    with (PrivateGateway(testbed.cluster) as other_gateway,
+          run_guests(testbed, testbed.guest_gateway, new_volumes)):
         paths = [(other_gateway, GUEST_HOSTS[0])]
         paths += [(testbed.guest_gateway, host) for host in GUEST_HOSTS]
         competitors = [
             competitor for gateway, host in paths
-            for competitor in testbed.start_guests(gateway, testbed.guest_volumes, "--competing",
-                                                   "--duration", 1, host=host)]
+            for volumes in (testbed.guest_volumes, new_volumes)
+            for competitor in testbed.start_guests(gateway, volumes, "--competing", "--duration", 1,
+                                                   host=host)]
         for competitor in competitors:
             competitor.wait()
     started = [guest.path.name for guest in competitors if guest.count_results("attach")]
