@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "replication/copy_record.h"
+#include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
 
 namespace buddy {
@@ -33,8 +35,13 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
       Prepare prepare;
       if (!frame.decode_header(prepare)) return false;
       auto tail = decode_tail(frame.payload, prepare.start_sequence);
-      if (tail) get_replica(prepare.volume).handle_prepare(link, prepare, std::move(*tail));
-      return tail.has_value();
+      if (!tail) return false;
+      if (clear_unrecorded_copy(prepare.volume, prepare.restore_point)) {
+        get_replica(prepare.volume).handle_prepare(link, prepare, std::move(*tail));
+      } else {
+        link->send_urgent(PrepareReply{prepare.volume, prepare.epoch, PrepareOutcome::kRefused});
+      }
+      return true;
     }
     case FrameType::kForwardedView: {
       ForwardedView header;
@@ -100,8 +107,21 @@ bool ReplicaTable::release_copy(VolumeId volume, Epoch number) {
   get_replica(volume).end_role();
   replicas_.erase(volume);
   store.release_copy(volume, is_bug_seeded("release_forgets_promise") ? Epoch{} : number);
+  host_.get_damage_tracker().forget_copy(volume);
   log_event(LogLevel::kInfo, "copy_released", "volume={} number={}", volume, number);
   return true;
+}
+
+bool ReplicaTable::clear_unrecorded_copy(VolumeId volume, const RestorePoint& restore_point) {
+  const CopyState* copy = host_.get_store().find_copy(volume);
+  if (copy == nullptr || !copy->exists || is_bug_seeded("new_copy_keeps_unrecorded_blocks"))
+    return true;
+  const Epoch last_number = std::max(copy->promise, copy->fill_fence);
+  if (!restore_point.is_before_restore(last_number)) return true;
+  proto::VolumeView view;
+  if (view.ParseFromString(load_view(*copy)) && restore_point.has_skipped(Epoch{view.epoch()}))
+    return false;
+  return release_copy(volume, Epoch{to_integer(last_number) + 1});
 }
 
 void ReplicaTable::handle_store_progress() {

@@ -22,6 +22,10 @@ class ReplicaTable {
   void handle_controller_message(const proto::ControllerMessage& message);
   // Returns whether the copy was deleted. A delayed release is refused.
   bool release_copy(VolumeId volume, Epoch number);
+  // Call it before a prepare or a fill. Deletes a copy from before `restore_point`, whose blocks
+  // may have higher versions than the restored volume's. Returns false, and keeps the copy, if the
+  // controller must first record it as diverged.
+  [[nodiscard]] bool clear_unrecorded_copy(VolumeId volume, const RestorePoint& restore_point);
   void handle_store_progress();
   // Something that the replica waits for has happened in the store or on a link.
   void notify_replica(VolumeId volume);

@@ -7,6 +7,7 @@
 
 #include "common/identifiers.h"
 #include "rpc/frame_type.h"
+#include "rpc/restore_point.h"
 
 namespace buddy {
 
@@ -16,6 +17,7 @@ struct FillOpen {
   VolumeId volume{};
   Epoch number{};
   DiskId target{};
+  RestorePoint restore_point;  // From the order.
 };
 
 struct ExtentHeader {

@@ -11,6 +11,7 @@
 #include "common/units.h"
 #include "rpc/disk_advice.h"
 #include "rpc/frame_type.h"
+#include "rpc/restore_point.h"
 
 namespace buddy {
 
@@ -109,6 +110,7 @@ struct Prepare {
   Attachment attachment;
   uint32_t is_other_member = 0;
   uint32_t is_proposer_restarted = 0;
+  RestorePoint restore_point;  // From the grant.
 };
 
 enum class PrepareOutcome : uint64_t {

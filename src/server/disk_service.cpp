@@ -34,7 +34,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
-      fill_receiver_(*this, statistics_),
+      fill_receiver_(*this, replicas_, statistics_),
       scrubber_(*this, control_.get_scrub_position(),
                 [this](ScrubPosition position) { control_.save_scrub_position(position); }),
       copy_reporter_(*this, replicas_),
@@ -198,7 +198,6 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     const VolumeId volume{release.volume()};
     if (replicas_.release_copy(volume, Epoch{release.number()})) {
       fill_sender_.cancel_volume_orders(volume);
-      damage_.forget_copy(volume);
     }
   }
   for (const auto& log : message.kept_logs()) repairer_.apply_kept_log(log);

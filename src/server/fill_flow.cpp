@@ -195,9 +195,10 @@ void FillFlow::advance_fills() {
 
 bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   if (!fill.is_opened) {
-    fill.is_opened =
-        try_send(key, fill, FillOpen{VolumeId{fill.order.volume()}, key.second, target_},
-                 FillSource::encode_ranges(fill.order));
+    fill.is_opened = try_send(key, fill,
+                              FillOpen{VolumeId{fill.order.volume()}, key.second, target_,
+                                       decode_restore_point(fill.order)},
+                              FillSource::encode_ranges(fill.order));
     return fill.is_opened;
   }
   if (!fill.source) return true;

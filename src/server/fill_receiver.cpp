@@ -69,6 +69,7 @@ class FillReceiver::Source final : private Connection::Handler {
  private:
   struct Request {
     bool is_open = false;
+    RestorePoint restore_point;  // Only with is_open.
     FillData header;
     FillPayload payload;
     uint64_t size_bytes = 0;
@@ -94,6 +95,7 @@ class FillReceiver::Source final : private Connection::Handler {
     if (request.is_open) {
       FillOpen open;
       if (!frame.decode_header(open) || open.target != store_.get_disk_id()) return std::nullopt;
+      request.restore_point = open.restore_point;
       request.header = {
           .volume = open.volume,
           .number = open.number,
@@ -114,7 +116,8 @@ class FillReceiver::Source final : private Connection::Handler {
     const proto::ServerCondition condition = owner_.host_.get_condition();
     Reply reply{header.volume, {header.number, header.next_block, /*is_refused=*/1}};
     flow_.set_class(get_fill_class(header.is_rebuild != 0));
-    if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK) {
+    if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK ||
+        !owner_.replicas_.clear_unrecorded_copy(header.volume, request.restore_point)) {
       // The controller plans the fill again.
     } else if (request.is_open) {
       const auto block =
@@ -165,8 +168,10 @@ class FillReceiver::Source final : private Connection::Handler {
                             DiskScheduler::Direction::kWrite, [this] { advance(); }};
 };
 
-FillReceiver::FillReceiver(ReplicaHost& host, const TrafficStatistics& statistics)
+FillReceiver::FillReceiver(ReplicaHost& host, ReplicaTable& replicas,
+                           const TrafficStatistics& statistics)
     : host_(host),
+      replicas_(replicas),
       statistics_(statistics),
       results_(
           host.get_runtime(), [&host]() -> auto& { return host.get_control_batch(); }) {}

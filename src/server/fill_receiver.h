@@ -3,7 +3,7 @@
 #include <list>
 #include <memory>
 
-#include "replication/replica_host.h"
+#include "replication/replica_table.h"
 #include "server/connection.h"
 #include "server/fill_port_gate.h"
 #include "server/fill_result_batcher.h"
@@ -15,7 +15,7 @@ namespace buddy {
 // reports finished fills to the controller. The sources' windows bound what waits here.
 class FillReceiver {
  public:
-  FillReceiver(ReplicaHost& host, const TrafficStatistics& statistics);
+  FillReceiver(ReplicaHost& host, ReplicaTable& replicas, const TrafficStatistics& statistics);
   ~FillReceiver();
 
   void accept_connection(std::unique_ptr<Connection> connection, Frame& first_frame);
@@ -30,6 +30,7 @@ class FillReceiver {
   class Source;
 
   ReplicaHost& host_;
+  ReplicaTable& replicas_;
   const TrafficStatistics& statistics_;
   FillResultBatcher results_;
   FillPortGate gate_;

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/state/view_codec.h"
 #include "health/stall_bound.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -256,6 +257,7 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) 
   message.set_candidate(to_integer(candidate));
   message.set_is_other_member(volume.is_member(candidate));
   if (const Copy* copy = volume.find_copy(candidate)) message.set_keep_through(copy->keep_through);
+  encode_restore_point(context_.state, volume, candidate, message);
 }
 
 void Reconfigurator::send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt,

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/recovery/copy_operations.h"
+#include "rpc/restore_point.h"
 
 namespace buddy {
 namespace {
@@ -69,8 +70,6 @@ void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage
   }
 }
 
-// A false vouch or a forced confirmation can make a restore miss a configuration. The volume then
-// reuses the sequences of that configuration's copies, so none of their entries can be trusted.
 void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& report) {
   const ClusterState& state = context_.state;
   const VolumeId id{report.volume()};
@@ -82,8 +81,8 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
       is_bug_seeded("missed_configuration_is_not_reported")) {
     return;
   }
-  const Epoch epoch{view.epoch()};
-  if (epoch <= volume->confirmed_epoch || get_term(epoch) > state.restored_term) return;
+  const RestorePoint restore_point{volume->confirmed_epoch, state.restored_term};
+  if (!restore_point.has_skipped(Epoch{view.epoch()})) return;
   // As a pending change of the volume, it defers the release of the unrecorded copy.
   context_.add_volume_entry(id, make_limit_entry(id, disk, 0));
   check_copy_when_applied(disk, id);

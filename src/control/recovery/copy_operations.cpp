@@ -4,6 +4,7 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/lineage/lineage_service.h"
+#include "control/state/view_codec.h"
 #include "rpc/lineage.h"
 #include "rpc/range_codec.h"
 #include "rpc/timing.h"
@@ -254,6 +255,7 @@ void CopyOperations::send_fill_order(const Volume& volume, Epoch number, const F
   order.set_target(to_integer(plan.target));
   order.set_is_full_copy(plan.is_full_copy);
   order.set_priority(plan.priority);
+  encode_restore_point(context_.state, volume, plan.target, order);
   sessions_.add_address(*fill.source, plan.target);
   const proto::Lineage& lineage = volume.get_lineage();
   // Other fills of a dependent clone omit kParentVersion, so that their progress is never mistaken

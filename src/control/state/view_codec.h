@@ -11,6 +11,18 @@ namespace buddy {
 void encode_restore_fields(const Volume& volume, proto::VolumeView& view);
 proto::CopyCoverage& add_irregular_copy(const Copy& copy, proto::VolumeView& view);
 
+// Sets the restore_point of a Grant or a FillOrder, if `volume` has been restored and records no
+// data on `recipient`.
+template <typename Message>
+void encode_restore_point(const ClusterState& state, const Volume& volume, DiskId recipient,
+                          Message& message) {
+  if (volume.confirmed_epoch == Epoch{} || volume.is_member(recipient)) return;
+  const Copy* copy = volume.find_copy(recipient);
+  if (copy != nullptr && (!copy->coverage.empty() || copy->keep_through != 0)) return;
+  message.mutable_restore_point()->set_confirmed_epoch(to_integer(volume.confirmed_epoch));
+  message.mutable_restore_point()->set_restored_term(state.restored_term);
+}
+
 // Omits the limits, the preferred zone, and non-members without coverage.
 Volume decode_volume(const proto::VolumeView& view);
 

@@ -94,7 +94,8 @@ void Proposal::send_prepare() {
                       .attachment =
                           is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment,
                       .is_other_member = grant_.is_other_member() ? 1U : 0U,
-                      .is_proposer_restarted = is_restarted_ ? 1U : 0U},
+                      .is_proposer_restarted = is_restarted_ ? 1U : 0U,
+                      .restore_point = decode_restore_point(grant_)},
               encode_tail(log.tail));
 }
 

@@ -255,6 +255,64 @@ TEST_F(RestoreScenarioTest, ConfigurationThatAFalseVouchSkippedIsReported) {
   EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
 }
 
+// The server of the skipped configuration is the only spare, and is needed as soon as it returns.
+class SkippedConfigurationTest : public RestoreScenarioTest {
+ protected:
+  void expect_no_skipped_write(bool has_view, const std::function<void()>& request_new_copy) {
+    ClusterOptions options = make_options(kShortWaitSeconds, 3);
+    options.settings.set_server_bytes_per_second(100 * kMiB);
+    start_with_backup(options);
+    const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+    cluster->isolate_process(*old_buddy);
+    ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+    SimulatedServer& skipped = get_buddy();
+    cluster->run_for(2s);
+    // The write bypasses the clients, so the checkers allow its loss, but not its reappearance.
+    stop_clients();
+    cluster->crash_server(*old_primary);
+    Store& store = *skipped.list_stores().front();
+    const Sequence sequence = store.find_copy(volume)->get_last_sequence() + 1;
+    store.append_entry(volume, {.sequence = sequence, .kind = EntryKind::kZero, .block_count = 8});
+    store.advance_watermark(volume, sequence);
+    if (!has_view) {
+      proto::VolumeView empty_record;
+      empty_record.set_volume(to_integer(volume));
+      store.set_copy_record(volume, empty_record.SerializeAsString());
+    }
+    cluster->run_for(2s);
+    lose_all_power();
+    cluster->roll_back_server(*old_primary, old_files);
+    restore_backup(&skipped);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    ASSERT_TRUE(cluster->run_until([&] { return is_confirmed(); }));
+    get_client().start();
+    ASSERT_TRUE(cluster->write_blocks(volume, 100, 8));
+
+    request_new_copy();
+    skipped.start();
+    cluster->run_for(20s);
+    EXPECT_EQ(cluster->get_state().diverged_volumes.contains(volume), has_view);
+    EXPECT_TRUE(is_member(skipped));
+    expect_convergence();
+  }
+};
+
+TEST_F(SkippedConfigurationTest, EmptyBuddyKeepsNoSkippedWrite) {
+  for (const bool has_view : {true, false}) {
+    expect_no_skipped_write(has_view, [&] {
+      cluster->crash_server(get_buddy());
+      submit_write(200);
+    });
+  }
+}
+
+TEST_F(SkippedConfigurationTest, FillTargetKeepsNoSkippedWrite) {
+  for (const bool has_view : {true, false}) {
+    expect_no_skipped_write(has_view,
+                            [&] { ASSERT_TRUE(set_mode(get_buddy(), proto::MODE_DRAINING)); });
+  }
+}
+
 TEST_F(RestoreScenarioTest, RestartedMembersWaitForServerThatBackupLacks) {
   start_with_backup(make_options(900, 2));
   const auto old_files = old_primary->get_host().get_disk().take_snapshot();
