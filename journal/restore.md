@@ -85,8 +85,14 @@ the backup's servers to the last one. The hole remains only if all six are old, 
 says whether the process has been in a committed configuration of that volume.
 
 **After a false vouch, the skipped configuration's copy was deleted without a report.** The log now keeps the confirmed epoch, and a
-later view from before the restore marks its copy as diverged. That copy could still be chosen as an empty buddy between
-its registration and its first report.
+later view from before the restore marks its copy as diverged.
+
+**That server could become an empty buddy or a fill target before its first report**, and kept its blocks, whose versions
+were higher. Waiting for the report would exclude every candidate for up to 3 s after each later change of the leader, and
+would miss a copy that reported before a forced confirmation. Always deleting the copy would hide the divergence. So grants and
+fill orders carry the restore point: the server refuses if its view is from a skipped configuration, and otherwise deletes
+the copy first. A server that had kept running also got the new view in answer to its partner request, which replaced the
+evidence. That request is now refused.
 
 **Views omitted the copies on lost disks**, so a restore never used a removed disk that had returned. They now list them.
 

@@ -4,6 +4,7 @@
 #include "common/seeded_bug.h"
 #include "control/state/view_codec.h"
 #include "health/stall_bound.h"
+#include "rpc/restore_point.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -89,7 +90,12 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
   const Volume* volume = state.volumes.find(id);
   const bool is_unknown = volume == nullptr ? !state.is_deleted(id)
                                             : volume->is_unconfirmed || known_epoch > volume->epoch;
-  if (is_unknown) {
+  // A view would replace the stored one, which shows CopyVerifier that the copy has diverged.
+  const bool is_skipped =
+      volume != nullptr && !volume->is_member(sender.id) &&
+      RestorePoint{volume->confirmed_epoch, state.restored_term}.has_skipped(known_epoch) &&
+      !is_bug_seeded("view_replaces_skipped_configuration");
+  if (is_unknown || is_skipped) {
     return send_refusal(sender, request.volume(), request.attempt(), kReportRepeatInterval);
   }
   if (volume == nullptr || known_epoch < volume->epoch || !volume->is_member(sender.id)) {

@@ -255,6 +255,28 @@ TEST_F(RestoreScenarioTest, ConfigurationThatAFalseVouchSkippedIsReported) {
   EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
 }
 
+// The server asks for a new partner before its first report, and a view would replace the evidence.
+TEST_F(RestoreScenarioTest, SkippedConfigurationOfRunningServerIsReported) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  SimulatedServer& new_buddy = get_buddy();
+  cluster->run_for(2s);
+  stop_clients();
+  new_buddy.get_host().pause();
+  cluster->crash_server(*old_primary);
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&new_buddy);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  cluster->run_for(3s);
+  ASSERT_GT(get_term(get_epoch()), cluster->get_state().restored_term);
+  partition_processes(new_buddy, *old_primary);
+  new_buddy.get_host().resume();
+  cluster->run_for(10s);
+  EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
+}
+
 // The server of the skipped configuration is the only spare, and is needed as soon as it returns.
 class SkippedConfigurationTest : public RestoreScenarioTest {
  protected:
