@@ -117,9 +117,9 @@ a stale guest never writes. The handshakes are identical, so one must give.
 | --- | --- |
 | Such clients only read | Remote `qemu-img` and fio stop working |
 | Such a session never resumes | Every gateway restart fails every untagged remote guest |
-| It resumes, and the address then needs tags (chosen) | The next untagged start of that VM is refused. Two writers that have both lost their connections still count as one |
+| It resumes, and the address then needs tags (chosen) | Once it has written, the next untagged reconnect or start of that VM is refused |
 
-Behind a proxy the last case is refused too, so an untagged guest there outlasts one break only.
+An untagged writer that is remote or behind a proxy therefore outlasts one break only.
 
 The kernel knows more than `SO_PEERCRED` says. `SCM_CREDENTIALS` names the process that sent the handshake, and
 not the one that connected. A pidfd's inode identifies a process of another pid namespace. `PF_FORKNOEXEC` marks
@@ -152,8 +152,10 @@ Trusting a reset as the end of a client let a stale guest return after its succe
 write makes an address need tags. The price is that a single untagged remote guest is refused at its second reset.
 
 One case has no solution: "write, break, write, break, write" from one address is a single guest through two restarts,
-or two guests. Refusing it, as behind a proxy, is one condition in `ClientMatcher::select_session`, and would fail every
-untagged remote guest at its second restart. The gateway refuses it only after it has seen two connections at once.
+or two guests. The gateway at first assumed a single guest unless it had seen two connections at once, so that an
+untagged remote guest outlasted every restart. That was a guess, and `StaleWriterOfAnAddressIsRefusedAfterTwoRestarts`
+showed a stale writer overwriting newer data. The gateway now refuses, as behind a proxy. That fails a lone untagged
+remote guest at its second restart, so the gateway logs a warning when it writes after the first.
 
 A proxy that does not fork sends the same bytes from the same process as `nbdcopy`. Letting only the connections that
 were open before the first write count as one client would still take a stale reconnect for the holder's. So the gateway

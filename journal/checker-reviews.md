@@ -111,6 +111,14 @@ fences every ended session first told that process to reopen its store. Only the
 | `Cluster.pause` waits until the process has stopped | Stricter: the fault is certain to be in effect |
 | `test_fio_verifies_across_kill_of_primary` declares its export shared | Needed for its observer. The verification is unchanged |
 
+## Refusals of untagged guests
+
+`5cfd18b` excused a guest's refusal after a network reset. The gateway's refusal was right, but the rule was too wide:
+it counted resets between any two hosts, required no write, and excused every cause of refusal in the snapshot
+workload. It is reverted. Instead, a guest that has sent a write on a reconnected connection may be refused for one
+cause, that "a client that may be another one has written since". That also covers gateway restarts, which
+[now have this effect](attachment-ownership.md#the-review). It remains a violation for a tag or a known process.
+
 ## Zeroes in a standby's read
 
 Ordering a standby's reads raised two false alarms in 56,000 schedules. Each write has unique content, but all zeroes

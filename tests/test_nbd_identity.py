@@ -101,22 +101,41 @@ def test_tagged_guest_replaces_its_half_open_connection(cluster):
         assert guest.write(0x12)
 
 
-@pytest.mark.parametrize("transport", ["unix", "tcp"])
-def test_gateway_in_its_own_pid_namespace_resumes_only_a_current_guest(cluster, transport):
-    def restart_gateway():
-        gateway.kill()
-        gateway.start(PID_NAMESPACE_PREFIX)
+def restart_in_pid_namespace(gateway):
+    """The gateway then knows only the address of a TCP client, as it does for a remote one."""
+    for pid in list_children(gateway):
+        os.kill(pid, signal.SIGKILL)
+        gateway.process.wait()
+    gateway.kill()
+    gateway.start(PID_NAMESPACE_PREFIX)
 
+
+@pytest.mark.parametrize("transport, export_name", [("unix", "disk"), ("tcp", "disk+vm")])
+def test_gateway_in_its_own_pid_namespace_resumes_only_a_current_guest(cluster, transport,
+                                                                       export_name):
     with Gateway(cluster, transport) as gateway:
-        restart_gateway()
-        with start_qemu(gateway) as guest:
+        restart_in_pid_namespace(gateway)
+        with start_qemu(gateway, export_name=export_name) as guest:
             for byte in (0x11, 0x12, 0x13):
                 assert guest.write(byte)
-                (pid,) = list_children(gateway)
-                os.kill(pid, signal.SIGKILL)
-                gateway.process.wait()
-                restart_gateway()
+                restart_in_pid_namespace(gateway)
             check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk"))
+
+
+def test_stale_guest_of_an_address_is_refused_after_two_restarts(cluster, capfd):
+    with Gateway(cluster, "tcp") as gateway, contextlib.ExitStack() as stack:
+        restart_in_pid_namespace(gateway)
+        guests = []
+        for byte in (0x11, 0x22):
+            assert "uncertain_resume" not in capfd.readouterr().err
+            guests.append(stack.enter_context(start_qemu(gateway)))
+            assert guests[-1].write(byte)
+            restart_in_pid_namespace(gateway)
+        assert not guests[0].write(0xaa)
+        assert cluster.read_volume("disk", 4 * KIB) == b"\x22" * 4 * KIB
+    (warning,) = [line for line in capfd.readouterr().err.splitlines()
+                  if "uncertain_resume" in line]
+    assert all(text in warning for text in ("volume=disk", "127.0.0.1", "disk+TAG"))
 
 
 @pytest.mark.parametrize("transport", ["unix", "tcp"])

@@ -183,6 +183,8 @@ def parse_arguments():
     parser.add_argument("--qemu", action="store_true",
                         help="with --nbd: send the requests through one QEMU process per volume")
     parser.add_argument("--reconnect-delay", type=int, default=120, help="QEMU's, in seconds")
+    parser.add_argument("--tagged", action="store_true",
+                        help="with --qemu: each QEMU process adds a new tag to the export name")
     parser.add_argument("--standby", action="store_true",
                         help="only read until SIGUSR1, like the destination of a handover")
     parser.add_argument("--binding", help="with --config: the output of build_native_binding")
@@ -215,7 +217,8 @@ def create_attachments(arguments, record):
     worker_count = arguments.workers if arguments.mode == "load" else 1
     if arguments.qemu:
         return [Attachment(record, volume,
-                           lambda name: QemuSession(arguments.nbd, name, arguments.reconnect_delay))
+                           lambda name: QemuSession(arguments.nbd, name, arguments.reconnect_delay,
+                                                    arguments.tagged))
                 for volume in arguments.volumes] * worker_count
     if arguments.nbd:
         opener = NbdOpener(arguments.nbd, is_writer=arguments.mode != "read-all")

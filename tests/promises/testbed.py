@@ -133,14 +133,17 @@ class Testbed:
         self.record_paths.append(path)
         return Recorder(path, [*options, *arguments, *volumes], host)
 
-    def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0]):
+    def start_guests(self, gateway, volumes, *arguments, host=GUEST_HOSTS[0], remote_arguments=()):
         """Starts one guest per transport and volume. The remote one runs on `host`."""
         return [self.start_recorder(["--nbd", gateway.uris[transport], "--qemu"], [volume],
-                                    *arguments, host=host if transport == "remote" else None)
+                                    *arguments, *remote_arguments if transport == "remote" else (),
+                                    host=host if transport == "remote" else None)
                 for transport, volume in zip(TRANSPORTS, volumes, strict=True)]
 
     def start_load(self, *arguments):
-        self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments)
+        # Without a tag, the remote guest would be refused after the gateway's second restart.
+        self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments,
+                                        remote_arguments=["--tagged"])
         snapshots = [self.snapshots.take_snapshot(volume) for volume in self.nbd_volumes[1:4]]
         return [self.start_recorder(self.nbd_options, self.nbd_volumes, *arguments),
                 self.start_recorder(self.nbd_options, snapshots, "--standby", *arguments),

@@ -98,10 +98,7 @@ Result<std::shared_ptr<Session>> ClientMatcher::select_session(const SessionList
       return refuse_resume(*session, "the export has been deleted, and its name used again");
     }
     const bool is_certain = match_session(*session) == Match::kCertain;
-    // The only guest of an address must outlast any number of restarts.
-    const bool may_continue = is_certain || (session->is_broken && !record.is_contended &&
-                                             !may_be_proxy(options_, record.parent_id));
-    if (record.is_ambiguous && (record.role == SessionRole::kRevoked || !may_continue)) {
+    if (record.is_ambiguous && (record.role == SessionRole::kRevoked || !is_certain)) {
       return refuse_resume(*session, "a client that may be another one has written since");
     }
     if (session->is_fenced(info))

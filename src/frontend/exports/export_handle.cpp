@@ -1,5 +1,6 @@
 #include "frontend/exports/export_handle.h"
 
+#include "common/log.h"
 #include "common/seeded_bug.h"
 #include "frontend/exports/client_matcher.h"
 
@@ -89,7 +90,11 @@ void ExportHandle::become_writer() {
   bool needs_durable_record = !is_certain_;
   if (!is_certain_) {
     record.is_ambiguous = true;
-    record.is_contended |= session_->sockets.size() > 1;
+    log_event(LogLevel::kWarning, "uncertain_resume", "volume={} client={:?} remedy={:?}",
+              record.volume_name, socket_.get_peer().description,
+              fmt::format("restart this client with the export name '{}+TAG' and an unused TAG, "
+                          "because its next untagged reconnect will be refused",
+                          record.volume_name));
     is_certain_ = true;
     confirm_connection();
   }

@@ -19,16 +19,6 @@ bool is_valid_tag(const std::string& tag) {
   return !tag.empty() && tag.size() <= kMaxTagBytes && std::ranges::all_of(tag, is_printable);
 }
 
-void record_contention(const ClientMatcher& matcher, const SessionList& candidates) {
-  for (const auto& session : candidates) {
-    if (session->record.is_ambiguous && !session->is_broken &&
-        matcher.match_session(*session) == Match::kPossible &&
-        !std::exchange(session->record.is_contended, true)) {
-      session->store_record();
-    }
-  }
-}
-
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -119,7 +109,6 @@ void ExportOpener::advance_opening(Opening opening) {
           opening->is_owner_current = true;
         }));
   }
-  if (!opening->request.is_query) record_contention(matcher, candidates);
   const auto session = matcher.select_session(candidates, info);
   if (!session) return finish_opening(opening, session);
   if (*session != nullptr) return continue_session(opening, *session);

@@ -81,7 +81,7 @@ TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
 TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
   start_writer(GetParam());
   cut_gateway_power();
-  start_writer(GetParam());
+  EXPECT_EQ(open_as(GetParam()).read_range(0, 1), "w");
   cut_gateway_power();
   start_writer(GetParam());
   cut_gateway_power();
@@ -155,6 +155,26 @@ TEST_F(ExportOpenerTest, ClientThatAbortedIsRefusedAfterAnotherOfItsAddressHasWr
   close_client(first);
   disconnect_client(start_writer(kRemote));
   EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, StaleWriterOfAnAddressIsRefusedAfterTwoRestarts) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  EXPECT_EQ(write_text(open_as(kRemote), "new"), nbd::kSuccess);
+  cut_gateway_power();
+  NbdTestClient& stale_writer = connect();
+  const NbdTestClient::OptionReply reply = stale_writer.request_export("disk").back();
+  if (reply.type == nbd::kReplyAck) write_text(stale_writer, "old");
+  EXPECT_THAT(reply.data, HasSubstr("cannot be told from"));
+  EXPECT_EQ(open_as(kRemote, "disk+reader").read_range(0, 3), "new");
+}
+
+TEST_F(ExportOpenerTest, IdentifiedWritersResumeAfterEveryRestart) {
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    start_writer("vm");
+    start_writer(kRemote, "other+vm");
+    cut_gateway_power();
+  }
 }
 
 TEST_F(ExportOpenerTest, RefusedClientOfAnAddressStaysRefusedAfterARestart) {

@@ -23,7 +23,7 @@ struct StoredRecord {
   uint8_t is_process = 0;
   uint8_t is_abandoned = 0;
   uint8_t is_ambiguous = 0;
-  uint8_t is_contended = 0;
+  uint8_t unused = 0;  // Ignored when read.
   VolumeId volume{};
   uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
@@ -64,7 +64,6 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .is_process = static_cast<uint8_t>(record.is_process),
                       .is_abandoned = static_cast<uint8_t>(record.is_abandoned),
                       .is_ambiguous = static_cast<uint8_t>(record.is_ambiguous),
-                      .is_contended = static_cast<uint8_t>(record.is_contended),
                       .volume = record.volume,
                       .owner = record.claim.owner,
                       .owner_limit = record.claim.owner_limit,
@@ -93,8 +92,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .claim = claim,
           .role = stored.role,
           .is_abandoned = stored.is_abandoned != 0,
-          .is_ambiguous = stored.is_ambiguous != 0,
-          .is_contended = stored.is_contended != 0};
+          .is_ambiguous = stored.is_ambiguous != 0};
 }
 
 }  // namespace

@@ -51,8 +51,6 @@ struct SessionRecord {
   // A connection that may have been another client's has continued the session and written, so the
   // original client may still reconnect with an outdated view of the volume.
   bool is_ambiguous = false;
-  // Beside that connection, a second one has appeared, so the next reconnect may be either's.
-  bool is_contended = false;
 };
 
 class SessionFile {

@@ -149,7 +149,6 @@ class GuestVolume final : public AttachedVolume {
             .on_reply = [this](const auto& reply, ByteSpan data) { handle_reply(reply, data); },
             .on_closed = [this](const Error& error) { handle_close(error); }});
     silence_timer_->start(kOpenTimeout);
-    initial_reset_count_ = host_.get_network().get_reset_count();
   }
 
   void handle_open(const nbd::ExportDescription& description) {
@@ -162,6 +161,7 @@ class GuestVolume final : public AttachedVolume {
       });
     }
     is_refused_ = false;
+    is_reconnect_ = on_opened_ == nullptr;
     if (on_opened_) {
       size_bytes_ = description.size_bytes;
       callbacks_.push([callback = std::exchange(on_opened_, nullptr)] { callback({}); });
@@ -175,6 +175,8 @@ class GuestVolume final : public AttachedVolume {
       const auto blocks = [&](const Request& earlier) { return request->must_follow(earlier); };
       if (request->is_sent || std::any_of(requests_.begin(), request, blocks)) continue;
       request->is_sent = true;
+      has_written_after_reconnect_ |= is_reconnect_ && request->header.command != nbd::kRead &&
+                                      request->header.command != nbd::kDisconnect;
       connection_->send_command(request->header, request->data);
     }
   }
@@ -229,9 +231,6 @@ class GuestVolume final : public AttachedVolume {
 
   void handle_close(const Error& error) {
     connection_.reset();
-    // The gateway cannot tell a reset by the network from that of a killed client.
-    has_abandoned_connection_ |= error.message == "connection reset by peer" &&
-                                 host_.get_network().get_reset_count() != initial_reset_count_;
     const bool has_identity = !process_id_.empty() || export_name_.find('+') != std::string::npos;
     CHECK(!(has_identity && is_identity_refusal(error)));
     if (on_opened_) {
@@ -243,9 +242,12 @@ class GuestVolume final : public AttachedVolume {
         (error.message == kReadOnlyMessage ||
          error.message.find("cannot resume") != std::string::npos) &&
         ++refusal_count_ == kMaxRefusalCount) {
-      return close({ErrorCode::kFenced,
-                    error.message +
-                        (is_proxied_ || has_abandoned_connection_ ? kUncertainGuestSuffix : "")});
+      const bool is_uncertain =
+          is_proxied_ || has_abandoned_connection_ ||
+          (has_written_after_reconnect_ &&
+           error.message.find("may be another one has written") != std::string::npos);
+      return close(
+          {ErrorCode::kFenced, error.message + (is_uncertain ? kUncertainGuestSuffix : "")});
     }
     is_refused_ = error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kNotFound;
     if (requests_.empty()) return;
@@ -278,7 +280,8 @@ class GuestVolume final : public AttachedVolume {
   int refusal_count_ = 0;
   bool is_refused_ = false;
   bool has_abandoned_connection_ = false;
-  uint64_t initial_reset_count_ = 0;
+  bool is_reconnect_ = false;
+  bool has_written_after_reconnect_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;

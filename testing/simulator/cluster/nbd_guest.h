@@ -10,7 +10,8 @@
 namespace buddy {
 
 inline constexpr auto kNbdPort = "10809";
-// Ends the error of a refused guest that is behind the proxy, or whose connection was aborted.
+// Ends the error of a refused guest that is behind the proxy, has abandoned a connection itself, or
+// is refused because of its own write after an earlier reconnect.
 inline constexpr auto kUncertainGuestSuffix = " (after an uncertain reconnect)";
 
 struct GuestOptions {

@@ -97,7 +97,6 @@ bool SimulatedNetwork::is_backing_off(const SimulatedHost& first,
 }
 
 void SimulatedNetwork::reset_connections(const SimulatedHost& first, const SimulatedHost* second) {
-  ++reset_count_;
   for (const auto& connection : list_connections()) {
     if (connection->is_between(first, second)) connection->reset();
   }

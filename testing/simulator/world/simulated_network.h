@@ -112,7 +112,6 @@ class SimulatedNetwork {
 
   // Both ends get on_closed, and bytes in flight are lost. A null `second` matches every host.
   void reset_connections(const SimulatedHost& first, const SimulatedHost* second = nullptr);
-  uint64_t get_reset_count() const { return reset_count_; }
 
  private:
   friend class SimulatedConnection;
@@ -134,7 +133,6 @@ class SimulatedNetwork {
   NetworkQueue shared_queue_;
   std::deque<Uplink> uplinks_;
   Duration max_retransmission_timeout_ = 400ms;
-  uint64_t reset_count_ = 0;
   StreamObserver send_observer_;
   StreamObserver link_observer_;
   std::map<std::string, SimulatedHost*, std::less<>> hosts_;
