@@ -230,6 +230,10 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void handle_close(const Error& error) {
+    // Until the proxy closes the abandoned connection, the gateway sees a live writer there.
+    const bool is_own_competitor = is_proxied_ && has_abandoned_connection_ &&
+                                   export_name_.find('+') == std::string::npos &&
+                                   host_.get_network().has_undelivered_close(host_);
     connection_.reset();
     const bool has_identity = !process_id_.empty() || export_name_.find('+') != std::string::npos;
     CHECK(!(has_identity && is_identity_refusal(error)));
@@ -239,7 +243,7 @@ class GuestVolume final : public AttachedVolume {
       });
     }
     if (error.code == ErrorCode::kAttachedElsewhere &&
-        (error.message == kReadOnlyMessage ||
+        ((error.message == kReadOnlyMessage && !is_own_competitor) ||
          error.message.find("cannot resume") != std::string::npos) &&
         ++refusal_count_ == kMaxRefusalCount) {
       const bool is_uncertain =

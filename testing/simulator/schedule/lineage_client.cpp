@@ -7,6 +7,7 @@ namespace buddy {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+constexpr auto kPermitTimeout = 10s;
 
 bool is_contention(const Error& error) {
   return error.code == ErrorCode::kFenced || error.code == ErrorCode::kAttachedElsewhere;
@@ -79,6 +80,7 @@ void LineageSession::finish_opening(Result<std::shared_ptr<AttachedVolume>> hand
     return advance_later();
   }
   handle_ = std::move(*handle);
+  earliest_fencing_time_ = Duration::max();
   advance();
 }
 
@@ -92,19 +94,22 @@ void LineageSession::advance_handover() {
   if (standby_) {
     if (!requests_.empty()) return;
     handle_ = std::move(standby_);
+    earliest_fencing_time_ = Duration::max();
     client_index_ = 1 - client_index_;
     return client_.count_event("handover");
   }
   is_opening_ = has_competitor_ = true;
+  earliest_fencing_time_ = world_.get_time() + kPermitTimeout;
   const auto on_attached = lifetime_.guard([this](Result<std::shared_ptr<AttachedVolume>> handle) {
     is_opening_ = false;
+    if (world_.get_time() < earliest_fencing_time_) earliest_fencing_time_ = Duration::max();
     if (!handle) check_attachment_error(handle.error());
     if (handle && handle_) standby_ = std::move(*handle);
     advance();
   });
   Client& other = client_.get_native_client(1 - client_index_);
   other.control_attachment(
-      name_, {AttachmentCommand::Kind::kAllowHandover, 10s},
+      name_, {AttachmentCommand::Kind::kAllowHandover, kPermitTimeout},
       lifetime_.guard([=, this, &other](const Result<AttachmentStatus>& status) {
         const Client::Callback<std::shared_ptr<AttachedVolume>> callback = on_attached;
         if (!status) return callback(tl::unexpected(status.error()));
@@ -171,8 +176,9 @@ void LineageSession::finish_request(uint64_t number) {
 }
 
 void LineageSession::fail_request(uint64_t number, const Error& error) {
-  // A standby whose permit has expired takes the volume from a disconnected holder.
-  if (!standby_ || error.code != ErrorCode::kFenced) check_request_error(error);
+  if (error.code != ErrorCode::kFenced || world_.get_time() < earliest_fencing_time_) {
+    check_request_error(error);
+  }
   end_attempt(number);
   if (is_contention(error)) drop_handles();
   advance_later();

@@ -107,6 +107,11 @@ bool SimulatedConnection::is_backing_off() const {
                                                       server_.retransmission_timeout) > 0s);
 }
 
+bool SimulatedConnection::has_undelivered_close(const SimulatedHost& client) const {
+  return &client_.host == &client && !client_.is_open && server_.is_open &&
+         client_.arrived_count < client_.segments.size();
+}
+
 void SimulatedConnection::reset() {
   handshake_event_.stop();
   for (End* end : {&client_, &server_}) {

@@ -22,6 +22,8 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   bool is_between(const SimulatedHost& first, const SimulatedHost* second) const;
   // See SimulatedNetwork::is_backing_off.
   bool is_backing_off() const;
+  // See SimulatedNetwork::has_undelivered_close.
+  bool has_undelivered_close(const SimulatedHost& client) const;
   void reset();
   void drop_ends_on(const SimulatedHost& host);
 

@@ -110,6 +110,9 @@ class SimulatedNetwork {
   // Whether a connection between the two still waits for a retransmission, as after a heal.
   bool is_backing_off(const SimulatedHost& first, const SimulatedHost& second) const;
 
+  // `client` has closed a connection that it opened, and the close is still in flight.
+  bool has_undelivered_close(const SimulatedHost& client) const;
+
   // Both ends get on_closed, and bytes in flight are lost. A null `second` matches every host.
   void reset_connections(const SimulatedHost& first, const SimulatedHost* second = nullptr);
 
