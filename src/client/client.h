@@ -130,7 +130,7 @@ struct ClaimOptions {
 
 // A volume that several users share, such as the connections of a gateway. It reads the current
 // data whoever is attached, and writes only between attach and detach. Neither a detach nor fencing
-// closes it.
+// closes it, and a detach does not wait for reads.
 class OpenVolume : public AttachedVolume {
  public:
   // Takes nothing from any client. The claim is not granted while another live client is attached,

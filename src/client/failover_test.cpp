@@ -214,5 +214,58 @@ TEST_F(ClientFailoverTest, DeletionFailsRequests) {
   EXPECT_EQ(write.result.value().error().message, "volume 'disk' has been deleted");
 }
 
+// A gateway's volume, which starts with one unanswered read.
+class UnansweredReadTest : public ClientFixture {
+ protected:
+  static constexpr Duration kIoTimeout = kMaxDetectionTime * 3 / 4;
+
+  UnansweredReadTest() {
+    client = create_client(client_host,
+                           {.controller_addresses = {"controller:1"}, .io_timeout = kIoTimeout});
+    primary.on_request = [](const ReceivedRequest& request) {
+      if (request.operation != Operation::kRead) request.reply();
+    };
+    Outcome<std::shared_ptr<OpenVolume>> open;
+    client->open_volume("disk", open.make_callback());
+    world.run_for(2s);
+    volume = open_volume = open.get_value();
+    volume->read(0, kBlockBytes, read.make_callback());
+  }
+
+  std::shared_ptr<OpenVolume> open_volume;
+  Outcome<Buffer> read;
+};
+
+TEST_F(UnansweredReadTest, DelaysNeitherAChangeOfWriterNorOtherBlocks) {
+  Outcome<> write;
+  open_volume->detach([](const Result<>&) {});
+  open_volume->request_claim({}, [](const Result<WriteClaim>&) {});
+  open_volume->attach({.owner = 1}, {}, [](const Result<>&) {});
+  write_block(1, write);
+  world.run_for(100ms);
+  EXPECT_TRUE(write.has_succeeded());
+  EXPECT_TRUE(read.is_pending());
+}
+
+TEST_F(UnansweredReadTest, ClaimBehindABlockedWriteDelaysNoOtherBlock) {
+  Outcome<> blocked_write;
+  Outcome<> write;
+  write_block(0, blocked_write);
+  open_volume->request_claim({}, [](const Result<WriteClaim>&) {});
+  write_block(1, write);
+  world.run_for(100ms);
+  EXPECT_TRUE(write.has_succeeded());
+  EXPECT_TRUE(blocked_write.is_pending());
+}
+
+TEST_F(UnansweredReadTest, StallOutlastsATimeoutAndADetach) {
+  world.run_for(kIoTimeout + 100ms);
+  ASSERT_EQ(read.get_error_code(), ErrorCode::kTimeout);
+  ASSERT_TRUE(buddy.requests.empty());
+  open_volume->detach([](const Result<>&) {});
+  volume->read(0, kBlockBytes, [](const Result<Buffer>&) {});
+  EXPECT_EQ(take_request(buddy, kMaxDetectionTime / 2).operation, Operation::kHandover);
+}
+
 }  // namespace
 }  // namespace buddy::test

@@ -42,6 +42,7 @@ struct VolumeRequest {
   // The length of the prefix that has been turned into parts.
   uint64_t split_bytes = 0;
 
+  bool has_range() const { return operation <= Operation::kBlockStatus; }
   bool is_modification() const {
     return operation == Operation::kWrite || operation == Operation::kZero;
   }

@@ -13,10 +13,16 @@ bool is_barrier(const VolumeRequest& request) {
          request.operation == Operation::kRequestClaim;
 }
 
-bool are_conflicting(const VolumeRequest& left, const VolumeRequest& right) {
-  if (is_barrier(left) || is_barrier(right)) return true;
-  return left.offset_bytes < right.get_end_bytes() && right.offset_bytes < left.get_end_bytes() &&
-         (left.is_modification() || right.is_modification());
+bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
+  if (earlier.operation == Operation::kRequestClaim) return !later.has_range();
+  if (is_barrier(earlier)) return true;
+  if (is_barrier(later)) {
+    const bool follows_read = earlier.has_range() && !earlier.is_modification();
+    return !follows_read || (later.flags & kReaderFlag) == 0;
+  }
+  return earlier.offset_bytes < later.get_end_bytes() &&
+         later.offset_bytes < earlier.get_end_bytes() &&
+         (earlier.is_modification() || later.is_modification());
 }
 
 // `earlier` is the last request that conflicts with `later`, whose timeout becomes that of

@@ -10,6 +10,8 @@ namespace buddy {
 // The unfinished requests of one volume, in submission order. A request becomes ready once every
 // earlier request that conflicts with it has been removed. Two requests conflict if their byte
 // ranges overlap and one of them modifies data; an attach or a detach conflicts with everything.
+// With kReaderFlag it overtakes earlier reads, which need no attachment then, and which may wait
+// for an absent copy of a damaged block. A claim takes nothing, so later I/O overtakes it too.
 //
 // A write that directly follows a blocked write of the same range is merged into it. No request can
 // observe the older data, so one round trip serves all the writes that wait for a hot block.

@@ -47,11 +47,10 @@ void VolumeSession::start(CompletionQueue<VolumeRequest>& completions, const Att
 
 void VolumeSession::submit(VolumeRequest request) {
   const bool is_detach = request.operation == Operation::kDetach;
-  const bool has_range = request.operation <= Operation::kBlockStatus;
   Result<> validity = validate_request(request);
   // A closed attachment holds nothing, so its detach succeeds.
   if (!validity && !(is_detach && is_closed())) request.error = std::move(validity.error());
-  if (!validity || (request.length_bytes == 0 && has_range)) {
+  if (!validity || (request.length_bytes == 0 && request.has_range())) {
     return completions_->push(std::move(request));
   }
   idle_flag_ = request.flags & kIdleFlag;
@@ -105,6 +104,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
       is_taking_over_ = false;
       fail_all_requests(make_timeout_error());
     } else {
+      has_io_timed_out_ |= queue_.get_oldest()->has_range();
       fail_request(queue_.get_oldest(), make_timeout_error());
     }
   }
@@ -112,7 +112,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   for (RequestPart& part : parts_) flow_control_.release_overdue_attempt(part, now);
   start_ready_parts();
 
-  if (!parts_.empty()) ++stalled_tick_count_;
+  if (!parts_.empty() && measures_stall(parts_.front())) ++stalled_tick_count_;
   handle_health_change();
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
@@ -134,7 +134,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   }
   if (is_handover_reply) return;
 
-  if (part == parts_.begin() && !may_buddy_serve(reply.status)) stalled_tick_count_ = 0;
+  if (part == parts_.begin() && measures_stall(*part) && !may_buddy_serve(reply.status)) {
+    stalled_tick_count_ = 0;
+    has_io_timed_out_ = false;
+  }
   attach_.record_owner(part->operation, reply);
   if (reply.status == ReplyStatus::kOk) {
     flow_control_.handle_success(*part, reply, context_.runtime.get_time());
@@ -145,6 +148,12 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_refusal(*part, reply);
   }
   start_ready_parts();
+}
+
+// After a timeout, a gateway detaches and its guest reconnects. A primary that cannot serve the
+// data may still answer those requests.
+bool VolumeSession::measures_stall(const RequestPart& part) const {
+  return !has_io_timed_out_ || part.request->has_range();
 }
 
 // A primary that is cut off from the controllers may not know that it is deposed, that its
@@ -200,6 +209,7 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   const MonotonicTime now = context_.runtime.get_time();
   request.deadline = compute_deadline(now, timeout);
   request.submit_time = now;
+  if (attach_.is_reader()) request.flags |= kReaderFlag;
   queue_.push(std::move(request));
   if (!is_linked()) active_list_.push_back(*this);
   start_ready_parts();
@@ -374,6 +384,7 @@ void VolumeSession::abandon_all_attempts() {
   for (RequestPart& part : parts_) abandon_attempt(part);
   retry_timer_->stop();
   stalled_tick_count_ = 0;
+  has_io_timed_out_ = false;
   retry_delay_ = {};
   last_refusal_ = ReplyStatus::kOk;
 }

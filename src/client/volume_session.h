@@ -79,6 +79,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_refusal(RequestPart& part, const ClientReply& reply);
   void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
+  bool measures_stall(const RequestPart& part) const;
   bool may_buddy_serve(ReplyStatus refusal) const;
 
   void finish_attempt(RequestPart& part);
@@ -123,6 +124,7 @@ class VolumeSession final : public ServerLink::User,
   ReplyStatus last_refusal_ = ReplyStatus::kOk;
   // Since the primary last served the oldest of parts_. Ticks omit a pause of this process.
   int64_t stalled_tick_count_ = 0;
+  bool has_io_timed_out_ = false;  // During those ticks.
   // They run only after a refusal and while a rate limit is reached.
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> throttle_timer_;

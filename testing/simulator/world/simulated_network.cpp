@@ -97,9 +97,8 @@ bool SimulatedNetwork::is_backing_off(const SimulatedHost& first,
 }
 
 bool SimulatedNetwork::has_undelivered_close(const SimulatedHost& client) const {
-  return std::ranges::any_of(connections_, [&](const auto& entry) {
-    return entry.second->has_undelivered_close(client);
-  });
+  return std::ranges::any_of(
+      connections_, [&](const auto& entry) { return entry.second->has_undelivered_close(client); });
 }
 
 void SimulatedNetwork::reset_connections(const SimulatedHost& first, const SimulatedHost* second) {
