@@ -43,6 +43,7 @@ class SimulatedHost final : public Runtime {
   // "PARENT>CHILD" is a forked process.
   void set_process_id(std::string id) { process_id_ = std::move(id); }
   const std::string& get_process_id() const { return process_id_; }
+  const SimulatedNetwork& get_network() const { return network_; }
 
   MonotonicTime get_time() override;
   WallTime get_wall_time() override { return WallTime(queue_.get_time()); }
