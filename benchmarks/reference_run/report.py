@@ -106,7 +106,7 @@ def list_period_measures(run: RunRecords) -> dict[str, PeriodMeasure]:
 
     bench = run.bench
     return {
-        "Writes/s": lambda start, end: bench.count_writes(start, end).sum() / (end - start),
+        "Writes/s": lambda start, end: float(bench.count_writes(start, end).sum()) / (end - start),
         "Write p50, ms": lambda *period: bench.compute_quantile_ms(0.5, *period),
         f"Worst p99, {GROUPS[0]}, ms": lambda *period: find_worst_p99_ms(bench, 0, *period),
         f"Worst p99, {GROUPS[1]}, ms": lambda *period: find_worst_p99_ms(bench, 1, *period),
