@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import select
 import signal
+import socket
 import subprocess
 import time
 
@@ -62,19 +64,7 @@ def test_write_held_by_paused_gateway_never_reverts_later_write(cluster, gateway
     assert read_byte(cluster) == 0x22
 
 
-def test_write_whose_reply_arrives_with_the_close_never_reverts_later_write(cluster, gateway):
-    client = nbd.NBD()
-    client.connect_uri(gateway.get_uri("disk"))
-    client.pwrite(b"\x10" * 4 * KIB, 0)
-    cluster.pause(*cluster.get_servers())
-    client.aio_pwrite(b"\x11" * 4 * KIB, 0)
-    time.sleep(0.1)  # The gateway forwards the write.
-    gateway.process.send_signal(signal.SIGSTOP)
-    cluster.resume(*cluster.get_servers())
-    wait_until(lambda: read_byte(cluster) == 0x11, "the primary has answered the write")
-    del client  # Closes the socket without a disconnect command.
-    gateway.process.send_signal(signal.SIGCONT)
-
+def check_repeated_write_is_refused(cluster, gateway):
     wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
     with contextlib.suppress(nbd.Error), connect_uri(gateway.get_uri("disk")) as reconnected:
         reconnected.pwrite(b"\x11" * 4 * KIB, 0)
@@ -100,6 +90,33 @@ def test_client_resumes_after_restart_unless_another_has_written(cluster, gatewa
         gateway.start()
         assert not qemu.write(0x33)
     assert read_byte(cluster) == 0x22
+
+
+def test_write_whose_reply_is_never_read_never_reverts_later_write(cluster, gateway):
+    client = nbd.NBD()
+    client.connect_uri(gateway.get_uri("disk"))
+    client.aio_pwrite(b"\x11" * 4 * KIB, 0)
+    with socket.socket(fileno=os.dup(client.aio_get_fd())) as connection:
+        assert select.select([connection], [], [], 10)[0]
+        time.sleep(0.3)  # The kernel acknowledges the reply.
+        connection.shutdown(socket.SHUT_RDWR)
+    del client
+    check_repeated_write_is_refused(cluster, gateway)
+
+
+def test_write_whose_reply_arrives_with_the_close_never_reverts_later_write(cluster, gateway):
+    client = nbd.NBD()
+    client.connect_uri(gateway.get_uri("disk"))
+    client.pwrite(b"\x10" * 4 * KIB, 0)
+    cluster.pause(*cluster.get_servers())
+    client.aio_pwrite(b"\x11" * 4 * KIB, 0)
+    time.sleep(0.1)  # The gateway forwards the write.
+    gateway.process.send_signal(signal.SIGSTOP)
+    cluster.resume(*cluster.get_servers())
+    wait_until(lambda: read_byte(cluster) == 0x11, "the primary has answered the write")
+    del client  # Closes the socket without a disconnect command.
+    gateway.process.send_signal(signal.SIGCONT)
+    check_repeated_write_is_refused(cluster, gateway)
 
 
 def test_client_never_resumes_in_another_cluster(cluster, create_cluster):

@@ -53,10 +53,14 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   // This may have been a reader beside the session's client, which is still to reconnect.
   if (!is_certain_) return;
 
+  // TCP does not show whether a writer has read its last reply, so it may repeat that write. The
+  // session of a known process can wait for that process to end.
+  const bool may_repeat_write = record.is_process && record.role == SessionRole::kWriter &&
+                                context_.sessions.is_on_tcp(*session_);
   // A tagged client may be behind a proxy that the gateway does not recognize.
-  const bool is_close_trusted =
-      (record.tag.empty() && !may_be_proxy(context_.options, record.parent_id)) ||
-      is_bug_seeded("proxy_close_ends_session");
+  const bool is_close_trusted = (record.tag.empty() && !may_repeat_write &&
+                                 !may_be_proxy(context_.options, record.parent_id)) ||
+                                is_bug_seeded("proxy_close_ends_session");
   session_->is_broken |= end != ConnectionEnd::kDisconnectCommand &&
                          !(end == ConnectionEnd::kIdleClose && is_close_trusted);
   if (!session_->sockets.empty()) return;

@@ -55,10 +55,12 @@ Result<SessionFile*> SessionTable::open_file(const std::string& listen_address) 
                       get_unix_path(listen_address) ? "" : "; see gateway.state_directory");
   }
   ++loading_count_;
-  return &files_.emplace_back(
+  SessionFile& opened = files_.emplace_back(
       runtime_, path, std::move(*file), [this, index = files_.size()](auto records) {
         handle_records(*std::next(files_.begin(), index), std::move(records));
       });
+  if (!get_unix_path(listen_address)) tcp_files_.insert(&opened);
+  return &opened;
 }
 
 SessionList SessionTable::list_sessions(const std::string& volume_name) const {
