@@ -172,3 +172,10 @@ a close from a timer, and discards whatever is sent in between. A gateway that r
 close in one loop iteration therefore saw an idle connection too. With a paused gateway, the client's resent write
 then reverted another client's later one, on both transports. A stream now reports an orderly shutdown only if
 no byte was unsent or discarded.
+
+## A close that the proxy had not delivered
+
+A guest behind a proxy abandoned its connection before its first write, and another client wrote. The reconnect reached the
+gateway before the close did, so it got a new claim, and wrote. Only fenced writers had counted while they appeared connected.
+Making such a session a candidate would turn every writer beside a reader into an uncertain resume. So the new client keeps
+its own session and owner number, and inherits the limits of the oldest claim from its proxy.

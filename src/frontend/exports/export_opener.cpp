@@ -19,6 +19,23 @@ bool is_valid_tag(const std::string& tag) {
   return !tag.empty() && tag.size() <= kMaxTagBytes && std::ranges::all_of(tag, is_printable);
 }
 
+// A proxy can hide a close, so a new client may be the reconnect of a claimant that still appears
+// connected. Returns `client`'s claim with the limits of the oldest such claim.
+WriteClaim limit_proxied_claim(const ExportContext& context, const SessionRecord& client) {
+  WriteClaim claim = client.claim;
+  const ClientMatcher matcher(context.options, client);
+  for (const auto& session : context.sessions.list_sessions(client.volume_name)) {
+    const SessionRecord& record = session->record;
+    if (record.volume == client.volume && record.role == SessionRole::kClaimant &&
+        may_be_proxy(context.options, record.parent_id) &&
+        matcher.match_session(*session) == Match::kPossible && record.claim.is_older(claim)) {
+      claim = record.claim;
+    }
+  }
+  claim.owner = client.claim.owner;
+  return claim;
+}
+
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -176,7 +193,9 @@ void ExportOpener::start_session(Opening opening, const SessionList& replaced) {
   record.volume = info.id;
   record.claim =
       find_shared_claim(*opening).value_or(opening->claim.value_or(WriteClaim{info.owner}));
-  record.role = record.claim.is_granted() ? SessionRole::kClaimant : SessionRole::kReader;
+  record.claim = limit_proxied_claim(context_, record);
+  const bool may_write = record.claim.is_granted() && record.claim.is_current(info.owner);
+  record.role = may_write ? SessionRole::kClaimant : SessionRole::kReader;
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
   }

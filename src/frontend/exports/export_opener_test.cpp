@@ -211,6 +211,14 @@ TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
   EXPECT_THAT(expect_refusal("proxy>4"), HasSubstr("cannot be told from"));
 }
 
+TEST_F(ExportOpenerTest, ProxyThatHidesACloseDoesNotRenewAVoidClaim) {
+  NbdTestClient& abandoned = open_as("proxy>1");
+  disconnect_client(start_writer("other"));
+  EXPECT_EQ(write_text(open_as("proxy>2"), "a"), nbd::kNotPermitted);
+  disconnect_client(abandoned);
+  start_writer("proxy>3");
+}
+
 TEST_F(ExportOpenerTest, TagOfALiveConnectionIsRefusedToAnotherProcess) {
   start_writer("first", "disk+vm");
   EXPECT_THAT(expect_refusal("second", nbd::kReplyPolicy, "disk+vm"), HasSubstr("already open"));
