@@ -81,6 +81,10 @@ for it. Waiting for the disks that some view names misses a new server with one 
 admission costs 2,000 writes. Six servers now store each admission. They are the newest ones, so the records form a chain from
 the backup's servers to the last one. The hole remains only if all six are old, lost, or missed the message.
 
+In a small cluster, the old primary can be the only recipient, because the buddy is absent when its replacement joins.
+Seed 81000082 lost a write that way. Each of the newest servers now gets the later admissions again with every session.
+The return of a lost disk is not repeated, because the log does not record it.
+
 **A second restore trusted the processes that had started during the first**, because they were running. Each report now
 says whether the process has been in a committed configuration of that volume.
 

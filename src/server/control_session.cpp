@@ -167,11 +167,14 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
 }
 
 void ControlSession::remember_admissions(const proto::Admissions& admissions) {
+  const auto old = record_;
   for (const uint64_t disk : admissions.new_disks()) push_unless_present(record_.new_disks, disk);
   for (const uint64_t disk : admissions.returned_disks()) {
     push_unless_present(record_.returned_disks, disk);
   }
-  save_record();
+  if (record_.new_disks != old.new_disks || record_.returned_disks != old.returned_disks) {
+    save_record();
+  }
 }
 
 void ControlSession::encode_admissions(proto::Admissions& admissions) const {

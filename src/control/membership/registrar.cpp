@@ -50,6 +50,22 @@ bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
          });
 }
 
+// The disks that were admitted after `disk`, oldest first, if `disk` is recent enough to be a
+// recipient of their admissions.
+std::vector<DiskId> list_later_admissions(const ClusterState& state, const Disk& disk) {
+  std::vector<DiskId> disks;
+  std::set<const ServerRecord*> servers;
+  for (const Disk* later : std::views::reverse(state.disks_by_index)) {
+    if (later == &disk) break;
+    if (later->is_lost || later->server == disk.server) continue;
+    servers.insert(later->server);
+    if (servers.size() > kAdmissionRecipientCount) return {};
+    disks.push_back(later->id);
+  }
+  std::ranges::reverse(disks);
+  return disks;
+}
+
 }  // namespace
 
 Registrar::Registrar(LeaderContext& context, ServerSessions& sessions,
@@ -323,6 +339,10 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
   handle_closed_connection(connection);
   context_.registration_refusals.erase(disk.server->name);
   sessions_.open_session(disk, connection, is_first);
+  // The disk missed the announcements that were made while it had no session.
+  for (const DiskId later : list_later_admissions(context_.state, disk)) {
+    sessions_.get_outbox(disk).mutable_admissions()->add_new_disks(to_integer(later));
+  }
   on_session_changed_(disk);
 }
 

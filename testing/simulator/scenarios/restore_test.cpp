@@ -350,6 +350,26 @@ TEST_F(RestoreScenarioTest, RestartedMembersWaitForServerThatBackupLacks) {
   expect_convergence();
 }
 
+TEST_F(RestoreScenarioTest, ServerThatReturnsStoresTheAdmissionsThatItMissed) {
+  start_with_backup(make_options(900, 2));
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  remove_server(*old_buddy);
+  SimulatedServer& added = cluster->add_server();
+  ASSERT_TRUE(cluster->run_until([&] { return is_member(added); }));
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) != nullptr; }));
+  cluster->run_for(300ms);
+  ASSERT_FALSE(is_member(*old_buddy));
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(&added);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("added after the backup"));
+  added.start();
+  cluster->run_for(6s);
+  expect_convergence();
+}
+
 TEST_F(RestoreScenarioTest, RestartedMembersWaitForDiskThatBackupListsAsLost) {
   start_cluster(make_options(900, 3));
   cluster->crash_server(*old_buddy);
