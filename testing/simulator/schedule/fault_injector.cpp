@@ -78,12 +78,12 @@ void FaultInjector::begin_fault() {
   // The aimed faults wait for the messages that the immediate one causes.
   while (random_.generate_bool(step_fault_probability_)) schedule_fault_at_step();
   workload_.submit_requests();
-  cluster_.get_world().schedule(random_.generate_between(0s, 1ms), [this] {
+  cluster_.get_world().schedule(random_.generate_between(0s, 1ms), lifetime_.guard([this] {
     SimulatedProcess& process = select_process();
     SimulatedProcess* peer = &process;
     while (peer == &process) peer = &select_process();
     inject_fault(process, *peer);
-  });
+  }));
 }
 
 void FaultInjector::schedule_fault_at_step() {
@@ -116,7 +116,8 @@ void FaultInjector::inject_fault(SimulatedProcess& process, SimulatedProcess& pe
   if (FaultRepair repair =
           kind.inject({cluster_, random_, process, peer, server, submit_requests})) {
     repairs_.emplace(number, std::move(repair));
-    cluster_.get_world().schedule(duration, [this, number] { repair_fault(number); });
+    cluster_.get_world().schedule(duration,
+                                  lifetime_.guard([this, number] { repair_fault(number); }));
   }
 }
 

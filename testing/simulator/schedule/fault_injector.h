@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "common/lifetime.h"
 #include "simulator/schedule/faults.h"
 #include "simulator/schedule/workload.h"
 
@@ -47,6 +48,7 @@ class FaultInjector {
   EventQueue::Event vouch_event_;
   std::map<uint64_t, FaultRepair> repairs_;
   uint64_t fault_count_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace buddy
