@@ -109,3 +109,10 @@ evidence. That request is now refused.
 - With a lost primary, the advice was `--force` although another server had later writes. The message now says so.
 - A watermark limit from the backup deleted a copy that had been a member since.
 - A running server sent its damage report while its registration was being logged, so the backup's stayed in force.
+- A copy with a later promise and no view counted as released if no member reported that proposal. Its missing ranges now
+  show whether it has its coverage. They count only if they start at sequence 1, because 0.2.0 recorded no skipped range.
+
+**Not fixed: a finished fill that no view records.** The buddy misses the view that shows it complete, the retained copy is
+released, and the primary's disk is then old or lost. The data is intact, but `--force` refuses. Adding coverage from the buddy's
+report was rejected: an incomplete copy of 0.2.0 also reports no missing range, and would serve stale blocks. A fix needs the
+filled ranges in the report, or a release that waits until the buddy has stored the view.

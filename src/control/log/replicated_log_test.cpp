@@ -188,6 +188,31 @@ class RestoreTest : public testing::Test, public SingleVolumeCluster {
          report.ShortDebugString());
   }
 
+  // Reports a copy without a view that has accepted a prepare above `epoch`. Its log ends at 950.
+  void report_prepared_copy(FakeServer& server, uint64_t epoch, Sequence skipped_through) {
+    send(server,
+         "copy_reports <volume: 1 promise: {} last_sequence: 950 {} "
+         "missing_ranges <after: 950 through: {}>>",
+         epoch + 1,
+         skipped_through == 0 ? "" : fmt::format("missing_ranges <through: {}>", skipped_through),
+         kMaxSequence);
+  }
+
+  void finish_reports() {
+    for (const Disk* disk : get_state().disks_by_index) {
+      send(get_server(disk->id), "has_all_copy_reports: true");
+    }
+    world.run_for(1s);
+  }
+
+  // Returns the error message, or an empty string on success.
+  std::string confirm_volume(bool is_forced) {
+    proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_name(get_volume().name);
+    request.mutable_confirm_volume()->set_is_forced(is_forced);
+    return call(request).error_message();
+  }
+
   proto::BackupChunk backup_ = call("read_backup <>").backup_chunk();
 };
 
@@ -219,6 +244,62 @@ TEST_F(RestoreTest, DoesNotPromoteMemberThatWasReplacedAfterBackup) {
   EXPECT_FALSE(get_volume().is_complete(new_buddy.get_disk()));
   report_copy(buddy, 1, old_epoch, true);
   EXPECT_EQ(buddy.received.releases_size(), 0);
+}
+
+TEST_F(RestoreTest, MemberWithLaterPromiseAndNoViewNeedsItsLogAllReportsAndForce) {
+  const uint64_t old_epoch = to_integer(get_volume().epoch);
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  report_copy(primary, 1, epoch, true);
+  report_copy(buddy, 1, old_epoch, true);
+  report_prepared_copy(new_buddy, epoch, 900);
+  EXPECT_NE(confirm_volume(true), "");
+  finish_reports();
+  EXPECT_NE(confirm_volume(false).find("pass --force"), std::string::npos);
+
+  // Version 0.2.0 recorded no skipped range. A copy that skipped 901 was created after a release.
+  for (const Sequence skipped_through : {Sequence{0}, Sequence{901}}) {
+    report_prepared_copy(new_buddy, epoch, skipped_through);
+    EXPECT_NE(confirm_volume(true).find("no longer has that copy"), std::string::npos);
+  }
+  report_prepared_copy(new_buddy, epoch, 900);
+  EXPECT_EQ(confirm_volume(true), "");
+  world.run_for(100ms);
+  EXPECT_FALSE(get_volume().is_unconfirmed);
+}
+
+class RetainedCopyRestoreTest : public RestoreTest {
+ protected:
+  // Returns the coverage after a restore of a copy that was retained with (900, 920].
+  SequenceRanges restore_copy_without_view(Sequence skipped_through) {
+    FakeServer& retained = replace_buddy(900);
+    FakeServer& new_buddy = replace_buddy(920);
+    const uint64_t epoch = to_integer(get_volume().epoch);
+    buddy.start();
+    retained.start();
+    restore_backup();
+    report_copy(primary, 1, epoch, true);
+    report_prepared_copy(retained, epoch, skipped_through);
+    report_copy(buddy, 1, epoch, true);
+    report_copy(new_buddy, 1, epoch, true);
+    EXPECT_FALSE(get_volume().is_unconfirmed);
+    const Copy* copy = get_volume().find_copy(retained.get_disk());
+    return copy != nullptr ? copy->coverage : SequenceRanges();
+  }
+};
+
+TEST_F(RetainedCopyRestoreTest, KeepsCopyWhoseLogHasItsCoverage) {
+  EXPECT_EQ(restore_copy_without_view(900), (SequenceRanges{{900, 920}}));
+}
+
+TEST_F(RetainedCopyRestoreTest, DropsCopyCreatedAfterRelease) {
+  EXPECT_TRUE(restore_copy_without_view(920).empty());
+}
+
+TEST_F(RetainedCopyRestoreTest, DropsCopyThatRecordsNoSkippedRange) {
+  EXPECT_TRUE(restore_copy_without_view(0).empty());
 }
 
 TEST_F(RestoreTest, AdoptsVolumeCreatedAfterBackup) {

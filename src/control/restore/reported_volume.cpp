@@ -109,6 +109,23 @@ std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) co
 }
 
 bool ReportedVolume::is_copy_intact(const Volume& volume, DiskId disk) const {
+  return is_copy_unreleased(volume, disk) || has_reported_coverage(volume, disk);
+}
+
+// A later prepare has either continued the copy or recreated it after a release. In both cases
+// missing_ranges shows what it holds, provided that it includes the range that the first prepare
+// skipped. Version 0.2.0 recorded no skipped ranges.
+bool ReportedVolume::has_reported_coverage(const Volume& volume, DiskId disk) const {
+  const Copy* copy = volume.find_copy(disk);
+  if (copy == nullptr || copy->coverage.empty() || !has_report(disk)) return false;
+  const Report& report = reports_.at(disk);
+  const SequenceRanges skipped = report.missing_ranges.intersect({{0, report.last_sequence}});
+  const Sequence log_end = volume.is_member(disk) ? volume.start_sequence : copy->keep_through;
+  return report.promise > volume.epoch && report.last_sequence >= log_end &&
+         skipped.contains(Sequence{1}) && skipped.intersect(copy->coverage).empty();
+}
+
+bool ReportedVolume::is_copy_unreleased(const Volume& volume, DiskId disk) const {
   const auto report = reports_.find(disk);
   if (report == reports_.end()) return false;
   if (!volume.is_member(disk)) return report->second.is_unreleased_since(volume.epoch);

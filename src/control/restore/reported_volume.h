@@ -40,6 +40,8 @@ class ReportedVolume {
   std::vector<DiskId> list_involved_disks(const Volume& volume) const;
   // The copy on `disk` still has the coverage that `volume` records for it.
   bool is_copy_intact(const Volume& volume, DiskId disk) const;
+  // No release can have deleted the copy on `disk`, and with it the record of a proposal or view.
+  bool is_copy_unreleased(const Volume& volume, DiskId disk) const;
   // The member lacks its promise of the committed epoch, so its disk has been rolled back.
   bool is_member_old(const Volume& volume, DiskId member) const;
   // The disks that could have proposed a successor, and that may be old.
@@ -76,6 +78,7 @@ class ReportedVolume {
     }
   };
 
+  bool has_reported_coverage(const Volume& volume, DiskId disk) const;
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;

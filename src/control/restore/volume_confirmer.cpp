@@ -142,10 +142,13 @@ bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
 }
 
 Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool is_forced) const {
+  const ReportedVolume& reports = reports_.at(volume.id);
   // An old member has restarted, so check_required_reports replaces its evidence.
-  if (is_copy_usable(volume, member) || reports_.at(volume.id).is_member_old(volume, member) ||
-      (old_disks_.contains(member) && reports_.at(volume.id).is_copy_intact(volume, member)))
+  if (reports.is_member_old(volume, member) ||
+      (reports.is_copy_unreleased(volume, member) &&
+       (is_copy_usable(volume, member) || old_disks_.contains(member)))) {
     return {};
+  }
   const Disk* disk = context_.state.disks.find(member);
   std::string_view cause =
       "has not reported; start it, or if it is permanently lost, remove it and pass --force";
@@ -154,7 +157,14 @@ Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool
     cause = disk == nullptr
                 ? "has not registered; start it, or if it is permanently lost, pass --force"
                 : "has lost its disk; start every other server, then pass --force";
-  } else if (reports_.at(volume.id).has_report(member)) {
+  } else if (reports.is_copy_intact(volume, member)) {
+    // A release would have deleted its proposals, so only the other disks can show a successor.
+    if (is_forced && awaited_disk_ == nullptr) return {};
+    cause = awaited_disk_ == nullptr
+                ? "has a later promise but no view; start every server, then pass --force"
+                : "has a later promise but no view, and a server has not reported; start every "
+                  "server, and remove those that are permanently lost";
+  } else if (reports.has_report(member)) {
     cause =
         "no longer has that copy, so the volume was deleted or has moved to servers that have not "
         "reported";

@@ -209,6 +209,11 @@ class ControlPlaneRestore {
     const auto has_message = [&](std::string_view text) {
       return !reply && reply.error().message.find(text) != std::string::npos;
     };
+    // A disk that replaces a quarantined one may have only just registered.
+    if (has_message("not reported")) {
+      cluster_.run_for(kReportDelay);
+      reply = cluster_.execute_request(request);
+    }
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (!has_message(server.get_name() + " needs a restart")) continue;
       server.kill();
