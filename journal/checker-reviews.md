@@ -119,6 +119,13 @@ workload. It is reverted. Instead, a guest that has sent a write on a reconnecte
 cause, that "a client that may be another one has written since". That also covers gateway restarts, which
 [now have this effect](attachment-ownership.md#the-review). It remains a violation for a tag or a known process.
 
+That rule raised four false alarms. A guest reconnected and left without writing, so its session stayed broken, and the
+next guest of that address resumed it with its first connection. A write now counts if an earlier writable connection of
+that address to the same gateway and export has not ended with a disconnect command.
+
+A guest whose volume was deleted during its attach repeated the handshake forever. It now fails its requests after 32
+replies that the volume does not exist, and that error is a violation unless the volume was deleted.
+
 ## Zeroes in a standby's read
 
 Ordering a standby's reads raised two false alarms in 56,000 schedules. Each write has unique content, but all zeroes

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 
 #include "checkers/sector_content.h"
 #include "client/completion_queue.h"
@@ -18,9 +19,15 @@ constexpr Duration kPathOutageDuration = 6s;
 constexpr Duration kSilenceTimeout = 4s;
 constexpr Duration kOpenTimeout = 30s;
 constexpr int kMaxRefusalCount = 8;
+// A restore of the control plane can bring back a missing volume, so the guest retries for longer.
+constexpr int kMaxNotFoundCount = 32;
 constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
 constexpr auto kReadOnlyMessage = "read-only";
 constexpr uint64_t kKeepaliveCookie = 0;
+
+// By gateway address, process and export name: the writable connections of one host that have not
+// ended with a disconnect command. The next connection may resume the session of one of them.
+using ConnectionCounts = std::map<std::string, int>;
 
 [[noreturn]] void fail_unsupported() {
   fail_check(__FILE__, __LINE__, "NBD does not have this operation");
@@ -39,8 +46,9 @@ std::vector<BlockStatus> find_zero_sectors(const Buffer& data) {
 class GuestVolume final : public AttachedVolume {
  public:
   GuestVolume(SimulatedHost& host, const GuestOptions& options, const std::string& name,
-              Callback<void> on_opened)
+              std::shared_ptr<ConnectionCounts> connection_counts, Callback<void> on_opened)
       : host_(host),
+        connection_counts_(std::move(connection_counts)),
         address_(
             options.gateway_addresses[host.generate_random() % options.gateway_addresses.size()]),
         is_reader_(options.is_reader || is_snapshot_path(name)),
@@ -138,6 +146,10 @@ class GuestVolume final : public AttachedVolume {
     send_ready_requests();
   }
 
+  int& get_connection_count() {
+    return (*connection_counts_)[fmt::format("{} {} {}", address_, process_id_, export_name_)];
+  }
+
   void connect() {
     host_.set_process_id(is_proxied_ ? fmt::format("proxy>{:x}", host_.generate_random())
                                      : process_id_);
@@ -161,7 +173,8 @@ class GuestVolume final : public AttachedVolume {
       });
     }
     is_refused_ = false;
-    is_reconnect_ = on_opened_ == nullptr;
+    not_found_count_ = 0;
+    is_resume_ = get_connection_count()++ > 0;
     if (on_opened_) {
       size_bytes_ = description.size_bytes;
       callbacks_.push([callback = std::exchange(on_opened_, nullptr)] { callback({}); });
@@ -175,8 +188,8 @@ class GuestVolume final : public AttachedVolume {
       const auto blocks = [&](const Request& earlier) { return request->must_follow(earlier); };
       if (request->is_sent || std::any_of(requests_.begin(), request, blocks)) continue;
       request->is_sent = true;
-      has_written_after_reconnect_ |= is_reconnect_ && request->header.command != nbd::kRead &&
-                                      request->header.command != nbd::kDisconnect;
+      has_written_after_resume_ |= is_resume_ && request->header.command != nbd::kRead &&
+                                   request->header.command != nbd::kDisconnect;
       connection_->send_command(request->header, request->data);
     }
   }
@@ -248,14 +261,21 @@ class GuestVolume final : public AttachedVolume {
         ++refusal_count_ == kMaxRefusalCount) {
       const bool is_uncertain =
           is_proxied_ || has_abandoned_connection_ ||
-          (has_written_after_reconnect_ &&
+          (has_written_after_resume_ &&
            error.message.find("may be another one has written") != std::string::npos);
       return close(
           {ErrorCode::kFenced, error.message + (is_uncertain ? kUncertainGuestSuffix : "")});
     }
+    if (error.code == ErrorCode::kUnavailable && error.message.ends_with("does not exist") &&
+        ++not_found_count_ == kMaxNotFoundCount) {
+      return close({ErrorCode::kNotFound, error.message});
+    }
     is_refused_ = error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kNotFound;
     if (requests_.empty()) return;
-    if (requests_.front().header.command == nbd::kDisconnect) return close(error);
+    if (requests_.front().header.command == nbd::kDisconnect) {
+      if (requests_.front().is_sent) --get_connection_count();
+      return close(error);
+    }
     for (Request& request : requests_) request.is_sent = false;
     reconnect_timer_->start(add_jitter(host_, kReconnectDelay));
   }
@@ -271,6 +291,7 @@ class GuestVolume final : public AttachedVolume {
   }
 
   SimulatedHost& host_;
+  const std::shared_ptr<ConnectionCounts> connection_counts_;
   const std::string address_;
   const bool is_reader_;
   const bool is_proxied_;
@@ -282,10 +303,11 @@ class GuestVolume final : public AttachedVolume {
   std::list<Request> requests_;
   uint64_t last_cookie_ = 0;
   int refusal_count_ = 0;
+  int not_found_count_ = 0;
   bool is_refused_ = false;
   bool has_abandoned_connection_ = false;
-  bool is_reconnect_ = false;
-  bool has_written_after_reconnect_ = false;
+  bool is_resume_ = false;
+  bool has_written_after_resume_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;
@@ -300,7 +322,7 @@ class NbdGuest final : public Client {
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
     const auto entry = opening_volumes_.emplace(opening_volumes_.end());
     *entry = std::make_shared<GuestVolume>(
-        host_, options_, name,
+        host_, options_, name, connection_counts_,
         [this, entry, callback = std::move(callback)](const Result<>& result) {
           std::shared_ptr<AttachedVolume> volume = std::move(*entry);
           opening_volumes_.erase(entry);
@@ -322,6 +344,7 @@ class NbdGuest final : public Client {
  private:
   SimulatedHost& host_;
   const GuestOptions options_;
+  const std::shared_ptr<ConnectionCounts> connection_counts_ = std::make_shared<ConnectionCounts>();
   std::list<std::shared_ptr<GuestVolume>> opening_volumes_;
 };
 
