@@ -57,6 +57,13 @@ void RequestQueue::remove(RequestList::iterator request, RequestList& destinatio
   admit_waiting_requests();
 }
 
+bool RequestQueue::has_blocked_control_request() const {
+  return std::ranges::any_of(admitted_, [](const VolumeRequest& request) {
+    return request.blocker_count > 0 && !request.has_range() &&
+           request.operation != Operation::kRequestClaim;
+  });
+}
+
 RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {
   const auto request = ready_[index];
   RequestPart part = split_next_part(request, max_bytes);

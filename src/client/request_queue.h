@@ -24,6 +24,8 @@ class RequestQueue {
 
   bool is_empty() const { return admitted_.empty(); }
   RequestList::iterator get_oldest() { return admitted_.begin(); }
+  // Whether a request that is neither I/O nor a claim waits for an earlier request.
+  bool has_blocked_control_request() const;
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }

@@ -144,6 +144,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
+  } else if (part->operation == Operation::kRequestClaim &&
+             reply.status == ReplyStatus::kWaitingForWriter &&
+             queue_.has_blocked_control_request()) {
+    requeue_claim(part);
   } else {
     handle_refusal(*part, reply);
   }
@@ -350,6 +354,17 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
     return send_part(part);
   }
   schedule_retry();
+}
+
+// The primary delays a claim to give the last writer time to resume. After a gateway restart, that
+// writer's requests may be queued behind the claim.
+void VolumeSession::requeue_claim(PartIterator part) {
+  RequestList removed;
+  queue_.remove(part->request, removed);
+  bytes_in_flight_ -= part->get_transfer_bytes();
+  parts_.erase(part);
+  removed.front().unfinished_part_count = 0;
+  queue_.push(std::move(removed.front()));
 }
 
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {

@@ -130,9 +130,14 @@ void ExportOpener::advance_opening(Opening opening) {
   if (!session) return finish_opening(opening, session);
   if (*session != nullptr) return continue_session(opening, *session);
   if (volume != nullptr && !opening->claim) {
+    const auto get_options = [this, opening] {
+      return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target);
+    };
+    const ClaimOptions options = get_options();
     return volume->request_claim(
-        context_.arbiter.get_claim_options(name, *opening->target),
-        make_step_callback<WriteClaim>(opening, [opening](const WriteClaim& claim) {
+        options, make_step_callback<WriteClaim>(opening, [=](const WriteClaim& claim) {
+          // A writer has resumed while the claim waited, so the next step repeats the request.
+          if (!options.has_other_writer && get_options().has_other_writer) return;
           opening->claim = claim;
           opening->is_owner_current = true;
         }));

@@ -14,7 +14,7 @@ class MigrationTest : public ScenarioTest {
   void SetUp() override {
     ClusterOptions options = make_options(900, /*server_count=*/6);
     options.gateway_count = 2;
-    options.is_gateway_forced = true;
+    options.is_gateway_forced = is_gateway_forced;
     options.io_timeout = 30min;
     start_cluster(options);
     get_client().detach_volume(volume);
@@ -87,8 +87,34 @@ class MigrationTest : public ScenarioTest {
     EXPECT_TRUE(cluster->run_until([&] { return !is_member(primary); }));
   }
 
+  bool is_gateway_forced = true;
   std::vector<std::unique_ptr<Client>> guests;
 };
+
+class UnforcedGatewayTest : public MigrationTest {
+ protected:
+  UnforcedGatewayTest() { is_gateway_forced = false; }
+};
+
+// The primary delays the new guest's claim while the gateway's previous process may be alive.
+TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
+  const Handle writer = start_writer(0);
+  restart_gateway(0);
+  get_network().reset_connections(cluster->get_gateways()[0].get_host());
+  SimulatedWorld& world = cluster->get_world();
+  const auto write_duration = std::make_shared<Duration>(Duration::max());
+  world.schedule(300ms, [&] {
+    writer->write(kSector * kSectorBytes, generate_sectors(WriteId{'a'}, kSector, 1),
+                  [&world, write_duration, start_time = world.get_time()](const Result<>& result) {
+                    if (result) *write_duration = world.get_time() - start_time;
+                  });
+  });
+  const Result<Handle> new_guest = open_export(0);
+  cluster->run_for(1s);
+  EXPECT_LT(*write_duration, 500ms);
+  ASSERT_FALSE(new_guest);
+  EXPECT_EQ(new_guest.error().message, "read-only");
+}
 
 TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
   const Handle guest = open_export(1).value();
