@@ -290,10 +290,10 @@ TEST_F(MigrationTest, ExpiredPermitDoesNotReturnWithAFailover) {
 }
 
 TEST_F(MigrationTest, DestinationThatHasNotWrittenCountsAsAttachedAndMigratesAgain) {
-  Handle source = start_writer(0);
+  const Handle source = start_writer(0);
   allow_handover();
   const Handle first = open_export(1).value();
-  source.reset();
+  static_cast<void>(wait_for<void>([&](auto callback) { source->detach(std::move(callback)); }));
   fail_primary();
   cluster->run_for(10s);
   EXPECT_EQ(send_command({})->standbys.size(), 1);
