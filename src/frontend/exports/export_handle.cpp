@@ -14,6 +14,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       socket_(socket),
       is_certain_(is_certain),
       is_unconfirmed_resume_(session_->is_broken),
+      initial_role_(session_->record.role),
       initial_resume_count_(session_->resume_count) {
   session_->sockets.push_back(&socket_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
@@ -22,6 +23,14 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
     context_.arbiter.attach_volume(session_, export_, [](const Result<>&) {});
   }
+}
+
+bool ExportHandle::is_fenced() const {
+  // This connection may be the holder's reconnect, and the one that has written another client's.
+  // Both use the session's claim, so the volume's owner does not show that replacement.
+  const bool may_be_replaced =
+      !is_certain_ && initial_role_ == SessionRole::kWriter && session_->record.is_ambiguous;
+  return may_be_replaced || session_->is_fenced(get_volume().get_info());
 }
 
 std::optional<Result<>> ExportHandle::check_write_access() {

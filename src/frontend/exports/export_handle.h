@@ -36,8 +36,8 @@ class ExportHandle {
   ~ExportHandle() { leave_session(ConnectionEnd::kBreak); }
 
   AttachedVolume& get_volume() const { return *export_->data; }
-  // The client must get no further data, because another has replaced it as the writer.
-  bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
+  // The client must get no further data, because another may have replaced it as the writer.
+  bool is_fenced() const;
 
   // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {
@@ -61,6 +61,7 @@ class ExportHandle {
   NbdSocket& socket_;
   bool is_certain_;
   bool is_unconfirmed_resume_;
+  const SessionRole initial_role_;
   const uint64_t initial_resume_count_;
   bool is_waiting_ = false;
   Result<> refusal_;

@@ -125,7 +125,8 @@ TEST_P(ExportOpenerPeerTest, ReadersLeaveABrokenWriterItsVolume) {
   start_writer(GetParam());
   cut_gateway_power();
   disconnect_client(open_as(kRemote));
-  NbdTestClient& reader = open_as(kRemote);
+  open_as(kRemote);
+  NbdTestClient& reader = open_as(kRemote, GetParam() == kRemote ? "disk+reader" : "disk");
   EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
   EXPECT_EQ(reader.read_range(0, 1), "a");
   EXPECT_EQ(write_text(reader, "b"), nbd::kNotPermitted);
@@ -194,6 +195,28 @@ TEST_F(ExportOpenerTest, NeitherOfTwoClientsThatResumedOneSessionResumesAgain) {
   start_writer(kRemote);
   cut_gateway_power();
   EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, PossibleHolderIsFencedWhenAnotherConnectionOfItsAddressWrites) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  NbdTestClient& holder = open_as(kRemote);
+  EXPECT_EQ(holder.read_range(0, 1), "w");
+  NbdTestClient& second = open_as(kRemote);
+  EXPECT_EQ(write_text(second, "a"), nbd::kSuccess);
+  holder.send_command(nbd::kRead, 0, 1);
+  EXPECT_TRUE(holder.wait_until_closed());
+  EXPECT_EQ(write_text(second, "b"), nbd::kSuccess);
+  EXPECT_EQ(second.read_range(0, 1), "b");
+}
+
+TEST_F(ExportOpenerTest, ClientThatNeverWroteStillReadsWhenAnotherConnectionOfItsAddressWrites) {
+  open_as(kRemote);
+  cut_gateway_power();
+  NbdTestClient& reader = open_as(kRemote);
+  start_writer(kRemote);
+  EXPECT_EQ(reader.read_range(0, 1), "w");
+  EXPECT_EQ(write_text(reader, "a"), nbd::kNotPermitted);
 }
 
 TEST_F(ExportOpenerTest, ReaderThatMayBeTheLastWriterKeepsNoWriterOut) {
