@@ -509,6 +509,23 @@ TEST_F(RestoreScenarioTest, RemovedDiskThatReturnsSuppliesTheOldestData) {
   expect_convergence();
 }
 
+TEST_F(RestoreScenarioTest, LostDiskThatIsPresentAtTheRestoreKeepsItsCopy) {
+  start_with_backup();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  const auto return_disk = cluster->displace_disk(*old_buddy, {});
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  old_buddy->start();
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().disks.find(disk)->is_lost; }));
+  cluster->run_for(2s);
+  return_disk();
+  stop_clients();
+  restore_backup();
+  EXPECT_TRUE(is_confirmed()) << confirm_volume(false);
+  expect_convergence();
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 2);
+}
+
 TEST_F(RestoreScenarioTest, VolumeKeepsItsNameWhenCopyWithoutViewReportsFirst) {
   start_with_backup();
   volume = cluster->create_volume();

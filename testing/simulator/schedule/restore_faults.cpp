@@ -124,6 +124,11 @@ class ControlPlaneRestore {
       for (const Copy& copy : volume.copies) {
         if (copy.keep_through != 0) retaining_servers_.insert(&cluster_.get_server(copy.disk));
       }
+      // The durability checker also counts a copy on an intact disk that is recorded as lost.
+      for (const Copy& copy : volume.lost_copies) {
+        if (observations_.damaged_disks.contains(copy.disk)) continue;
+        retaining_servers_.insert(&cluster_.get_server(copy.disk));
+      }
     }
   }
 
