@@ -270,12 +270,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
   }
 
+  // A Unix socket's close sets the peer's error if it discards unread bytes, and then empties the
+  // peer's SIOCOUTQ. So the error must be read second.
+  bool has_delivered_all_bytes() const {
+    int unacknowledged_bytes = 0;
+    int socket_error = 0;
+    socklen_t length = sizeof(socket_error);
+    return get_unsent_bytes() == 0 && ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+           unacknowledged_bytes == 0 &&
+           getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &socket_error, &length) == 0 &&
+           socket_error == 0;
+  }
+
   // An `error_number` of 0 is the end of the stream.
   void fail_transfer(int error_number) {
-    int unacknowledged_bytes = 0;
-    has_peer_shut_down_ = error_number == 0 && get_unsent_bytes() == 0 &&
-                          ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
-                          unacknowledged_bytes == 0;
+    has_peer_shut_down_ = error_number == 0 && has_delivered_all_bytes();
     const bool is_unanswered =
         error_number == ETIMEDOUT || error_number == EHOSTUNREACH || error_number == ENETUNREACH;
     fail({is_unanswered ? ErrorCode::kTimeout : ErrorCode::kConnectionClosed,
