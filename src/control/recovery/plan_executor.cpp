@@ -62,17 +62,26 @@ VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   return plan;
 }
 
-// A hold-down limits the returns to a server that the leader has missed. Only the tokens limit
-// those after other faults, such as a link between the members that keeps failing.
+// A server that the leader has missed has its own hold-down. After other faults, such as a short
+// pause or a failed link between the members, the volume has one, and needs a token.
 bool PlanExecutor::update_rejoin_permission(VolumeId volume, VolumeTask& task,
-                                            const VolumePlan& plan) {
-  if (plan.step == PlanStep::kFill && plan.priority == FillPriority::kReplay)
+                                            const VolumePlan& plan, MonotonicTime now) {
+  if (plan.step == PlanStep::kFill && plan.priority == FillPriority::kReplay) {
     task.is_rejoin_allowed = false;
+    task.hold_down_end_time.reset();
+  }
   if (plan.step != PlanStep::kWait) return false;
-  const bool has_taken_token =
-      plan.wait_reason == WaitReason::kFlapping && context_.take_token(volume);
-  task.is_rejoin_allowed |= has_taken_token || plan.wait_reason == WaitReason::kAbsentCopy;
-  return has_taken_token;
+  task.is_rejoin_allowed |= plan.wait_reason == WaitReason::kAbsentCopy;
+  if (plan.wait_reason != WaitReason::kFlapping) return false;
+  if (!task.hold_down_end_time) {
+    task.hold_down_end_time = now + 1s * context_.get_state().settings.hold_down_seconds();
+  }
+  if (now < *task.hold_down_end_time) {
+    schedule_retry(volume, *task.hold_down_end_time);
+    return false;
+  }
+  task.is_rejoin_allowed = context_.take_token(volume);
+  return task.is_rejoin_allowed;
 }
 
 void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoin) {
@@ -89,7 +98,7 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   }
 
   VolumeTask& task = tasks_[id];
-  if (update_rejoin_permission(id, task, plan)) plan = get_plan(*volume);
+  if (update_rejoin_permission(id, task, plan, now)) plan = get_plan(*volume);
   if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
     task.directive_epoch = {};
     recent_directives_.erase(id);

@@ -36,6 +36,7 @@ struct VolumeTask {
   bool has_taken_step = false;
   // The next rejoin follows a hold-down, or has taken its token.
   bool is_rejoin_allowed = false;
+  std::optional<MonotonicTime> hold_down_end_time;
   MonotonicTime backoff_end_time;
   MonotonicTime retry_time;
 };
@@ -76,7 +77,8 @@ class PlanExecutor {
 
  private:
   // Returns whether a rejoin that waited for a token has now taken one.
-  bool update_rejoin_permission(VolumeId volume, VolumeTask& task, const VolumePlan& plan);
+  bool update_rejoin_permission(VolumeId volume, VolumeTask& task, const VolumePlan& plan,
+                                MonotonicTime now);
   void erase_task(VolumeId volume, MonotonicTime now);
   void set_wait_reason(VolumeTask& task, std::optional<WaitReason> reason);
   bool can_continue_fill(const Volume& volume, const RunningFill& fill,
