@@ -122,6 +122,29 @@ TEST_F(RecoveryLoadTest, VolumeStopsReturningToAFlappingLink) {
   EXPECT_TRUE(wait_until_synchronized(65s));
 }
 
+// The first pause causes a failover, but no pause is long enough for the leader to miss the server.
+TEST_F(RecoveryLoadTest, VolumeIsHeldDownBeforeItReturnsToABrieflyPausedServer) {
+  start_cluster({});
+  for (int round = 0; round < 2; ++round) {
+    // Long enough for the failure detection timeouts to fall to their minimum.
+    cluster->run_for(2min);
+    const uint64_t initial_count = get_counter("control.configuration");
+    for (int pause_count = 0; pause_count < 3; ++pause_count) {
+      cluster->record_fault("pause", old_buddy->get_name());
+      old_buddy->get_host().pause();
+      submit_write(3);
+      cluster->run_for(400ms);
+      old_buddy->get_host().resume();
+      cluster->run_for(1100ms);
+    }
+    // Only the failover: these 4.5 s are within the hold-down of 5 s.
+    EXPECT_EQ(get_counter("control.configuration") - initial_count, 1U);
+    EXPECT_FALSE(is_member(*old_buddy));
+    ASSERT_TRUE(wait_until_synchronized(3s));
+    ASSERT_TRUE(is_member(*old_buddy));
+  }
+}
+
 TEST_F(RecoveryLoadTest, RejoinFollowsALongLinkFailureWithinOneBackOff) {
   start_cluster({});
   partition_processes(*old_primary, *old_buddy);
