@@ -116,6 +116,8 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
 Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
     const Volume& volume, const Disk& sender, const proto::PartnerRequest& request,
     const proto::ServerMessage& message) {
+  // A restore can leave a member without a recorded copy. Only its partner may propose.
+  if (volume.find_copy(sender.id) == nullptr) return tl::unexpected(kMaxWaitRetryDelay);
   MemberReport report{.pair = decode_report(request)};
   // Only the partner's log tells whether a damaged entry was committed.
   if (sender.is_vouched &&
