@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "control/failover/decision.h"
 #include "control/testing/fake_cluster.h"
 
 namespace buddy::control_testing {
@@ -72,6 +73,9 @@ uint64_t run_zone_outage(size_t server_count, size_t volume_count) {
   EXPECT_EQ(status.volumes().degraded(), affected_count);
   EXPECT_EQ(status.volumes().unavailable(), 0U);
   EXPECT_EQ(status.control().refusal_count(), 0U);
+  const auto& counts = status.control().causes(static_cast<int>(Cause::kMemberAbsent));
+  EXPECT_EQ(counts.grant_count(), affected_count);
+  EXPECT_EQ(counts.replacement_count(), affected_count);
   return record_count;
 }
 

@@ -15,6 +15,8 @@
 
 namespace buddy {
 
+enum class Cause : uint8_t;
+
 // The last epoch issued for a volume. Only this one can commit.
 struct IssuedGrant {
   Epoch epoch{};
@@ -25,6 +27,7 @@ struct IssuedGrant {
   uint32_t proposer_generation = 0;
   uint32_t candidate_generation = 0;
   MonotonicTime issue_time{};
+  Cause cause{};
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/admin/volume_health.h"
+#include "control/failover/decision.h"
 
 namespace buddy {
 namespace {
@@ -94,6 +95,16 @@ void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metr
                         {"commit", control.commit_count()},
                         {"release", control.release_count()},
                         {"route_lookup", control.route_lookup_count()}});
+  for (size_t index = 0; const auto& counts : control.causes()) {
+    const char* cause = kCauseNames.at(index++);
+    for (const auto& [step, count] : {std::pair("grant", counts.grant_count()),
+                                      {"renewal", counts.renewal_count()},
+                                      {"replacement", counts.replacement_count()}}) {
+      add_metric(metrics, "buddy_controller_reconfigurations_total",
+                 "Grants in this term, and commits that kept both members or replaced one.", count,
+                 {{"cause", cause}, {"step", step}});
+    }
+  }
 }
 
 }  // namespace buddy

@@ -163,6 +163,19 @@ Decision choose_configuration(const Situation& situation) {
   return option->replaces_partner ? Decision::kReplacePartner : Decision::kRenewPair;
 }
 
+Cause find_cause(const Situation& situation) {
+  const PairReport& report = get_sender_report(situation).pair;
+  if (situation.is_other_lost || !situation.other.is_heard) return Cause::kMemberAbsent;
+  if (report.is_restarted) return Cause::kMemberRestarted;
+  if (report.has_epoch_ended) return Cause::kEpochEnded;
+  if (report.partner_health == Health::kUnreachable) return Cause::kLinkSilent;
+  if (report.client_health != Health::kHealthy) return Cause::kClientComplaint;
+  if (std::max(situation.sender.health, situation.other.health) != Health::kHealthy)
+    return Cause::kDiskUnhealthy;
+  return report.partner_health != Health::kHealthy ? Cause::kLinkDegraded
+                                                   : Cause::kPrimaryIncomplete;
+}
+
 bool may_follow_directive(const Situation& situation, bool replaces_partner) {
   const PairReport& report = get_sender_report(situation).pair;
   // A directive can outlive the fill that completed the other member.

@@ -2,6 +2,7 @@
 
 // Which configuration a volume should have next. Members only report, and this function decides.
 
+#include <array>
 #include <optional>
 
 #include "rpc/pair_report.h"
@@ -57,6 +58,27 @@ enum class Decision {
   kRenewPair,
   kReplacePartner,
 };
+
+// Why a pair changes.
+enum class Cause : uint8_t {
+  kDirective,
+  kMemberAbsent,
+  kMemberRestarted,
+  kEpochEnded,
+  kLinkSilent,
+  kClientComplaint,
+  kDiskUnhealthy,
+  kLinkDegraded,
+  kPrimaryIncomplete,
+};
+
+// Indexed by Cause.
+inline constexpr std::array kCauseNames = {"directive",      "member_absent", "member_restarted",
+                                           "epoch_ended",    "link_silent",   "client_complaint",
+                                           "disk_unhealthy", "link_degraded", "primary_incomplete"};
+
+// The most severe fault of a pair that choose_configuration changes.
+Cause find_cause(const Situation& situation);
 
 // Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
 Decision choose_configuration(const Situation& situation);

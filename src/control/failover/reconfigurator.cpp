@@ -29,7 +29,9 @@ Reconfigurator::Reconfigurator(LeaderContext& context, ServerSessions& sessions,
       sessions_(sessions),
       placement_(placement),
       verifier_(verifier),
-      timer_(context.runtime.create_timer([this] { handle_timer(); })) {}
+      timer_(context.runtime.create_timer([this] { handle_timer(); })) {
+  for (size_t index = 0; index < kCauseNames.size(); ++index) context_.counts.add_causes();
+}
 
 void Reconfigurator::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::AbandonedGrant& abandoned : message.abandoned_grants()) {
@@ -76,6 +78,12 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   }
   const uint64_t log_index = grant->commit_index =
       context_.queue.add_commit(id, epoch, sender, candidate, request.start_sequence());
+  auto& counts = *context_.counts.mutable_causes(static_cast<int>(grant->cause));
+  if (volume->is_member(candidate.id)) {
+    counts.set_renewal_count(counts.renewal_count() + 1);
+  } else {
+    counts.set_replacement_count(counts.replacement_count() + 1);
+  }
   context_.get_activity(id).pending_index = log_index;
   context_.counts.set_commit_count(context_.counts.commit_count() + 1);
 }
@@ -109,7 +117,7 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
     if (!grant->is_committing()) context_.get_activity(id).grant.reset();
   }
   const Answer answer = evaluate_partner_request(*volume, sender, request, message);
-  if (answer) return issue_grant(*volume, sender, **answer, request.attempt());
+  if (answer) return issue_grant(*volume, sender, *answer, request.attempt());
   send_refusal(sender, request.volume(), request.attempt(), answer.error());
 }
 
@@ -150,12 +158,12 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
 
   const bool is_serving = is_pair_serving(situation);
   if (decision != Decision::kKeep && (!is_serving || context_.take_token(volume.id))) {
-    return decision == Decision::kRenewPair ? &other : replacement;
+    return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation)};
   }
   if (const Disk* directed = find_directed_candidate(volume, sender, finder);
       directed != nullptr &&
       may_follow_directive(situation, /*replaces_partner=*/directed != &other)) {
-    return directed;
+    return Change{directed, Cause::kDirective};
   }
   if (may_replace && replacement == nullptr && report.pair.partner_health != Health::kHealthy) {
     if (situation.sender.is_complete && !report.pair.is_restarted)
@@ -235,21 +243,25 @@ const Disk* Reconfigurator::find_directed_candidate(const Volume& volume, const 
   return is_valid ? directive.candidate : nullptr;
 }
 
-void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, const Disk& candidate,
+void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
                                  uint64_t attempt) {
+  const Disk& candidate = *change.candidate;
   const IssuedGrant grant{.epoch = context_.allocate_epoch(),
                           .attempt = attempt,
                           .proposer = &proposer,
                           .candidate = &candidate,
                           .proposer_generation = context_.get_activity(proposer).generation,
                           .candidate_generation = context_.get_activity(candidate).generation,
-                          .issue_time = context_.runtime.get_time()};
+                          .issue_time = context_.runtime.get_time(),
+                          .cause = change.cause};
   context_.get_activity(volume.id).grant = grant;
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {
     entry->second.last_proposer = &proposer;
   }
   context_.volumes_without_candidate.erase(volume.id);
   context_.counts.set_grant_count(context_.counts.grant_count() + 1);
+  auto& counts = *context_.counts.mutable_causes(static_cast<int>(change.cause));
+  counts.set_grant_count(counts.grant_count() + 1);
   log_event(LogLevel::kDebug, "epoch_granted", "volume={} epoch={} proposer={} candidate={}",
             volume.id, grant.epoch, proposer.server->name, candidate.server->name);
   send_grant(volume, grant);

@@ -48,8 +48,13 @@ class Reconfigurator {
     const Disk* last_proposer = nullptr;
   };
 
-  // A candidate, or the delay after which the member should report again.
-  using Answer = tl::expected<const Disk*, Duration>;
+  struct Change {
+    const Disk* candidate = nullptr;
+    Cause cause{};
+  };
+
+  // A change, or the delay after which the member should report again.
+  using Answer = tl::expected<Change, Duration>;
 
   void handle_commit_request(const Disk& sender, const proto::CommitRequest& request);
   void handle_partner_request(const Disk& sender, const proto::PartnerRequest& request,
@@ -63,7 +68,7 @@ class Reconfigurator {
   Member describe_member(const Volume& volume, const Disk& disk) const;
   const Disk* find_directed_candidate(const Volume& volume, const Disk& sender,
                                       const ReplacementFinder& finder) const;
-  void issue_grant(const Volume& volume, const Disk& proposer, const Disk& candidate,
+  void issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
                    uint64_t attempt);
   void send_grant(const Volume& volume, const IssuedGrant& grant);
   void send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt, Duration retry_delay);
