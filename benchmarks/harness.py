@@ -17,7 +17,9 @@ from typing import Any
 MIB = 1 << 20
 GIB = 1 << 30
 COMMAND_TIMEOUT_SECONDS = 900
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+DEFAULT_EXECUTABLE = Path(os.environ.get("BUDDY_EXECUTABLE")
+                          or Path(__file__).resolve().parents[1] / "build/release/buddy")
+EXECUTABLE_HELP = "the executable (default: $BUDDY_EXECUTABLE, or the release build)"
 
 Figures = dict[str, float]
 
@@ -28,8 +30,7 @@ class BenchmarkError(Exception):
 
 def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
-                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
+    parser.add_argument("--buddy", type=Path, default=DEFAULT_EXECUTABLE, help=EXECUTABLE_HELP)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="a directory on the disk to measure (default: /var/tmp)")
     return parser
@@ -94,6 +95,15 @@ def run_fio(uri: str, pattern: str, block_size: str, depth: int, *options: str) 
     return parse_fio_output(output, pattern)
 
 
+def run_fio_group(uris: list[str], pattern: str, block_size: str, depth: int,
+                  *options: str) -> Figures:
+    """Runs the job on all `uris` at once, and returns the figures of all their requests."""
+    program, _, *arguments = build_fio_command(uris[0], pattern, block_size, depth)
+    jobs = [word for uri in uris for word in ("--name=benchmark", f"--uri={uri}")]
+    return parse_fio_output(
+        run_command(program, *arguments, *options, "--group_reporting", *jobs), pattern)
+
+
 def run_disk_fio(path: Path, pattern: str, block_size: str, depth: int, *options: str) -> Figures:
     """Direct I/O with durable writes. The buffers are in huge pages, like a server's."""
     output = run_command(
@@ -114,8 +124,8 @@ def parse_fio_output(output: str, pattern: str) -> Figures:
 
 
 def read_process_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+    # The identifier that clock_getcpuclockid returns. /proc/PID/stat has only steps of 10 ms.
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 def read_process_counter(pid: int, file_name: str, key: str) -> int:
@@ -123,16 +133,33 @@ def read_process_counter(pid: int, file_name: str, key: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{key}:"))
 
 
-def read_kernel_thread_cpu_seconds() -> float:
-    """Covers the whole machine. Threads that have exited are not counted."""
-    seconds = 0.0
+def read_kernel_thread_cpu_seconds() -> dict[int, float]:
+    """Returns the time of each kernel thread of the machine, by its PID."""
+    seconds = {}
     for directory in Path("/proc").glob("[0-9]*"):
         try:
             if not (directory / "cmdline").read_bytes():
-                seconds += read_process_cpu_seconds(int(directory.name))
+                seconds[int(directory.name)] = read_process_cpu_seconds(int(directory.name))
         except OSError:
             continue
     return seconds
+
+
+class CpuMeter:
+    """Measures CPU time from its creation on, for groups of processes and for `kernel` threads."""
+
+    def __init__(self, **pid_groups: list[int]) -> None:
+        self.pid_groups = pid_groups
+        self.start_seconds = self.read_seconds()
+
+    def read_seconds(self) -> dict[str, dict[int, float]]:
+        return {"kernel": read_kernel_thread_cpu_seconds()} | {
+            name: {pid: read_process_cpu_seconds(pid) for pid in pids}
+            for name, pids in self.pid_groups.items()}
+
+    def read_used_seconds(self) -> Figures:
+        return {name: sum(end - self.start_seconds[name].get(pid, 0) for pid, end in group.items())
+                for name, group in self.read_seconds().items()}
 
 
 class Cluster:

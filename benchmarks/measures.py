@@ -11,10 +11,11 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
-from harness import (GIB, MIB, BenchmarkError, Cluster, Figures, build_fio_command, print_figures,
-                     read_kernel_thread_cpu_seconds, read_process_counter, read_process_cpu_seconds,
+from harness import (DEFAULT_EXECUTABLE, EXECUTABLE_HELP, GIB, MIB, BenchmarkError, Cluster,
+                     CpuMeter, Figures, build_fio_command, print_figures, read_process_counter,
                      run_command, run_disk_fio, run_fio, run_in_background, start_ceph,
                      start_cluster, time_command, wait_until)
+from paced_measures import PacedBenchmark
 from store_measures import StoreBenchmark
 
 RANDOM_WRITES = ("--pattern", "random", "--write-fraction", 1)
@@ -61,18 +62,16 @@ class Benchmark:
         self.run_sustained_writes(uri, server_pids)
 
     def run_sustained_writes(self, uri: str, server_pids: list[int]) -> None:
-        def read_counters() -> tuple[float, int]:
-            return (sum(map(read_process_cpu_seconds, server_pids))
-                    + read_kernel_thread_cpu_seconds(),
-                    sum(read_process_counter(pid, "io", "write_bytes") for pid in server_pids))
+        def read_written_bytes() -> int:
+            return sum(read_process_counter(pid, "io", "write_bytes") for pid in server_pids)
 
-        start_cpu_seconds, start_bytes = read_counters()
+        meter, start_bytes = CpuMeter(server=server_pids), read_written_bytes()
         figures = run_fio(uri, "randwrite", "4k", 128, "--time_based",
                           f"--runtime={self.options.sustained_seconds}")
-        end_cpu_seconds, end_bytes = read_counters()
+        cpu_seconds, end_bytes = sum(meter.read_used_seconds().values()), read_written_bytes()
         keys = ["iops", "p99_ms"]
         if server_pids:
-            figures["per_cpu_s"] = figures["count"] / (end_cpu_seconds - start_cpu_seconds)
+            figures["per_cpu_s"] = figures["count"] / cpu_seconds
             figures["amplification"] = (end_bytes - start_bytes) / (2 * 4096 * figures["count"])
             keys += ["per_cpu_s", "amplification"]
         print_figures("write_qd128", figures, *keys)
@@ -326,7 +325,8 @@ class Benchmark:
 
 
 MEASURES: dict[str, tuple[type, Callable[[Any], None]]] = {
-    name.removeprefix("measure_"): (owner, function) for owner in (Benchmark, StoreBenchmark)
+    name.removeprefix("measure_"): (owner, function)
+    for owner in (Benchmark, StoreBenchmark, PacedBenchmark)
     for name, function in vars(owner).items() if name.startswith("measure_")}
 
 
@@ -337,8 +337,7 @@ def parse_options() -> argparse.Namespace:
         ["default: all but ceph",
          *(f"{name}: {code.__doc__}" for name, (_, code) in MEASURES.items())]
     ).replace("%", "%%"))
-    parser.add_argument("--buddy", type=Path, help="the executable (default: the release build)",
-                        default=Path(__file__).resolve().parents[1] / "build/release/buddy")
+    parser.add_argument("--buddy", type=Path, default=DEFAULT_EXECUTABLE, help=EXECUTABLE_HELP)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="a directory on the disk to measure (default: /var/tmp)")
     parser.add_argument("--scaling-directory", type=Path, default=Path("/dev/shm"),
