@@ -5,12 +5,6 @@
 #include "control/state/prefetch.h"
 
 namespace buddy {
-namespace {
-
-constexpr int kTokenCapacity = 10;
-constexpr Duration kTokenInterval = 60s;
-
-}  // namespace
 
 LeaderContext::LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
                              ConnectionTable& connections)
@@ -19,9 +13,10 @@ LeaderContext::LeaderContext(Runtime& runtime, ReplicatedLog& log, HeartbeatMoni
       queue(log.get_queue()),
       state(log.get_state()),
       monitor(monitor),
-      connections(connections) {
+      connections(connections),
+      grants(runtime, state) {
   // Rehashing would otherwise happen during the failovers that follow a takeover.
-  volume_activities_.reserve(state.volumes.size());
+  volume_log_indexes_.reserve(state.volumes.size());
 }
 
 Epoch LeaderContext::allocate_epoch() {
@@ -29,62 +24,46 @@ Epoch LeaderContext::allocate_epoch() {
   return make_epoch(state.term, epoch_counter_);
 }
 
-DiskActivity& LeaderContext::get_activity(const Disk& disk) {
-  if (disk.index >= disk_activities_.size()) disk_activities_.resize(state.disks.size());
-  return disk_activities_[disk.index];
-}
-
-const VolumeActivity* LeaderContext::find_activity(VolumeId volume) const {
-  const auto entry = volume_activities_.find(volume);
-  return entry == volume_activities_.end() ? nullptr : &entry->second;
+void LeaderContext::erase_volume(VolumeId volume) {
+  volume_log_indexes_.erase(volume);
+  grants.erase_volume(volume);
 }
 
 void LeaderContext::prefetch_volume(VolumeId volume) const {
   prefetch_object(state.volumes.find(volume));
-  prefetch_object(find_activity(volume));
+  grants.prefetch_volume(volume);
 }
 
 void LeaderContext::add_volume_entry(VolumeId volume, proto::LogEntry entry) {
-  get_activity(volume).pending_index = queue.add_entry(std::move(entry));
+  volume_log_indexes_[volume] = queue.add_entry(std::move(entry));
+}
+
+void LeaderContext::add_commit(VolumeId volume, const IssuedGrant& grant, Sequence start_sequence) {
+  const uint64_t log_index = volume_log_indexes_[volume] =
+      queue.add_commit(volume, grant.epoch, *grant.proposer, *grant.candidate, start_sequence);
+  grants.record_commit(volume, log_index);
 }
 
 bool LeaderContext::has_pending_change(VolumeId volume) const {
-  const VolumeActivity* activity = find_activity(volume);
-  return activity != nullptr && activity->pending_index > state.log_index;
+  const auto entry = volume_log_indexes_.find(volume);
+  return entry != volume_log_indexes_.end() && entry->second > state.log_index;
+}
+
+void LeaderContext::copy_pending_change(VolumeId source, VolumeId target) {
+  const uint64_t log_index = volume_log_indexes_[source];
+  volume_log_indexes_[target] = log_index;
+}
+
+void LeaderContext::set_pending_change(const Disk& disk, uint64_t log_index) {
+  disk_log_indexes_.resize(state.disks.size());
+  disk_log_indexes_[disk.index] = log_index;
+  grants.revoke_grants(disk);
 }
 
 void LeaderContext::add_position(const Disk& disk, uint64_t position) {
   uint64_t& highest_position = monitor.get_entry(disk).position;
   highest_position = std::max(highest_position, position);
   if (!is_bug_seeded("positions_are_not_recorded")) queue.add_position(disk, position);
-}
-
-IssuedGrant* LeaderContext::find_valid_grant(VolumeId volume) {
-  const auto entry = volume_activities_.find(volume);
-  if (entry == volume_activities_.end()) return nullptr;
-  std::optional<IssuedGrant>& grant = entry->second.grant;
-  if (!grant) return nullptr;
-  const bool is_valid =
-      grant->is_committing()
-          ? grant->commit_index > state.log_index
-          : get_activity(*grant->proposer).generation == grant->proposer_generation &&
-                get_activity(*grant->candidate).generation == grant->candidate_generation;
-  return is_valid ? &*grant : nullptr;
-}
-
-IssuedGrant* LeaderContext::find_outstanding_grant(VolumeId volume, Duration max_age) {
-  IssuedGrant* grant = find_valid_grant(volume);
-  const bool is_recent = grant != nullptr && runtime.get_time() - grant->issue_time < max_age;
-  return is_recent ? grant : nullptr;
-}
-
-bool LeaderContext::take_token(VolumeId volume) {
-  const MonotonicTime now = runtime.get_time();
-  MonotonicTime& full_time = get_activity(volume).bucket_full_time;
-  const MonotonicTime next_full_time = std::max(full_time, now) + kTokenInterval;
-  if (next_full_time - now > kTokenCapacity * kTokenInterval) return false;
-  full_time = next_full_time;
-  return true;
 }
 
 }  // namespace buddy

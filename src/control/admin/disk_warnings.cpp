@@ -99,11 +99,10 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
                           format_names(names, kMaxWarningCount)));
 }
 
-void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status) {
+void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status) {
   std::vector<std::string> warnings;
-  for (const auto& [name, refusal] : context.registration_refusals) {
-    if (context.runtime.get_time() >= refusal.expiry_time) continue;
-    warnings.push_back(fmt::format("server {} is refused: {}", quote_text(name), refusal.reason));
+  for (const auto& [name, reason] : registrar.list_refusals()) {
+    warnings.push_back(fmt::format("server {} is refused: {}", quote_text(name), reason));
   }
   add_warnings("server_refused", warnings, status);
 }

@@ -2,7 +2,7 @@
 
 // The parts of the cluster's status that name a server whose disk needs an operator.
 
-#include "control/leader_context.h"
+#include "control/membership/registrar.h"
 
 namespace buddy {
 
@@ -15,6 +15,6 @@ void describe_damaged_exports(const ClusterState& state, const Volume& volume,
 // that have diverged after one.
 void describe_restarts(const ClusterState& state, proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.
-void describe_refusals(const LeaderContext& context, proto::ClusterStatus& status);
+void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status);
 
 }  // namespace buddy

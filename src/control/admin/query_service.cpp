@@ -157,7 +157,7 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
 VolumeHealth QueryService::get_health(const Volume& volume) const {
   const VolumeHealth health = assess_volume(state_, presence_, volume, false);
   if (health.state != proto::VOLUME_UNAVAILABLE || leader_ == nullptr) return health;
-  if (!leader_->context.volumes_without_candidate.contains(volume.id)) return health;
+  if (!leader_->context.grants.lacks_candidate(volume.id)) return health;
   return assess_volume(state_, presence_, volume, true);
 }
 
@@ -328,7 +328,7 @@ proto::ClusterStatus QueryService::get_status() {
   if (leader_ != nullptr) {
     *status.mutable_control() = leader_->context.counts;
     leader_->traffic.describe_traffic(now, status);
-    describe_refusals(leader_->context, status);
+    describe_refusals(leader_->registrar, status);
     leader_->planner.describe_recovery(status);
   }
   status.mutable_control()->set_leader(state_.leader_name);

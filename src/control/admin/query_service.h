@@ -7,6 +7,7 @@
 #include "control/leader_context.h"
 #include "control/membership/fleet_statistics.h"
 #include "control/membership/process_registry.h"
+#include "control/membership/registrar.h"
 #include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
 
@@ -23,6 +24,7 @@ class QueryService {
  public:
   struct LeaderSources {
     const LeaderContext& context;
+    const Registrar& registrar;
     const FleetStatistics& traffic;
     const VolumeStatistics& volumes;
     RecoveryPlanner& planner;

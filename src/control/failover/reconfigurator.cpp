@@ -36,10 +36,10 @@ Reconfigurator::Reconfigurator(LeaderContext& context, ServerSessions& sessions,
 void Reconfigurator::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::AbandonedGrant& abandoned : message.abandoned_grants()) {
     const VolumeId volume{abandoned.volume()};
-    const IssuedGrant* grant = context_.find_valid_grant(volume);
+    const IssuedGrant* grant = context_.grants.find_valid_grant(volume);
     if (grant != nullptr && grant->epoch == Epoch{abandoned.epoch()} &&
         grant->proposer == &sender && !grant->is_committing()) {
-      context_.get_activity(volume).grant.reset();
+      context_.grants.revoke_grant(volume);
     }
   }
   for (const auto& request : message.commit_requests())
@@ -62,7 +62,7 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
   if (volume == nullptr ? context_.state.is_deleted(id) : volume->epoch >= epoch) {
     return sessions_.send_view(sender, id, volume);
   }
-  IssuedGrant* grant = context_.find_valid_grant(id);
+  const IssuedGrant* grant = context_.grants.find_valid_grant(id);
   if (volume == nullptr || grant == nullptr || grant->epoch != epoch ||
       grant->proposer != &sender || (!volume->has_started() && request.start_sequence() != 0)) {
     return send_refusal(sender, request.volume(), request.attempt(), 0s);
@@ -76,15 +76,13 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
       !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
     return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
-  const uint64_t log_index = grant->commit_index =
-      context_.queue.add_commit(id, epoch, sender, candidate, request.start_sequence());
+  context_.add_commit(id, *grant, request.start_sequence());
   auto& counts = *context_.counts.mutable_causes(static_cast<int>(grant->cause));
   if (volume->is_member(candidate.id)) {
     counts.set_renewal_count(counts.renewal_count() + 1);
   } else {
     counts.set_replacement_count(counts.replacement_count() + 1);
   }
-  context_.get_activity(id).pending_index = log_index;
   context_.counts.set_commit_count(context_.counts.commit_count() + 1);
 }
 
@@ -110,11 +108,11 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
     return sessions_.send_view(sender, id, volume);
   }
 
-  const IssuedGrant* grant = context_.find_valid_grant(id);
+  const IssuedGrant* grant = context_.grants.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &sender) {
     if (grant->attempt == request.attempt()) return send_grant(*volume, *grant);
     // A member makes one attempt at a time.
-    if (!grant->is_committing()) context_.get_activity(id).grant.reset();
+    if (!grant->is_committing()) context_.grants.revoke_grant(id);
   }
   const Answer answer = evaluate_partner_request(*volume, sender, request, message);
   if (answer) return issue_grant(*volume, sender, *answer, request.attempt());
@@ -157,7 +155,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
 
   const bool is_serving = is_pair_serving(situation);
-  if (decision != Decision::kKeep && (!is_serving || context_.take_token(volume.id))) {
+  if (decision != Decision::kKeep && (!is_serving || context_.grants.take_token(volume.id))) {
     return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation)};
   }
   if (const Disk* directed = find_directed_candidate(volume, sender, finder);
@@ -167,7 +165,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
   if (may_replace && replacement == nullptr && report.pair.partner_health != Health::kHealthy) {
     if (situation.sender.is_complete && !report.pair.is_restarted)
-      context_.volumes_without_candidate.insert(volume.id);
+      context_.grants.record_missing_candidate(volume.id);
     // The member cannot reopen a link that the peer had opened, unless it learns the address.
     for (const uint64_t peer : message.unreachable_peers()) {
       if (context_.state.disks.find(DiskId{peer}) != nullptr &&
@@ -209,7 +207,7 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   situation.sender.had_last_grant = reports.last_proposer == &sender;
   situation.other.had_last_grant = reports.last_proposer == &other;
 
-  const IssuedGrant* grant = context_.find_valid_grant(volume.id);
+  const IssuedGrant* grant = context_.grants.find_valid_grant(volume.id);
   const Duration timeout = report.is_network_congested ? kMaxFailoverTime : kAttemptTimeout;
   if (grant != nullptr && grant->proposer == &other && now < grant->issue_time + timeout) {
     const Member candidate = describe_member(volume, *grant->candidate);
@@ -250,15 +248,12 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .attempt = attempt,
                           .proposer = &proposer,
                           .candidate = &candidate,
-                          .proposer_generation = context_.get_activity(proposer).generation,
-                          .candidate_generation = context_.get_activity(candidate).generation,
                           .issue_time = context_.runtime.get_time(),
                           .cause = change.cause};
-  context_.get_activity(volume.id).grant = grant;
+  context_.grants.put_grant(volume.id, grant);
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {
     entry->second.last_proposer = &proposer;
   }
-  context_.volumes_without_candidate.erase(volume.id);
   context_.counts.set_grant_count(context_.counts.grant_count() + 1);
   auto& counts = *context_.counts.mutable_causes(static_cast<int>(change.cause));
   counts.set_grant_count(counts.grant_count() + 1);
@@ -299,7 +294,7 @@ bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
   // A reconfiguration that restores service or redundancy is not optional.
   const bool is_optional = volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
                            context_.monitor.is_alive(context_.get_disk(volume.primary));
-  if (is_optional && !context_.take_token(volume.id)) return false;
+  if (is_optional && !context_.grants.take_token(volume.id)) return false;
   const Directive& directive =
       directives_[volume.id] = {volume.epoch, &proposer, &candidate, context_.runtime.get_time()};
   transmit_directive(volume.id, directive);

@@ -32,7 +32,7 @@ bool CopyVerifier::prepare_replacement(const Volume& volume, const Disk& propose
         is_bug_seeded("restarted_member_keeps_pre_copy")) {
       continue;
     }
-    context_.get_activity(volume.id).grant.reset();
+    context_.grants.revoke_grant(volume.id);
     if (!disk.is_unverified(volume)) set_limit(volume.id, disk, kMaxSequence);
     copies_.release_copy(volume.id, disk.id);
     check_copy_when_applied(disk, volume.id);

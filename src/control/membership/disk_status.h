@@ -24,8 +24,6 @@ struct DiskStatus {
   uint64_t rate_lease_number = 0;
   // Heartbeat::sent_time, on the server's own clock.
   int64_t heartbeat_sent_time = 0;
-  // Registered with this leader. Fill orders, directives and leases need that.
-  bool has_session = false;
 };
 
 }  // namespace buddy

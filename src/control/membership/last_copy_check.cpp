@@ -27,7 +27,7 @@ Result<> check_no_last_copy(LeaderContext& context, const ServerRecord& server,
       if (volume.is_unconfirmed) continue;
       const bool is_intact = is_history_covered(volume, [](const Copy&) { return true; });
       // A commit in flight is about to cut the coverage of the member that it replaces.
-      const IssuedGrant* grant = context.find_valid_grant(id);
+      const IssuedGrant* grant = context.grants.find_valid_grant(id);
       const bool is_committing = grant != nullptr && grant->is_committing();
       const auto is_kept = [&](const Copy& copy) {
         return is_remaining(copy) && !context.state.awaits_repair(volume, copy.disk, disk_id) &&

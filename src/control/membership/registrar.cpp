@@ -115,12 +115,19 @@ void Registrar::refuse_registration(ConnectionId connection, const std::string& 
   log_event(LogLevel::kWarning, "registration_refused", "server={} reason=\"{}\"", quote_text(name),
             error.message);
   const MonotonicTime now = context_.runtime.get_time();
-  auto& refusals = context_.registration_refusals;
-  std::erase_if(refusals, [now](const auto& entry) { return now >= entry.second.expiry_time; });
-  refusals[name] = {error.message, now + kRefusalLifetime};
+  std::erase_if(refusals_, [now](const auto& entry) { return now >= entry.second.expiry_time; });
+  refusals_[name] = {error.message, now + kRefusalLifetime};
   const bool is_fenced = error.code == ErrorCode::kFenced;
   send_reply(connection, is_fenced ? proto::REGISTRATION_FENCED : proto::REGISTRATION_REFUSED,
              error.message);
+}
+
+std::map<std::string, std::string> Registrar::list_refusals() const {
+  std::map<std::string, std::string> reasons;
+  for (const auto& [name, refusal] : refusals_) {
+    if (context_.runtime.get_time() < refusal.expiry_time) reasons[name] = refusal.reason;
+  }
+  return reasons;
 }
 
 void Registrar::retry_registration(ConnectionId connection, const proto::Heartbeat& heartbeat) {
@@ -337,7 +344,7 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
   context_.monitor.handle_heartbeat(connection, heartbeat);
   // This also ends the session of another disk that used the same connection.
   handle_closed_connection(connection);
-  context_.registration_refusals.erase(disk.server->name);
+  refusals_.erase(disk.server->name);
   sessions_.open_session(disk, connection, is_first);
   // The disk missed the announcements that were made while it had no session.
   for (const DiskId later : list_later_admissions(context_.state, disk)) {
@@ -381,9 +388,7 @@ void Registrar::fence_disk(const Disk& disk, uint64_t log_index, const std::stri
   context_.queue.call_when_applied([this, connection = sessions_.get_connection(disk), reason] {
     send_reply(connection, proto::REGISTRATION_FENCED, reason);
   });
-  DiskActivity& activity = context_.get_activity(disk);
-  ++activity.generation;
-  activity.pending_index = log_index;
+  context_.set_pending_change(disk, log_index);
   sessions_.close_session(disk);
   on_session_changed_(disk);
 }

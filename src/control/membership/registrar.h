@@ -35,8 +35,16 @@ class Registrar {
   bool has_pending_change(const std::string& server_name) const {
     return pending_counts_.contains(server_name);
   }
+  // The reason for each server that is being refused, by the name that it gave.
+  std::map<std::string, std::string> list_refusals() const;
 
  private:
+  struct Refusal {
+    std::string reason;
+    // A server that is still refused repeats its registration before this time.
+    MonotonicTime expiry_time{};
+  };
+
   Result<> register_known_disk(ConnectionId connection, const proto::ServerMessage& message,
                                const Disk& disk);
   Result<> register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
@@ -71,6 +79,7 @@ class Registrar {
     bool is_queued = false;
   };
   std::map<ConnectionId, WaitingRegistration> waiting_registrations_;
+  std::map<std::string, Refusal> refusals_;
   std::map<std::string, int> pending_counts_;
   // The (name, loop_index) pairs whose new process is in the log queue.
   std::set<std::pair<std::string, uint32_t>> queued_loops_;

@@ -24,19 +24,12 @@ ServerSessions::ServerSessions(LeaderContext& context)
       flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
       view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
 
-ServerSessions::~ServerSessions() {
-  for (const auto& [connection, disk] : disks_by_connection_) {
-    context_.monitor.get_entry(*disk).status.has_session = false;
-  }
-}
-
 void ServerSessions::open_session(const Disk& disk, ConnectionId connection, bool is_urgent) {
   close_session(disk);
   sessions_.resize(context_.state.disks.size());
   Session& session = *(sessions_[disk.index] = std::make_unique<Session>());
   session.connection = connection;
   disks_by_connection_[connection] = &disk;
-  context_.monitor.get_entry(disk).status.has_session = true;
   get_outbox(disk).mutable_register_reply()->set_cluster_id(context_.state.cluster_id);
   if (is_urgent) {
     send_membership_views(disk);
@@ -53,7 +46,6 @@ void ServerSessions::close_session(const Disk& disk) {
   if (!has_session(disk)) return;
   disks_by_connection_.erase(get_connection(disk));
   sessions_[disk.index].reset();
-  context_.monitor.get_entry(disk).status.has_session = false;
 }
 
 ConnectionId ServerSessions::get_connection(const Disk& disk) const {

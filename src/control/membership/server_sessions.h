@@ -14,7 +14,6 @@ namespace buddy {
 class ServerSessions {
  public:
   explicit ServerSessions(LeaderContext& context);
-  ~ServerSessions();
 
   // Replaces the disk's session, and sends it the views of its memberships: at once if `is_urgent`,
   // otherwise paced.

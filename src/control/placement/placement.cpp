@@ -68,17 +68,21 @@ bool Placement::is_on_probation(const Disk& disk) const {
          context_.monitor.get_status(disk).placement_exclusion_deadline;
 }
 
+Placement::PendingLoad& Placement::get_pending_load(const Disk& disk) {
+  if (disk.index >= pending_loads_.size()) pending_loads_.resize(context_.state.disks.size());
+  return pending_loads_[disk.index];
+}
+
 uint64_t Placement::get_reservable_bytes(const Disk& disk) {
   return subtract_saturating(
       compute_reservable_bytes(context_.state.settings, disk, context_.monitor.get_status(disk)),
-      context_.get_activity(disk).pending_reserved_bytes);
+      get_pending_load(disk).reserved_bytes);
 }
 
 void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {
-  context_.get_activity(disk).pending_reserved_bytes += size_bytes;
-  context_.queue.call_when_applied([this, &disk, size_bytes] {
-    context_.get_activity(disk).pending_reserved_bytes -= size_bytes;
-  });
+  get_pending_load(disk).reserved_bytes += size_bytes;
+  context_.queue.call_when_applied(
+      [this, &disk, size_bytes] { get_pending_load(disk).reserved_bytes -= size_bytes; });
 }
 
 template <typename Scorer>
@@ -121,7 +125,7 @@ std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint
     return std::nullopt;
   }
   const uint64_t reserved_bytes =
-      disk.reserved_bytes + context_.get_activity(disk).pending_reserved_bytes + size_bytes;
+      disk.reserved_bytes + get_pending_load(disk).reserved_bytes + size_bytes;
   return static_cast<double>(reserved_bytes) / static_cast<double>(disk.capacity_bytes);
 }
 
@@ -181,23 +185,23 @@ std::optional<Placement::Pair> Placement::reserve_pair(uint64_t size_bytes,
   shared_bytes_[std::minmax(pair.primary->id, pair.buddy->id)] += size_bytes;
 
   const auto get_primary_rank = [&](const Disk& disk) {
-    const uint64_t count = disk.primary_count + context_.get_activity(disk).pending_primary_count;
+    const uint64_t count = disk.primary_count + get_pending_load(disk).primary_count;
     return std::pair(!is_preferred(disk),
                      static_cast<double>(count) / static_cast<double>(disk.capacity_bytes));
   };
   if (get_primary_rank(*pair.buddy) < get_primary_rank(*pair.primary)) {
     std::swap(pair.primary, pair.buddy);
   }
-  ++context_.get_activity(*pair.primary).pending_primary_count;
-  context_.get_activity(*pair.primary).pending_reserved_bytes += size_bytes;
-  context_.get_activity(*pair.buddy).pending_reserved_bytes += size_bytes;
+  ++get_pending_load(*pair.primary).primary_count;
+  get_pending_load(*pair.primary).reserved_bytes += size_bytes;
+  get_pending_load(*pair.buddy).reserved_bytes += size_bytes;
   return pair;
 }
 
 void Placement::release_pair(const Pair& pair, uint64_t size_bytes) {
-  --context_.get_activity(*pair.primary).pending_primary_count;
-  context_.get_activity(*pair.primary).pending_reserved_bytes -= size_bytes;
-  context_.get_activity(*pair.buddy).pending_reserved_bytes -= size_bytes;
+  --get_pending_load(*pair.primary).primary_count;
+  get_pending_load(*pair.primary).reserved_bytes -= size_bytes;
+  get_pending_load(*pair.buddy).reserved_bytes -= size_bytes;
 }
 
 const Disk* Placement::choose_copy_target(const Volume& volume, const Disk& remaining_member) {

@@ -61,7 +61,14 @@ class Placement {
     const Disk* disk = nullptr;
     Score score;
   };
+  // What the queued changes will add to a disk.
+  struct PendingLoad {
+    uint64_t reserved_bytes = 0;
+    uint64_t primary_count = 0;
+  };
 
+  // The reference is valid until the next call.
+  PendingLoad& get_pending_load(const Disk& disk);
   template <typename Scorer>
   void consider_disk(const Disk& disk, const Scorer& get_score, Choice& best);
   // Searches a sample of the fleet, then all of it unless the penalty is at most `good_penalty`.
@@ -81,6 +88,7 @@ class Placement {
 
   LeaderContext& context_;
   PartnerGraph partners_;
+  std::vector<PendingLoad> pending_loads_;  // By Disk::index.
   // The size of the volumes on each pair of disks. Between refreshes only new volumes are counted.
   boost::unordered_flat_map<std::pair<DiskId, DiskId>, uint64_t> shared_bytes_;
   MonotonicTime next_refresh_time_ = MonotonicTime::min();

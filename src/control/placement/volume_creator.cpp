@@ -232,7 +232,7 @@ void VolumeCreator::relocate_unstartable_volumes() {
     if (!pair) return;
     log_event(LogLevel::kInfo, "unstarted_volume_moved", "volume={} primary={}", volume.name,
               pair->primary->server->name);
-    context_.get_activity(id).grant.reset();
+    context_.grants.revoke_grant(id);
     proto::LogEntry entry;
     *entry.mutable_put_volume() = encode_volume(context_.state, volume);
     entry.mutable_put_volume()->clear_copies();

@@ -59,7 +59,7 @@ void CopyOperations::handle_session_change(const Disk& disk) {
 
 void CopyOperations::handle_deleted_volume(VolumeId volume, std::span<const DiskId> former_disks) {
   for (const FillKey& key : find_fills(volume, {})) end_fill(key, FillOutcome::kVoided);
-  context_.erase_activity(volume);
+  context_.erase_volume(volume);
   parent_copies_.erase(volume);
   for (const DiskId disk : former_disks) {
     send_release(volume, context_.get_disk(disk), context_.allocate_epoch());
@@ -73,7 +73,7 @@ const DiskStatus& CopyOperations::get_disk_status(DiskId disk) const {
 bool CopyOperations::is_volume_busy(VolumeId id) const {
   const Volume* volume = context_.state.volumes.find(id);
   return volume == nullptr || volume->is_unconfirmed || context_.has_pending_change(id) ||
-         context_.find_outstanding_grant(id, kAttemptTimeout) != nullptr;
+         context_.grants.find_outstanding_grant(id, kAttemptTimeout) != nullptr;
 }
 
 std::string_view CopyOperations::get_preferred_zone(const Volume& volume) const {
@@ -131,7 +131,7 @@ bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
       std::ranges::any_of(volume.copies, is_changing)) {
     return false;
   }
-  context_.get_activity(id).grant.reset();
+  context_.grants.revoke_grant(id);
   if (!is_bug_seeded("release_keeps_fills")) {
     for (const FillKey& key : find_fills(id, disk_id)) end_fill(key, FillOutcome::kVoided);
   }
@@ -385,15 +385,16 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
     return;
   }
   // The release voids the grant, whose commit may be late on an overloaded leader.
-  const IssuedGrant* outstanding_grant = context_.find_outstanding_grant(id, 5 * kAttemptTimeout);
+  const IssuedGrant* outstanding_grant =
+      context_.grants.find_outstanding_grant(id, 5 * kAttemptTimeout);
   if (context_.has_pending_change(id) ||
       (outstanding_grant != nullptr && outstanding_grant->candidate == &disk)) {
     unrecorded_copies_.emplace(id, disk.id);
     if (!recheck_timer_->is_started()) recheck_timer_->start(kRecheckInterval);
     return;
   }
-  const IssuedGrant* grant = context_.find_valid_grant(id);
-  if (grant != nullptr && grant->candidate == &disk) context_.get_activity(id).grant.reset();
+  const IssuedGrant* grant = context_.grants.find_valid_grant(id);
+  if (grant != nullptr && grant->candidate == &disk) context_.grants.revoke_grant(id);
   send_release(id, disk, context_.allocate_epoch());
 }
 

@@ -35,6 +35,7 @@ class CopyOperations final : public RecoveryContext {
   Runtime& get_runtime() override { return context_.runtime; }
   const ClusterState& get_state() const override { return context_.state; }
   const DiskStatus& get_disk_status(DiskId disk) const override;
+  bool has_session(const Disk& disk) const override { return sessions_.has_session(disk); }
   bool is_volume_busy(VolumeId volume) const override;
   std::string_view get_preferred_zone(const Volume& volume) const override;
   double get_request_rate(VolumeId volume) const override;
@@ -49,7 +50,7 @@ class CopyOperations final : public RecoveryContext {
   size_t count_parent_copies(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;
   bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
-  bool take_token(VolumeId volume) override { return context_.take_token(volume); }
+  bool take_token(VolumeId volume) override { return context_.grants.take_token(volume); }
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
 
  private:

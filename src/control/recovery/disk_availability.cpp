@@ -123,7 +123,7 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   }
 
   DiskAvailability& result = entry.availability;
-  result.is_readable = status.is_reachable && status.has_session && !is_failed;
+  result.is_readable = status.is_reachable && context_.has_session(disk) && !is_failed;
   result.is_writable = result.is_readable && is_healthy;
   const MonotonicTime hold_down_end = get_hold_down_end(status, entry);
   MonotonicTime wait_end = get_wait_end(disk, entry.absence_time);

@@ -43,7 +43,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
       state.disks[id] = {
           .id = id, .index = index, .server = &state.servers[name], .capacity_bytes = 100 * kTiB};
       state.disks_by_index.push_back(&state.disks[id]);
-      statuses[id] = {.is_reachable = true, .change_time = host.get_time(), .has_session = true};
+      statuses[id] = {.is_reachable = true, .change_time = host.get_time()};
       all_disks.push_back(id);
     }
     start_term();
@@ -73,7 +73,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
 
   void set_reachable(DiskId disk, bool is_reachable) {
     DiskStatus& status = statuses[disk];
-    status.is_reachable = status.has_session = is_reachable;
+    status.is_reachable = is_reachable;
     status.change_time = host.get_time();
     if (!is_reachable) status.loss_times.push_back(status.change_time);
     planner->on_disk_changed(disk);
@@ -124,6 +124,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
   Runtime& get_runtime() override { return host; }
   const ClusterState& get_state() const override { return state; }
   const DiskStatus& get_disk_status(DiskId disk) const override { return statuses.at(disk); }
+  bool has_session(const Disk& disk) const override { return statuses.at(disk.id).is_reachable; }
   std::string_view get_preferred_zone(const Volume& volume) const override {
     return volume.preferred_zone;
   }
