@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kDirectiveLifetime = 1s;
 // A prepare that was never committed leaves a candidate that receives no further message.
 constexpr Duration kUncommittedRoleLifetime = 1min;
-constexpr Duration kMinRetryDelay = 5ms;
 constexpr size_t kMaxUnconfirmedEpochCount = 64;
 
 VolumeView decode_view(const proto::VolumeView& message) {
@@ -242,9 +241,7 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
   } else if (!requester_.is_awaiting(refusal.attempt())) {
     return;
   }
-  const Duration delay =
-      std::max<Duration>(1ms * refusal.retry_after_milliseconds(), kMinRetryDelay);
-  requester_.finish_attempt(delay + add_jitter(host_.get_runtime(), delay / 8));
+  requester_.handle_refusal(refusal);
   poll();
 }
 

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "replication/client_directory.h"
+#include "replication/control_sender.h"
 #include "replication/peer_link.h"
 #include "rpc/client_messages.h"
-#include "rpc/control.pb.h"
 #include "storage/store.h"
 
 namespace buddy {
@@ -26,11 +26,8 @@ struct PendingRequest {
 };
 
 // What the replication code needs from the server that runs it. No call re-enters a replica.
-class ReplicaHost {
+class ReplicaHost : public ControlSender {
  public:
-  virtual ~ReplicaHost() = default;
-
-  virtual Runtime& get_runtime() = 0;
   virtual Store& get_store() = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
   // For the parents of clones.
@@ -41,13 +38,8 @@ class ReplicaHost {
 
   virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;
 
-  // The batch that leaves for the control leader at the end of this loop iteration. It is lost if
-  // the session ends.
-  virtual proto::ServerMessage& get_control_batch() = 0;
-  // The batch may be delayed during a mass failover. This sends it without that delay.
+  // The control batch may be delayed during a mass failover. This sends it without that delay.
   virtual void expedite_control_batch() = 0;
-  // Identifies the current session with the control leader; 0 without one.
-  virtual uint64_t get_control_session() const = 0;
 
   // Call Replica::handle_store_progress once all mutations so far are durable, and once the store
   // may accept data again.

@@ -58,6 +58,7 @@ Result<FleetScenario> load_scenario(const std::string& path) {
   table.read_count("zone_count", scenario.zone_count, 1, 64);
   table.read_count("servers_per_rack", scenario.servers_per_rack, 1, kMaxCount);
   table.read_count("controller_count", scenario.controller_count, 1, 3);
+  table.read_count("gateway_count", scenario.gateway_count, 0, 100'000);
   table.read_duration("heartbeat_interval", scenario.heartbeat_interval);
   table.read_duration("controller_packet_time", scenario.controller_packet_time);
   table.read_count("volume_count", scenario.volume_count, 1, 10'000'000);
@@ -67,6 +68,7 @@ Result<FleetScenario> load_scenario(const std::string& path) {
   table.read_count("writes_per_second", scenario.writes_per_second, 0, kMaxCount);
   table.read_count("max_volume_writes_per_second", scenario.max_volume_writes_per_second, 1,
                    kMaxCount);
+  table.read_count("probe_percent", scenario.probe_percent, 0, 100);
   table.read_count("working_set_percent", scenario.working_set_percent, 1, 100);
   table.read_size("disk_bytes_per_second", scenario.disk_bytes_per_second);
   table.read_size("rack_bytes_per_second", scenario.rack_bytes_per_second);
@@ -83,6 +85,7 @@ nlohmann::ordered_json summarize_report(const FleetReport& report) {
   const proto::VolumeCounts& volumes = report.final_status.volumes();
   return {
       {"affected_volumes", report.affected_volume_count},
+      {"stall_p50_seconds", report.stall_p50_seconds},
       {"stall_p99_seconds", report.stall_p99_seconds},
       {"max_stall_seconds", report.max_stall_seconds},
       {"outside_bound_volumes", report.outside_bound_volume_count},
@@ -116,6 +119,7 @@ nlohmann::ordered_json summarize_report(const FleetReport& report) {
       {"controller_longest_callback_seconds", report.controller_longest_callback_seconds},
       {"controller_memory_bytes", report.controller_memory_bytes},
       {"log_records", report.log_record_count},
+      {"max_append_gap_seconds", report.max_append_gap_seconds},
       {"log_bytes", report.log_bytes},
       {"peak_log_bytes", report.peak_log_bytes_per_second}};
 }

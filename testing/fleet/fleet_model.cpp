@@ -11,11 +11,11 @@ namespace buddy::fleet {
 namespace {
 
 constexpr double kRateSigma = 2;
+constexpr double kMinRequestsPerSecond = 1e-6;
 // Every fifth volume bursts, about once an hour.
 constexpr uint64_t kBurstingVolumeStride = 5;
 constexpr double kBurstsPerSecond = 1.0 / 3600;
 constexpr double kBurstFactor = 100;
-constexpr Duration kRequestRepeatInterval = 2s;
 constexpr Duration kDirectiveDuration = 1s;
 // The proposer's sync, and the round trip with the candidate's sync.
 constexpr double kPrepareLatencyCount = 2;
@@ -122,7 +122,8 @@ void FleetModel::handle_view(DiskId receiver, const proto::VolumeView& view) {
     if (volume.epoch == 0)
       volume.last_sequence = static_cast<double>(volume.size_bytes) / kBlockBytes;
     volume.is_paired = volume.is_primary_complete = volume.is_buddy_complete = false;
-    volume.directed_member = volume.excluded_candidate = {};
+    volume.directed_member = volume.reporter = {};
+    volume.requester.reset();
     if (volume.proposal && volume.proposal->epoch < view.epoch()) volume.proposal.reset();
   }
   volume.epoch = view.epoch();
@@ -145,11 +146,11 @@ void FleetModel::handle_view(DiskId receiver, const proto::VolumeView& view) {
 void FleetModel::handle_grant(DiskId receiver, const proto::Grant& grant) {
   ModelVolume& volume = get_volume(grant.volume());
   if (volume.proposal && volume.proposal->epoch == grant.epoch()) return;
-  if (!volume.proposal || volume.proposal->attempt != grant.attempt() ||
-      volume.proposal->epoch != 0) {
+  if (!volume.requester || !volume.requester->is_awaiting(grant.attempt())) {
     return abandon_grant(receiver, grant.volume(), grant.epoch());
   }
-  volume.proposal->epoch = grant.epoch();
+  volume.requester->finish_attempt();
+  volume.proposal = {receiver, grant.attempt(), grant.epoch()};
   volume.is_paired = false;
   add_copy(volume, receiver).promise = grant.epoch();
   update_service(volume);
@@ -170,27 +171,25 @@ void FleetModel::finish_prepare(ModelVolume& volume, uint64_t epoch, DiskId cand
   if (!volume.proposal || volume.proposal->epoch != epoch) return;
   if (!is_connected(volume.proposal->proposer, candidate)) {
     abandon_grant(volume.proposal->proposer, to_integer(volume.id), epoch);
-    volume.excluded_candidate = candidate;
-    return delay_proposal(volume, 10ms);
+    get_server(volume.proposal->proposer).add_peer(candidate);
+    volume.proposal.reset();
+  } else {
+    add_copy(volume, candidate).promise = epoch;
+    volume.proposal->is_committing = true;
   }
-  add_copy(volume, candidate).promise = epoch;
-  volume.proposal->is_committing = true;
-  send_proposal(volume);
+  update_volume(volume);
 }
 
 void FleetModel::handle_refusal(const proto::Refusal& refusal) {
   ModelVolume& volume = get_volume(refusal.volume());
-  if (!volume.proposal || volume.proposal->attempt != refusal.attempt()) return;
-  if (volume.proposal->epoch != 0 && !volume.proposal->is_committing) return;
-  const Duration delay = std::max(1ms * refusal.retry_after_milliseconds(), 10ms);
-  volume.excluded_candidate = {};
-  delay_proposal(volume, world_.get_random().generate_between(delay * 9 / 8, delay * 5 / 4));
-}
-
-void FleetModel::delay_proposal(ModelVolume& volume, Duration delay) {
-  volume.proposal.reset();
-  volume.next_attempt_time = world_.get_time() + delay;
-  world_.schedule(delay, [this, &volume] { update_volume(volume); });
+  if (volume.proposal && volume.proposal->attempt == refusal.attempt()) {
+    if (!volume.proposal->is_committing) return;
+    volume.proposal.reset();
+  } else if (!volume.requester || !volume.requester->is_awaiting(refusal.attempt())) {
+    return;
+  }
+  if (volume.requester) volume.requester->handle_refusal(refusal);
+  update_volume(volume);
 }
 
 void FleetModel::handle_directive(DiskId receiver, const proto::Directive& directive) {
@@ -211,70 +210,71 @@ void FleetModel::handle_release(DiskId receiver, const proto::Release& release) 
 
 void FleetModel::update_volume(ModelVolume& volume) {
   update_service(volume);
-  std::optional<ModelProposal>& proposal = volume.proposal;
-  if (!proposal || proposal->epoch == 0 || !get_server(proposal->proposer).is_up()) {
-    const std::optional<ModelProposal> needed = choose_proposal(volume);
-    if (!needed || !volume.fault_start_time)
-      volume.fault_start_time = needed ? std::optional(world_.get_time()) : std::nullopt;
-    if (!needed || world_.get_time() < volume.next_attempt_time) return proposal.reset();
-    if (!proposal || proposal->proposer != needed->proposer || proposal->report != needed->report) {
-      proposal = needed;
-      proposal->attempt = ++last_attempt_;
-    }
-  }
-  if (world_.get_time() >= proposal->repeat_time) send_proposal(volume);
+  if (volume.proposal && !get_server(volume.proposal->proposer).is_up()) volume.proposal.reset();
+  volume.proposal ? send_commit_if_due(volume, *volume.proposal) : send_report_if_due(volume);
 }
 
 // Only one member reports. The controller decides, and waits for the other if that is better.
-std::optional<ModelProposal> FleetModel::choose_proposal(const ModelVolume& volume) {
+std::pair<DiskId, PairReport> FleetModel::choose_report(const ModelVolume& volume) {
   const bool is_buddy_preferred = volume.is_buddy_complete && !volume.is_primary_complete;
   const bool is_primary_up = get_server(volume.primary).is_up();
   const bool is_buddy_up = get_server(volume.buddy).is_up();
-  if (!is_primary_up && (!is_buddy_up || volume.epoch == 0)) return std::nullopt;
+  if (!is_primary_up && (!is_buddy_up || volume.epoch == 0)) return {};
   const bool is_buddy = is_buddy_up && (is_buddy_preferred || !is_primary_up);
   const DiskId proposer = is_buddy ? volume.buddy : volume.primary;
   const DiskId partner = is_buddy ? volume.primary : volume.buddy;
 
   const bool is_reachable = is_reported_reachable(proposer, partner);
-  if (is_reachable && (!is_primary_up || !is_buddy_up)) return std::nullopt;
-  const PairReport report{.has_epoch_ended = !volume.is_paired,
-                          .partner_health = is_reachable ? Health::kHealthy : Health::kUnreachable,
-                          .is_primary_incomplete = !volume.is_primary_complete,
-                          .is_directed = volume.directed_member != DiskId{} &&
-                                         world_.get_time() < volume.directive_end_time};
-  if (!report.is_needed()) return std::nullopt;
-  return ModelProposal{
-      report.is_directed && !report.is_stalled() ? volume.directed_member : proposer, report};
+  if (is_reachable && (!is_primary_up || !is_buddy_up)) return {};
+  const bool has_handover_request =
+      !is_primary_up &&
+      world_.get_time() >= volume.request_time + ChannelMonitor::kLimits.min_timeout;
+  const PairReport report{
+      .has_epoch_ended = !volume.is_paired,
+      .partner_health = is_reachable ? Health::kHealthy : Health::kUnreachable,
+      .client_health = has_handover_request ? Health::kUnreachable : Health::kHealthy,
+      .is_primary_incomplete = !volume.is_primary_complete,
+      .is_directed =
+          volume.directed_member != DiskId{} && world_.get_time() < volume.directive_end_time};
+  if (!report.is_needed()) return {};
+  return {report.is_directed && !report.is_stalled() ? volume.directed_member : proposer, report};
 }
 
-void FleetModel::send_proposal(ModelVolume& volume) {
-  ModelProposal& proposal = *volume.proposal;
-  ModelServer& server = get_server(proposal.proposer);
-  proposal.repeat_time = world_.get_time() + kRequestRepeatInterval;
-  server.watch_proposal(volume.id);
-  if (proposal.is_committing) {
-    proto::CommitRequest& request = *server.get_batch().add_commit_requests();
-    request.set_volume(to_integer(volume.id));
-    request.set_attempt(proposal.attempt);
-    request.set_epoch(proposal.epoch);
-    request.set_start_sequence(static_cast<Sequence>(volume.last_sequence));
-  } else if (proposal.epoch == 0) {
-    ++counters_.control_request_count;
-    proto::PartnerRequest& request = *server.get_batch().add_partner_requests();
-    request.set_volume(to_integer(volume.id));
-    request.set_attempt(proposal.attempt);
-    request.set_known_epoch(volume.epoch);
-    PairReport report = proposal.report;
-    report.age = world_.get_time() - volume.fault_start_time.value_or(world_.get_time());
-    encode_report(report, request);
-    if (volume.excluded_candidate != DiskId{}) {
-      request.add_failed_candidates(to_integer(volume.excluded_candidate));
-    }
+void FleetModel::send_report_if_due(ModelVolume& volume) {
+  const auto [reporter, report] = choose_report(volume);
+  if (std::exchange(volume.reporter, reporter) != reporter) volume.requester.reset();
+  if (reporter == DiskId{}) return;
+  ModelServer& server = get_server(reporter);
+  if (!volume.requester) volume.requester = std::make_unique<GrantRequester>(server, volume.id);
+  server.watch_volume(volume.id);
+  const bool is_request_waiting =
+      reporter != volume.primary || !volume.is_paired || world_.get_time() >= volume.request_time;
+  const auto retry_time =
+      volume.requester->send_request_if_due(report, Epoch{volume.epoch}, is_request_waiting);
+  if (retry_time && std::exchange(volume.retry_time, *retry_time) != *retry_time) {
+    world_.schedule(*retry_time - server.get_runtime().get_time(),
+                    [this, &volume] { update_volume(volume); });
   }
 }
 
+void FleetModel::send_commit_if_due(ModelVolume& volume, ModelProposal& proposal) {
+  ModelServer& server = get_server(proposal.proposer);
+  const uint64_t session = server.get_control_session();
+  if (!proposal.is_committing || session == 0 ||
+      (session == proposal.sent_session && world_.get_time() < proposal.repeat_time)) {
+    return;
+  }
+  proposal.sent_session = session;
+  proposal.repeat_time = world_.get_time() + kAttemptTimeout / 2;
+  proto::CommitRequest& request = *server.get_control_batch().add_commit_requests();
+  request.set_volume(to_integer(volume.id));
+  request.set_attempt(proposal.attempt);
+  request.set_epoch(proposal.epoch);
+  request.set_start_sequence(static_cast<Sequence>(volume.last_sequence));
+}
+
 void FleetModel::abandon_grant(DiskId proposer, uint64_t volume, uint64_t epoch) {
-  proto::AbandonedGrant& grant = *get_server(proposer).get_batch().add_abandoned_grants();
+  proto::AbandonedGrant& grant = *get_server(proposer).get_control_batch().add_abandoned_grants();
   grant.set_volume(volume);
   grant.set_epoch(epoch);
 }
@@ -285,8 +285,9 @@ void FleetModel::update_service(ModelVolume& volume) {
   counters_.exposed_volume_count +=
       int{is_exposed} - int{std::exchange(volume.is_exposed, is_exposed)};
 
-  const bool is_serving =
-      volume.is_paired && volume.is_primary_complete && is_connected(volume.primary, volume.buddy);
+  const bool is_serving = volume.is_paired && volume.is_primary_complete &&
+                          volume.route_epoch >= volume.epoch &&
+                          is_connected(volume.primary, volume.buddy);
   if (is_serving == (volume.load != nullptr)) return;
   const Duration now = world_.get_time();
   if (is_serving) {
@@ -298,7 +299,19 @@ void FleetModel::update_service(ModelVolume& volume) {
     ++counters_.stalled_volume_count;
     volume.stall_start_time = volume.stall_counted_time = now;
     set_load(volume, nullptr);
+    const Duration delay = draw_request_delay(volume);
+    volume.request_time = now + delay;
+    // A later request finds the report sent.
+    if (delay > 0s && delay < kAttemptTimeout)
+      world_.schedule(delay, [this, &volume] { update_volume(volume); });
   }
+}
+
+Duration FleetModel::draw_request_delay(const ModelVolume& volume) {
+  if (to_integer(volume.id) % 100 < scenario_.probe_percent) return 0s;
+  const double seconds = -std::log(generate_uniform(world_.get_random())) /
+                         std::max(volume.writes_per_second, kMinRequestsPerSecond);
+  return from_seconds(seconds);
 }
 
 // A write that arrives during a stall waits for half of it on average.
@@ -308,7 +321,7 @@ void FleetModel::count_stall_latency(ModelVolume& volume) {
   const double seconds = to_seconds(now - std::exchange(volume.stall_counted_time, now));
   counters_.latencies[volume.group].add_writes(to_seconds(stall + 1ns) / 2,
                                                volume.writes_per_second * seconds);
-  volume.longest_stall = std::max(volume.longest_stall, stall);
+  volume.longest_stall = std::max(volume.longest_stall, now - volume.request_time);
 }
 
 void FleetModel::set_load(ModelVolume& volume, PairLoad* load) {

@@ -73,11 +73,13 @@ class FleetModel {
   void update_service(ModelVolume& volume);
   void update_volumes_of(DiskId disk);
   void handle_member_change(ModelVolume& volume, DiskId disk, bool is_up);
-  std::optional<ModelProposal> choose_proposal(const ModelVolume& volume);
-  void send_proposal(ModelVolume& volume);
+  // The member that reports, or no disk.
+  std::pair<DiskId, PairReport> choose_report(const ModelVolume& volume);
+  void send_report_if_due(ModelVolume& volume);
+  void send_commit_if_due(ModelVolume& volume, ModelProposal& proposal);
+  Duration draw_request_delay(const ModelVolume& volume);
   void abandon_grant(DiskId proposer, uint64_t volume, uint64_t epoch);
   void finish_prepare(ModelVolume& volume, uint64_t epoch, DiskId candidate);
-  void delay_proposal(ModelVolume& volume, Duration delay);
   void start_bursts();
   void silence_link(const PairLoad& pair);
 

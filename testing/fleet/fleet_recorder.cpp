@@ -108,6 +108,7 @@ void FleetRecorder::summarize_volumes(FleetReport& report) {
   }
   std::ranges::sort(affected_stalls);
   if (affected_stalls.empty()) return;
+  report.stall_p50_seconds = affected_stalls[affected_stalls.size() / 2];
   report.stall_p99_seconds = affected_stalls[affected_stalls.size() * 99 / 100];
 }
 

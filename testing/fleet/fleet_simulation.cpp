@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "client/route_directory.h"
 #include "common/check.h"
 #include "control/controller.h"
 #include "control/state/settings.h"
@@ -37,15 +38,13 @@ class FleetSimulation {
   Result<FleetReport> run() {
     RETURN_IF_ERROR(start_cluster());
     RETURN_IF_ERROR(create_volumes());
+    add_gateways();
     world_.run_for(kSettleTime);
     model_.advance_second();
 
     recorder_.emplace(model_);
     for (ControllerHost& controller : controllers_) controller.runtime->get_use() = {};
-    log_.set_append_observer([this](const std::string& record) {
-      ++report_.log_record_count;
-      report_.log_bytes += record.size();
-    });
+    log_.set_append_observer([this](const std::string& bytes) { record_append(bytes); });
     for (const FleetEvent& event : scenario_.events) {
       const std::vector<DiskId> disks = select_servers(event);
       for (uint32_t index = 0; index < event.repeat_count; ++index) {
@@ -156,6 +155,34 @@ class FleetSimulation {
       RETURN_IF_ERROR(reply);
     }
     return {};
+  }
+
+  void add_gateways() {
+    const auto on_route = [this](const proto::Route& route) {
+      ModelVolume& volume = model_.get_volume(route.volume());
+      volume.route_epoch = route.epoch();
+      model_.update_volume(volume);
+    };
+    for (uint32_t index = 0; index < scenario_.gateway_count; ++index) {
+      SimulatedHost& host = world_.add_host(fmt::format("gateway-{}", index));
+      RouteDirectory& gateway = gateways_.emplace_back(
+          host, ClientOptions{.controller_addresses = addresses_, .gateway_name = host.get_name()},
+          RouteDirectory::Handlers{.on_route = on_route});
+      for (uint64_t id = index + 1; id <= scenario_.volume_count; id += scenario_.gateway_count)
+        gateway.subscribe(VolumeId{id});
+      // Their periodic reports then do not coincide.
+      world_.run_for(Duration(1s) / scenario_.gateway_count);
+    }
+  }
+
+  void record_append(const std::string& bytes) {
+    ++report_.log_record_count;
+    report_.log_bytes += bytes.size();
+    proto::LogRecord record;
+    CHECK(record.ParseFromString(bytes));
+    const Duration gap = world_.get_time() - std::exchange(append_time_, world_.get_time());
+    if (std::exchange(append_term_, record.term()) == record.term())
+      report_.max_append_gap_seconds = std::max(report_.max_append_gap_seconds, to_seconds(gap));
   }
 
   std::vector<DiskId> select_servers(const FleetEvent& event) {
@@ -308,7 +335,10 @@ class FleetSimulation {
   std::vector<std::string> addresses_;
   std::vector<ControllerHost> controllers_;
   std::optional<SimulatedAdministrator> administrator_;
+  std::deque<RouteDirectory> gateways_;
   std::optional<FleetRecorder> recorder_;
+  Duration append_time_{};
+  uint64_t append_term_ = 0;
   uint64_t capacity_bytes_ = 0;
   proto::ClusterSettings settings_;
   FleetReport report_;
@@ -323,6 +353,7 @@ void scale_scenario(FleetScenario& scenario, uint32_t percent) {
     settings.set_zone_bytes_per_second(scale(settings.zone_bytes_per_second()));
   };
   scenario.server_count = std::max<uint64_t>(scale(scenario.server_count), 3);
+  scenario.gateway_count = scale(scenario.gateway_count);
   scenario.volume_count = scale(scenario.volume_count);
   scenario.writes_per_second = scale(scenario.writes_per_second);
   scenario.zone_bytes_per_second = scale(scenario.zone_bytes_per_second);

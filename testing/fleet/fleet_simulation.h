@@ -54,6 +54,8 @@ struct FleetScenario {
   uint32_t servers_per_rack = 20;
   // With 3 there is one in each zone. With 1 it is outside every cut, and runs are faster.
   uint32_t controller_count = 3;
+  // They share the volumes, which serve only with a current route. With 0, routes cost nothing.
+  uint32_t gateway_count = 0;
   // Of the heartbeats to the controllers, which dominate the cost of a long run. Below
   // kFailureTimeout.
   Duration heartbeat_interval = kHeartbeatInterval;
@@ -69,6 +71,9 @@ struct FleetScenario {
   uint32_t utilization_percent = 70;
   uint32_t writes_per_second = 400'000;
   uint32_t max_volume_writes_per_second = 3000;
+  // The volumes that have a request waiting throughout a stall. Another's stall begins with its
+  // next write.
+  uint32_t probe_percent = 100;
   // The share of each volume that its guest writes to.
   uint32_t working_set_percent = 5;
 
@@ -100,7 +105,9 @@ struct FleetReport {
   // outside it. The stall figures leave out the latter.
   uint64_t affected_volume_count = 0;
   uint64_t outside_bound_volume_count = 0;
-  double stall_p99_seconds = 0;  // Of the affected volumes' longest stalls.
+  // Of the affected volumes' longest stalls.
+  double stall_p50_seconds = 0;
+  double stall_p99_seconds = 0;
   double max_stall_seconds = 0;
   double max_outside_bound_stall_seconds = 0;
 
@@ -135,6 +142,7 @@ struct FleetReport {
   double controller_longest_callback_seconds = 0;
   uint64_t controller_memory_bytes = 0;  // The leader's heap, at the end.
   uint64_t log_record_count = 0;
+  double max_append_gap_seconds = 0;  // Within a term.
   uint64_t log_bytes = 0;
   uint64_t peak_log_bytes_per_second = 0;
 
@@ -143,8 +151,8 @@ struct FleetReport {
   std::vector<FleetSample> timeline;
 };
 
-// Scales the numbers of servers, volumes and failed racks, the load, and the zone links' capacity
-// and budget. Servers and racks stay as they are.
+// Scales the numbers of servers, gateways, volumes and failed racks, the load, and the zone links'
+// capacity and budget. Servers and racks stay as they are.
 void scale_scenario(FleetScenario& scenario, uint32_t percent);
 
 // Fails if the scenario is invalid or its volumes cannot be created.

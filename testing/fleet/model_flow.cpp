@@ -108,7 +108,7 @@ void ModelFlow::send_bytes(Order& order, double size_bytes) {
 }
 
 void ModelFlow::report_progress(const OrderMap::value_type& order) {
-  proto::FillReport& report = *model_.get_server(source_).get_batch().add_fill_reports();
+  proto::FillReport& report = *model_.get_server(source_).get_control_batch().add_fill_reports();
   report.set_volume(to_integer(order.second.volume->id));
   report.set_number(order.first.second);
   report.set_sent_bytes(static_cast<uint64_t>(order.second.sent_bytes));

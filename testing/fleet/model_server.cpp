@@ -40,6 +40,7 @@ void ModelServer::stop_process() {
 }
 
 void ModelServer::start_session() {
+  ++session_count_;
   update_flows();
   flows_.clear();
   batch_.Clear();
@@ -51,7 +52,7 @@ void ModelServer::start_session() {
   connection_->send_to_leader(FrameType::kServerMessage, message);
   next_report_time_ = next_full_report_time_ =
       model_.get_world().get_time() + add_jitter(host_, kFirstReportDelay);
-  repeat_proposals(/*is_new_session=*/true);
+  poll_volumes();
 }
 
 void ModelServer::run_tick() {
@@ -60,7 +61,7 @@ void ModelServer::run_tick() {
   fill_heartbeat(*message.mutable_heartbeat());
   connection_->send_to_leader(FrameType::kServerMessage, message);
   connection_->send_to_standbys(FrameType::kServerMessage, message);
-  repeat_proposals(/*is_new_session=*/false);
+  poll_volumes();
   if (model_.get_world().get_time() >= next_report_time_) report_copies();
 }
 
@@ -73,12 +74,11 @@ void ModelServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_rate_lease_number(lease_number_);
 }
 
-void ModelServer::repeat_proposals(bool is_new_session) {
-  for (const VolumeId id : std::exchange(proposing_volumes_, {})) {
+void ModelServer::poll_volumes() {
+  for (const VolumeId id : std::exchange(watched_volumes_, {})) {
     ModelVolume& volume = model_.get_volume(to_integer(id));
-    if (!volume.proposal || volume.proposal->proposer != disk_) continue;
-    proposing_volumes_.insert(id);
-    if (is_new_session) volume.proposal->repeat_time = {};
+    if ((volume.proposal ? volume.proposal->proposer : volume.reporter) != disk_) continue;
+    watched_volumes_.insert(id);
     model_.update_volume(volume);
   }
 }
@@ -97,7 +97,7 @@ void ModelServer::report_copies() {
     used_bytes_ += stored_bytes - copy.reported_bytes;
     if (std::exchange(copy.reported_bytes, stored_bytes) == stored_bytes && !is_full_report)
       continue;
-    proto::CopyReport& report = *get_batch().add_copy_reports();
+    proto::CopyReport& report = *get_control_batch().add_copy_reports();
     report.set_volume(to_integer(id));
     report.set_stored_bytes(stored_bytes);
     report.set_promise(copy.promise);
@@ -116,14 +116,19 @@ void ModelServer::erase_volume(VolumeId volume, uint64_t reported_bytes) {
   used_bytes_ -= reported_bytes;
 }
 
-proto::ServerMessage& ModelServer::get_batch() {
+proto::ServerMessage& ModelServer::get_control_batch() {
   batch_timer_.start();
   return batch_;
 }
 
+uint64_t ModelServer::get_control_session() const {
+  return is_accepted_ && connection_->has_session() ? session_count_ : 0;
+}
+
 void ModelServer::send_batch() {
+  model_.get_counters().control_request_count += batch_.partner_requests_size();
   if (batch_.partner_requests_size() > 0) {
-    for (const DiskId partner : partners_) {
+    for (const DiskId partner : peers_) {
       if (!model_.is_reported_reachable(disk_, partner)) {
         batch_.add_unreachable_peers(to_integer(partner));
       }
@@ -138,12 +143,11 @@ void ModelServer::handle_message(const proto::ControllerMessage& message) {
   batch_timer_.handle_message(message);
   if (message.has_register_reply()) {
     is_accepted_ = message.register_reply().outcome() == proto::REGISTRATION_ACCEPTED;
-    repeat_proposals(/*is_new_session=*/true);
+    poll_volumes();
   }
   if (message.has_settings()) {
-    partners_.clear();
-    for (const uint64_t partner : message.settings().partners())
-      partners_.push_back(DiskId{partner});
+    peers_.clear();
+    for (const uint64_t partner : message.settings().partners()) peers_.insert(DiskId{partner});
     model_.get_load().set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
   }
   for (const auto& view : message.views()) model_.handle_view(disk_, view);
@@ -172,7 +176,7 @@ void ModelServer::handle_rate_lease(const proto::RateLease& lease) {
     return leased_rates_[entry.first] < entry.second;
   };
   if (std::ranges::any_of(previous_rates, is_lowered))
-    fill_heartbeat(*get_batch().mutable_heartbeat());
+    fill_heartbeat(*get_control_batch().mutable_heartbeat());
 }
 
 ModelFlow& ModelServer::get_flow(DiskId target) {
@@ -196,7 +200,7 @@ void ModelServer::apply_load() {
   for (auto& [target, flow] : flows_) flow.apply_load();
   const auto [replay_bytes, full_copy_bytes] = std::exchange(unreported_bytes_, {});
   if (replay_bytes + full_copy_bytes == 0) return;
-  proto::Statistics& statistics = *get_batch().mutable_statistics();
+  proto::Statistics& statistics = *get_control_batch().mutable_statistics();
   statistics.set_replay_bytes(static_cast<uint64_t>(replay_bytes));
   statistics.set_full_copy_bytes(static_cast<uint64_t>(full_copy_bytes));
 }

@@ -14,7 +14,7 @@
 namespace buddy::fleet {
 
 // A storage server without storage: its control session, its reports and its fill flows.
-class ModelServer {
+class ModelServer final : public ControlSender {
  public:
   ModelServer(FleetModel& model, DiskId disk, proto::ServerDescription description,
               std::vector<std::string> controller_addresses);
@@ -39,11 +39,13 @@ class ModelServer {
   void set_suspected(bool is_suspected) { is_suspected_ = is_suspected; }
   bool is_suspected() const { return is_suspected_; }
 
-  // The next message to the leader.
-  proto::ServerMessage& get_batch();
+  Runtime& get_runtime() override { return host_; }
+  proto::ServerMessage& get_control_batch() override;
+  uint64_t get_control_session() const override;
   FillResultBatcher& get_fill_results() { return fill_results_; }
-  // Repeats the volume's proposal for as long as it is this server's.
-  void watch_proposal(VolumeId volume) { proposing_volumes_.insert(volume); }
+  // Polls the volume for as long as this server reports on it.
+  void watch_volume(VolumeId volume) { watched_volumes_.insert(volume); }
+  void add_peer(DiskId peer) { peers_.insert(peer); }
 
   void update_flows();
   void count_sent_bytes(bool is_full_copy, double size_bytes);
@@ -55,7 +57,7 @@ class ModelServer {
   void start_session();
   void run_tick();
   void fill_heartbeat(proto::Heartbeat& heartbeat);
-  void repeat_proposals(bool is_new_session);
+  void poll_volumes();
   void report_copies();
   void send_batch();
   void handle_message(const proto::ControllerMessage& message);
@@ -76,8 +78,9 @@ class ModelServer {
 
   uint64_t incarnation_ = 0;
   bool is_accepted_ = false;
-  std::vector<DiskId> partners_;
-  std::set<VolumeId> proposing_volumes_;
+  uint64_t session_count_ = 0;
+  absl::btree_set<DiskId> peers_;
+  std::set<VolumeId> watched_volumes_;
   Duration next_report_time_{};
   Duration next_full_report_time_{};
   proto::ServerMessage batch_;
@@ -87,7 +90,7 @@ class ModelServer {
   std::map<DiskId, uint64_t> leased_rates_;
   std::array<double, 2> unreported_bytes_{};  // Of replays and of full copies.
 
-  FillResultBatcher fill_results_{host_, std::bind_front(&ModelServer::get_batch, this)};
+  FillResultBatcher fill_results_{host_, std::bind_front(&ModelServer::get_control_batch, this)};
   std::unique_ptr<Timer> tick_timer_;
   BatchTimer batch_timer_;
   std::unique_ptr<ControllerConnection> connection_;

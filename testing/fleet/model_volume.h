@@ -6,8 +6,7 @@
 
 #include "common/sequence_ranges.h"
 #include "fleet/load_model.h"
-#include "rpc/control.pb.h"
-#include "rpc/pair_report.h"
+#include "replication/reconfiguration/grant_requester.h"
 
 namespace buddy::fleet {
 
@@ -31,11 +30,11 @@ struct ModelCopy {
 
 struct ModelProposal {
   DiskId proposer{};
-  PairReport report;
   uint64_t attempt = 0;
-  // 0 until the grant.
   uint64_t epoch = 0;
   bool is_committing = false;
+  // Of the last commit request.
+  uint64_t sent_session = 0;
   Duration repeat_time{};
 };
 
@@ -68,12 +67,15 @@ struct ModelVolume {
   // Both members still run that epoch.
   bool is_paired = false;
   std::optional<ModelProposal> proposal;
-  Duration next_attempt_time{};
-  std::optional<Duration> fault_start_time;
-  DiskId excluded_candidate{};
+  // The member that reports a fault, if any, and when it is due to report again.
+  DiskId reporter{};
+  std::unique_ptr<GrantRequester> requester;
+  MonotonicTime retry_time{};
   DiskId directed_member{};
   Duration directive_end_time{};
 
+  // Of the newest route at its gateway.
+  uint64_t route_epoch = UINT64_MAX;
   // Null unless it is serving.
   PairLoad* load = nullptr;
   VolumeGroup group = kUnaffected;
@@ -82,6 +84,8 @@ struct ModelVolume {
   // When the current stall began, and up to when it has been counted as latency.
   Duration stall_start_time{};
   Duration stall_counted_time{};
+  // When the first request of the current stall arrives. longest_stall counts from then.
+  Duration request_time{};
   Duration longest_stall{};
   // last_sequence when a member failed, while that member is absent.
   std::optional<double> failure_sequence;

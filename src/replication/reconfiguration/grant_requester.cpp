@@ -9,6 +9,7 @@ namespace buddy {
 namespace {
 
 constexpr Duration kFailureLifetime = 5s;
+constexpr Duration kMinRetryDelay = 5ms;
 
 }  // namespace
 
@@ -61,6 +62,12 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
 void GrantRequester::finish_attempt(Duration delay) {
   attempt_ = 0;
   next_send_time_ = host_.get_runtime().get_time() + delay;
+}
+
+void GrantRequester::handle_refusal(const proto::Refusal& refusal) {
+  const Duration delay =
+      std::max<Duration>(1ms * refusal.retry_after_milliseconds(), kMinRetryDelay);
+  finish_attempt(delay + add_jitter(host_.get_runtime(), delay / 8));
 }
 
 void GrantRequester::record_candidate_failure(std::shared_ptr<PeerLink> candidate,

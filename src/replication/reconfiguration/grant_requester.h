@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "replication/replica_host.h"
+#include "replication/control_sender.h"
+#include "replication/peer_link.h"
 #include "rpc/pair_report.h"
 
 namespace buddy {
@@ -13,7 +14,7 @@ namespace buddy {
 // at a time, repeated under the same attempt number until it is answered.
 class GrantRequester {
  public:
-  GrantRequester(ReplicaHost& host, VolumeId volume) : host_(host), volume_(volume) {}
+  GrantRequester(ControlSender& host, VolumeId volume) : host_(host), volume_(volume) {}
 
   // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
   // Returns when the next attempt may start, if that is in the future.
@@ -23,6 +24,8 @@ class GrantRequester {
 
   // Ends the attempt, and starts none for `delay` unless the report changes.
   void finish_attempt(Duration delay = {});
+  // Ends the attempt, and starts none for the delay that the controller asks for.
+  void handle_refusal(const proto::Refusal& refusal);
   // Ends the attempt, and reports the candidate as failed for a while. One that is unreachable is
   // reported as such instead, until it is reachable. With `is_due_to_lag`, the failure also ends
   // when the link stops lagging.
@@ -43,7 +46,7 @@ class GrantRequester {
     MonotonicTime expiry;
   };
 
-  ReplicaHost& host_;
+  ControlSender& host_;
   const VolumeId volume_;
   PairReport report_;  // Without its age.
   MonotonicTime fault_start_time_{};
