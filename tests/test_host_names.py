@@ -33,7 +33,7 @@ def start_nameservers(directory):
     return nameservers
 
 
-def start_cluster(create_cluster):
+def configure_cluster(create_cluster):
     text = '[defaults]\ndata_directory = "../../data/{name}"\n[defaults.server]\ncapacity = "1G"\n'
     for number, zone in enumerate(ADDRESSES, 1):
         port = 7000 + 100 * number
@@ -45,16 +45,26 @@ def start_cluster(create_cluster):
     cluster = create_cluster("--no-start")
     text += f'[[gateway]]\nhost = "127.0.0.1"\nlisten = ["unix:{cluster.socket}"]\n'
     (cluster.directory / "topology.toml").write_text(text)
+    return cluster
+
+
+def count_numeric_peers(cluster):
+    lines = [line for path in cluster.directory.glob("logs/controller-*.log")
+             for line in path.read_text().splitlines() if "etcd_peer_address_added" in line]
+    return len({line.split("address=")[-1] for line in lines})
+
+
+def wait_for_numeric_peers(cluster):
+    wait_until(lambda: count_numeric_peers(cluster) == 3,
+               "every etcd member has a numeric peer URL")
+
+
+def start_cluster(create_cluster):
+    cluster = configure_cluster(create_cluster)
     cluster.up()
     for name in VOLUME_NAMES:
         cluster.create_volume(name, "1M")
-
-    def count_numeric_peers():
-        lines = [line for path in cluster.directory.glob("logs/controller-*.log")
-                 for line in path.read_text().splitlines() if "etcd_peer_address_added" in line]
-        return len({line.split("address=")[-1] for line in lines})
-
-    wait_until(lambda: count_numeric_peers() == 3, "every etcd member has a numeric peer URL")
+    wait_for_numeric_peers(cluster)
     return cluster
 
 
@@ -73,6 +83,23 @@ def reset_etcd_peer_connections():
              f"{rules} }}; }}")
     time.sleep(2)  # Each Raft stream sends a keepalive within this time.
     run_tool("nft", "delete table inet reset_peers")
+
+
+@in_private_namespaces
+def test_peer_urls_do_not_change_while_a_member_may_join(create_cluster, scratch_directory):
+    """A joining etcd exits if the peer URLs differ from those that its launcher has listed."""
+    start_nameservers(scratch_directory)
+    cluster = configure_cluster(create_cluster)
+    cluster.up("--no-start")
+    cluster.start(*cluster.get_processes("etcd"))
+    time.sleep(3)  # Each member publishes its client address.
+    cluster.kill("etcd-2")
+    cluster.start(*cluster.get_processes("controller"))
+    cluster.get_status()
+    time.sleep(2)  # Each controller polls the members within this time.
+    assert count_numeric_peers(cluster) == 0
+    cluster.start("etcd-2")
+    wait_for_numeric_peers(cluster)
 
 
 @in_private_namespaces

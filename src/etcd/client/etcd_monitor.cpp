@@ -101,13 +101,15 @@ class PollingMonitor final : public EtcdMonitor {
   }
 
   void poll_membership() {
-    const auto source = std::ranges::find_if(
-        endpoints_, [](const Endpoint& endpoint) { return endpoint.member.is_reachable; });
+    const auto is_reachable = [](const Endpoint& endpoint) { return endpoint.member.is_reachable; };
+    const auto source = std::ranges::find_if(endpoints_, is_reachable);
     if (source == endpoints_.end()) return;
     const auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
     if (!listed) return;
-    // A joining etcd exits if the membership changes before it has started.
+    // A joining etcd exits if the membership changes before it has started. The list does not
+    // show a join that is about to begin, so every member must also be running.
     const bool is_settled =
+        std::ranges::all_of(endpoints_, is_reachable) &&
         std::ranges::none_of(*listed, &std::string::empty, &ListedMember::client_address);
     for (const ListedMember& member : *listed) {
       for (Endpoint& endpoint : endpoints_) {
