@@ -6,6 +6,7 @@ import subprocess
 import urllib.request
 
 from harness import REPOSITORY, SECTOR, wait_until
+from verified_load import create_volumes
 
 ALERTS = REPOSITORY / "packaging/prometheus"
 # Loopback requests must not go to a proxy that the environment names.
@@ -48,3 +49,19 @@ def test_every_daemon_serves_valid_metrics_that_the_alerts_use(create_cluster):
     text += wait_until(fetch_findings, "the absent gateway is a finding")
     used_names = set(re.findall(r"buddy_\w+", (ALERTS / "alerts.yml").read_text()))
     assert used_names <= set(re.findall(r"^buddy_\w+", text, re.MULTILINE))
+
+
+def test_gateway_loops_share_their_controller_connections(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    groups = json.loads((cluster.directory / "prometheus_targets.json").read_text())
+    addresses = {group["labels"]["instance"]: group["targets"][0] for group in groups}
+
+    def fetch_connection_count():
+        page = fetch_text(addresses["controller-1"], "/metrics")
+        return int(re.search(r"^buddy_controller_connections (\d+)", page, re.MULTILINE)[1])
+
+    initial_count = fetch_connection_count()
+    for name in create_volumes(cluster, 16):
+        cluster.write_volume(name, SECTOR)
+    wait_until(lambda: fetch_connection_count() <= initial_count, "no loop has added a connection")
+    assert "buddy_client_controller_connected 1\n" in fetch_text(addresses["gateway-1"], "/metrics")

@@ -8,6 +8,8 @@
 #include "client/client_context.h"
 #include "client/client_timing.h"
 #include "client/read_sessions.h"
+#include "client/route_directory.h"
+#include "client/shared_routes.h"
 #include "client/volume_session.h"
 
 namespace buddy {
@@ -116,16 +118,15 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
 class NativeClient final : public Client, public ReadSessionSource {
  public:
   NativeClient(Runtime& runtime, ClientOptions options)
-      : context_(runtime, std::move(options),
-                 {.on_route = [this](const proto::Route& route) { handle_route(route); },
-                  .on_deleted = [this](VolumeId volume) { handle_deletion(volume); }}),
+      : context_(runtime, std::move(options)),
         tick_timer_(runtime.create_timer([this] { handle_tick(); })) {
+    context_.directory = create_route_source(runtime, context_.options);
     tick_timer_->start(kClientTickInterval);
   }
 
   void attach_volume(const std::string& name, bool is_forced,
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    context_.directory.look_up(
+    context_.directory->look_up(
         name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
           start_attach(*route, {.is_forced = is_forced}, callback);
@@ -134,7 +135,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void open_volume(const std::string& name,
                    Callback<std::shared_ptr<OpenVolume>> callback) override {
-    context_.directory.look_up(
+    context_.directory->look_up(
         name, [this, callback = std::move(callback)](const Result<proto::Route>& route) {
           callback(route.and_then([this](const proto::Route& found) { return open_route(found); }));
         });
@@ -142,7 +143,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void control_attachment(const std::string& name, const AttachmentCommand& command,
                           Callback<AttachmentStatus> callback) override {
-    context_.directory.look_up(
+    context_.directory->look_up(
         name, [this, command, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
           if (command.kind == AttachmentCommand::Kind::kAllowHandover &&
@@ -161,18 +162,18 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
-    context_.directory.look_up(name, [callback = std::move(callback)](Result<proto::Route> route) {
+    context_.directory->look_up(name, [callback = std::move(callback)](Result<proto::Route> route) {
       if (!route) return callback(tl::unexpected(std::move(route.error())));
       callback(VolumeInfo{.id = VolumeId{route->volume()}, .size_bytes = route->size_bytes()});
     });
   }
 
   void list_volumes(Callback<std::vector<std::string>> callback) override {
-    context_.directory.list_names(std::move(callback));
+    context_.directory->list_names(std::move(callback));
   }
 
-  void look_up_route(const std::string& name, RouteDirectory::RouteCallback callback) override {
-    context_.directory.look_up(name, std::move(callback));
+  void look_up_route(const std::string& name, RouteSource::RouteCallback callback) override {
+    context_.directory->look_up(name, std::move(callback));
   }
 
   std::shared_ptr<ReadSession> open_read_session(VolumeId volume) override {
@@ -198,8 +199,6 @@ class NativeClient final : public Client, public ReadSessionSource {
     add_metric(metrics, "buddy_client_unreachable_servers", "Used servers that do not answer.",
                std::ranges::count_if(
                    context_.links, [](const auto& link) { return link.second.is_unreachable(); }));
-    add_metric(metrics, "buddy_client_controller_connected",
-               "1 while a controller leads and is reachable.", context_.directory.has_session());
     add_metric(metrics, "buddy_client_refusals_total", "Retryable refusals by servers.",
                counters.refusal_count);
     add_metric(metrics, "buddy_client_abandoned_attempts_total",
@@ -212,6 +211,16 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
  private:
+  std::unique_ptr<RouteSource> create_route_source(Runtime& runtime, const ClientOptions& options) {
+    RouteSource::Handlers handlers{
+        .on_address = std::bind_front(&NativeClient::handle_address, this),
+        .on_route = std::bind_front(&NativeClient::handle_route, this),
+        .on_deleted = std::bind_front(&NativeClient::handle_deletion, this)};
+    return options.shared_routes != nullptr
+               ? options.shared_routes->create_source(runtime, options, std::move(handlers))
+               : std::make_unique<RouteDirectory>(runtime, options, std::move(handlers));
+  }
+
   Result<std::shared_ptr<OpenVolume>> open_route(const proto::Route& route) {
     const VolumeId volume{route.volume()};
     std::shared_ptr<VolumeHandle> handle = open_volumes_[volume].lock();
@@ -268,6 +277,11 @@ class NativeClient final : public Client, public ReadSessionSource {
     (*entry)->start(options, std::move(request));
   }
 
+  void handle_address(const proto::DiskAddress& entry) {
+    context_.addresses[DiskId{entry.disk()}] = entry.address();
+    context_.runtime.prefetch_address(entry.address(), entry.hint());
+  }
+
   void handle_route(const proto::Route& route) {
     const auto entry = sessions_.find(VolumeId{route.volume()});
     if (entry != sessions_.end()) entry->second->apply_route(route);
@@ -284,7 +298,6 @@ class NativeClient final : public Client, public ReadSessionSource {
   void handle_tick() {
     tick_timer_->start(kClientTickInterval);
     const MonotonicTime now = context_.runtime.get_time();
-    context_.directory.expire_lookups(now);
     std::erase_if(context_.links, [](const auto& link) { return link.second.is_obsolete(); });
     for (auto& [disk, link] : context_.links) link.handle_tick();
     for (auto next = active_sessions_.begin(); next != active_sessions_.end();) {

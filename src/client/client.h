@@ -20,6 +20,8 @@
 
 namespace buddy {
 
+class SharedRoutes;
+
 struct ClientOptions {
   std::vector<std::string> controller_addresses;
   Credential credential;
@@ -33,6 +35,8 @@ struct ClientOptions {
   std::string gateway_name;
   // Optional. Gets the time for which each request waited in this client, until its last part left.
   std::function<void(Duration)> on_request_sent;
+  // Optional. It replaces this client's own connections to the controllers.
+  SharedRoutes* shared_routes = nullptr;
 };
 
 using BufferList = boost::container::small_vector<Buffer, 1>;

@@ -5,7 +5,7 @@
 
 #include "client/client.h"
 #include "client/flow_control.h"
-#include "client/route_directory.h"
+#include "client/route_source.h"
 #include "client/server_link.h"
 
 namespace buddy {
@@ -19,17 +19,15 @@ struct ClientCounters {
 
 // What the volume sessions of one client share.
 struct ClientContext {
-  ClientContext(Runtime& client_runtime, ClientOptions client_options,
-                RouteDirectory::Handlers handlers)
+  ClientContext(Runtime& client_runtime, ClientOptions client_options)
       : runtime(client_runtime),
         options(std::move(client_options)),
-        id(ClientId{runtime.generate_random() | 1}),
-        directory(runtime, options, std::move(handlers)) {}
+        id(ClientId{runtime.generate_random() | 1}) {}
 
   // Creates the link if there is none.
   ServerLink& get_link(DiskId disk) {
     const ClientHello hello{.client = id, .server = disk};
-    return links.try_emplace(disk, runtime, directory, options, hello).first->second;
+    return links.try_emplace(disk, runtime, addresses[disk], options, hello).first->second;
   }
 
   // Request identifiers and connection numbers. One counter serves all attachments, so a new
@@ -39,7 +37,9 @@ struct ClientContext {
   Runtime& runtime;
   const ClientOptions options;
   const ClientId id;
-  RouteDirectory directory;
+  std::unique_ptr<RouteSource> directory;
+  // Entries are never removed, because links refer to them.
+  std::map<DiskId, std::string> addresses;
   std::map<DiskId, ServerLink> links;
   ClientCounters counters;
   FlowControl::SharedState flow_control{runtime};

@@ -4,7 +4,7 @@
 // attachment.
 
 #include "client/request.h"
-#include "client/route_directory.h"
+#include "client/route_source.h"
 
 namespace buddy {
 
@@ -20,7 +20,7 @@ class ReadSessionSource {
  public:
   virtual ~ReadSessionSource() = default;
 
-  virtual void look_up_route(const std::string& name, RouteDirectory::RouteCallback callback) = 0;
+  virtual void look_up_route(const std::string& name, RouteSource::RouteCallback callback) = 0;
   // No other session of `volume` exists.
   virtual std::shared_ptr<ReadSession> open_read_session(VolumeId volume) = 0;
 };

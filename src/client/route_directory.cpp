@@ -27,6 +27,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
       handlers_(std::move(handlers)),
       send_timer_(runtime.create_timer([this] { send_requests(); })),
+      expiry_timer_(runtime.create_timer([this] { expire_lookups(); })),
       callbacks_(runtime, [](std::function<void()>& callback) { callback(); }),
       connection_(
           connect_controllers(runtime, options.controller_addresses, options.credential,
@@ -60,11 +61,13 @@ void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
   lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_);
   unsent_names_.insert(name);
   send_timer_->start(Duration::zero());
+  schedule_expiry();
 }
 
 void RouteDirectory::list_names(ListCallback callback) {
   listings_.push_back({compute_deadline(runtime_.get_time(), timeout_), std::move(callback), {}});
   send_timer_->start(Duration::zero());
+  schedule_expiry();
 }
 
 void RouteDirectory::subscribe(VolumeId volume) {
@@ -77,13 +80,19 @@ void RouteDirectory::unsubscribe(VolumeId volume) {
   mark_changed(volume);
 }
 
-std::string RouteDirectory::get_address(DiskId disk) const {
-  const auto entry = addresses_.find(disk);
-  return entry == addresses_.end() ? std::string() : entry->second;
+void RouteDirectory::collect_metrics(MetricList& metrics) const {
+  add_metric(metrics, "buddy_client_controller_connected",
+             "1 while a controller leads and is reachable.", has_session());
 }
 
-void RouteDirectory::expire_lookups(MonotonicTime now) {
+void RouteDirectory::schedule_expiry() {
+  if (!expiry_timer_->is_started()) expiry_timer_->start(kClientTickInterval);
+}
+
+void RouteDirectory::expire_lookups() {
   if (lookups_.empty() && listings_.empty()) return;
+  schedule_expiry();
+  MonotonicTime now = runtime_.get_time();
   if (!has_session() && is_refusal(connection_->get_last_error())) now = MonotonicTime::max();
   std::vector<std::string> expired_names;
   for (const auto& [name, lookup] : lookups_) {
@@ -112,10 +121,7 @@ void RouteDirectory::handle_frame(Frame& frame) {
   if (frame.type != FrameType::kRouteUpdate || !frame.decode_message(update)) {
     return log_event(LogLevel::kWarning, "invalid_route_update", "frame_type={}", frame.type);
   }
-  for (const proto::DiskAddress& entry : update.addresses()) {
-    addresses_[DiskId{entry.disk()}] = entry.address();
-    runtime_.prefetch_address(entry.address(), entry.hint());
-  }
+  for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
   for (const proto::Route& route : update.routes()) handle_route(route);
   for (const std::string& name : update.unknown_names()) {
     finish_lookup(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));

@@ -10,7 +10,7 @@
 
 #include "client/client.h"
 #include "client/completion_queue.h"
-#include "rpc/control.pb.h"
+#include "client/route_source.h"
 #include "rpc/controller_connection.h"
 #include "rpc/health.pb.h"
 
@@ -18,32 +18,15 @@ namespace buddy {
 
 // The client's side of the control protocol: lookups, subscriptions and server addresses. All
 // requests of one loop iteration share a message, and a new session repeats what is outstanding.
-class RouteDirectory {
+class RouteDirectory final : public RouteSource {
  public:
-  // None of these may destroy the directory.
-  struct Handlers {
-    // For subscribed volumes. A route may be older than one that the subscriber knows.
-    std::function<void(const proto::Route&)> on_route;
-    std::function<void(VolumeId)> on_deleted;
-  };
-  using RouteCallback = std::function<void(Result<proto::Route>)>;
-  using ListCallback = std::function<void(Result<std::vector<std::string>>)>;
-
   RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
 
-  // The callbacks run from a timer of their own, and may destroy the directory.
-  void look_up(const std::string& name, RouteCallback callback);
-  void list_names(ListCallback callback);
-
-  // Also asks for the current route, so calling it again refreshes the route.
-  void subscribe(VolumeId volume);
-  void unsubscribe(VolumeId volume);
-
-  // Empty if no route has named the disk.
-  std::string get_address(DiskId disk) const;
-  bool has_session() const { return connection_->has_session(); }
-
-  void expire_lookups(MonotonicTime now);
+  void look_up(const std::string& name, RouteCallback callback) override;
+  void list_names(ListCallback callback) override;
+  void subscribe(VolumeId volume) override;
+  void unsubscribe(VolumeId volume) override;
+  void collect_metrics(MetricList& metrics) const override;
 
  private:
   struct Lookup {
@@ -58,6 +41,9 @@ class RouteDirectory {
     std::vector<std::string> names;
   };
 
+  bool has_session() const { return connection_->has_session(); }
+  void schedule_expiry();
+  void expire_lookups();
   void start_session();
   void handle_frame(Frame& frame);
   void handle_route(const proto::Route& route);
@@ -74,7 +60,6 @@ class RouteDirectory {
   const Duration timeout_;
   const Handlers handlers_;
 
-  std::map<DiskId, std::string> addresses_;
   absl::btree_set<VolumeId> subscriptions_;
   std::map<std::string, Lookup> lookups_;
   // Only the first is in progress.
@@ -89,6 +74,7 @@ class RouteDirectory {
   bool is_page_obsolete_ = false;
 
   std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
   proto::ProcessReport process_report_;
   std::unique_ptr<Timer> report_timer_;  // Only in a gateway.
   CompletionQueue<std::function<void()>> callbacks_;

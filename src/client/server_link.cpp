@@ -14,10 +14,10 @@ constexpr Duration kUnusedTimeout = 5s;
 
 }  // namespace
 
-ServerLink::ServerLink(Runtime& runtime, const RouteDirectory& directory,
-                       const ClientOptions& options, const ClientHello& hello)
+ServerLink::ServerLink(Runtime& runtime, const std::string& address, const ClientOptions& options,
+                       const ClientHello& hello)
     : runtime_(runtime),
-      directory_(directory),
+      address_(address),
       options_(options),
       hello_(hello),
       monitor_(runtime, *this, kIdlePingInterval),
@@ -59,13 +59,13 @@ bool ServerLink::is_obsolete() const {
 }
 
 std::string ServerLink::describe() const {
-  const std::string address = directory_.get_address(get_disk());
-  return is_ready() || last_error_.empty() ? address : fmt::format("{} ({})", address, last_error_);
+  return is_ready() || last_error_.empty() ? address_
+                                           : fmt::format("{} ({})", address_, last_error_);
 }
 
 void ServerLink::open_channel() {
   monitor_.record_ping();
-  channel_ = connect_channel(runtime_, directory_.get_address(get_disk()), options_.credential,
+  channel_ = connect_channel(runtime_, address_, options_.credential,
                              {.on_ready = [this] { handle_ready(); },
                               .on_frame = [this](Frame& frame) { handle_frame(frame); },
                               .on_closed = [this](const Error& error) { close_channel(error); }});
@@ -74,8 +74,8 @@ void ServerLink::open_channel() {
 void ServerLink::close_channel(const Error& error) {
   const bool had_answer = last_error_.empty();
   if (had_answer) {
-    log_event(LogLevel::kWarning, "server_link_closed", "address={} reason=\"{}\"",
-              directory_.get_address(get_disk()), error.message);
+    log_event(LogLevel::kWarning, "server_link_closed", "address={} reason=\"{}\"", address_,
+              error.message);
   }
   last_error_ = error.message;
   channel_.reset();

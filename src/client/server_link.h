@@ -5,7 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "client/route_directory.h"
+#include "client/client.h"
 #include "health/channel_monitor.h"
 #include "rpc/channel.h"
 #include "rpc/client_messages.h"
@@ -28,7 +28,8 @@ class ServerLink final : private ChannelMonitor::Owner {
     ~User() = default;
   };
 
-  ServerLink(Runtime& runtime, const RouteDirectory& directory, const ClientOptions& options,
+  // `address` outlives the link, and may change.
+  ServerLink(Runtime& runtime, const std::string& address, const ClientOptions& options,
              const ClientHello& hello);
 
   void add_user(VolumeId volume, User& user) { users_[volume] = &user; }
@@ -70,7 +71,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   void handle_health_change() override;
 
   Runtime& runtime_;
-  const RouteDirectory& directory_;
+  const std::string& address_;
   const ClientOptions& options_;
   const ClientHello hello_;
 

@@ -11,12 +11,12 @@ constexpr Duration kRefreshInterval = 4s;
 
 VolumeRoute::VolumeRoute(ClientContext& context, VolumeId volume, ServerLink::User& user)
     : context_(context), volume_(volume), user_(user) {
-  context_.directory.subscribe(volume_);
+  context_.directory->subscribe(volume_);
 }
 
 VolumeRoute::~VolumeRoute() {
   release_links();
-  context_.directory.unsubscribe(volume_);
+  context_.directory->unsubscribe(volume_);
 }
 
 void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
@@ -69,7 +69,7 @@ void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
 void VolumeRoute::refresh(MonotonicTime now) {
   if (now < next_refresh_time_) return;
   next_refresh_time_ = now + add_jitter(context_.runtime, kRefreshInterval);
-  context_.directory.subscribe(volume_);
+  context_.directory->subscribe(volume_);
 }
 
 void VolumeRoute::release_links() {

@@ -10,7 +10,7 @@
 namespace buddy {
 namespace {
 
-// Adds up the loops' samples. A metric that is a condition holds if it does for every loop.
+// Adds up the loops' samples. A metric that is a condition holds if it does in every sample.
 MetricList combine_metrics(MetricList samples) {
   MetricList metrics;
   for (Metric& sample : samples) {
@@ -28,11 +28,16 @@ MetricList combine_metrics(MetricList samples) {
   return metrics;
 }
 
+void post_callback(Runtime& loop, std::function<void()> callback) {
+  dynamic_cast<EventLoop&>(loop).post(std::move(callback));
+}
+
 }  // namespace
 
 GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
-    : main_loop_(main_loop), options_(std::move(options)) {
+    : main_loop_(main_loop), routes_(main_loop, post_callback), options_(std::move(options)) {
   options_.loop_group = this;
+  options_.client.shared_routes = &routes_;
 }
 
 Result<> GatewayLoops::start() {
@@ -64,7 +69,8 @@ void GatewayLoops::shut_down(std::function<void()> on_stopped) {
 }
 
 void GatewayLoops::collect_metrics(std::function<void(MetricList)> on_collected) {
-  std::vector<MetricSource> sources;
+  std::vector<MetricSource> sources{
+      {&main_loop_, std::bind_front(&SharedRoutes::collect_metrics, &routes_)}};
   for (Member& member : members_) {
     if (member.loop == nullptr) continue;
     sources.push_back({member.loop, [&member](MetricList& metrics) {

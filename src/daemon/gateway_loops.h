@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "client/shared_routes.h"
 #include "daemon/loop_thread.h"
 #include "frontend/gateway.h"
 
@@ -37,6 +38,7 @@ class GatewayLoops final : public LoopGroup {
   bool ensure_started(size_t index);
 
   EventLoop& main_loop_;
+  SharedRoutes routes_;
   GatewayOptions options_;
   bool is_stopping_ = false;
   size_t running_count_ = 0;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/metrics.h"
+#include "common/result.h"
+#include "rpc/control.pb.h"
+
+namespace buddy {
+
+// What a client needs from the controllers.
+class RouteSource {
+ public:
+  // None of these may destroy the source.
+  struct Handlers {
+    // Precedes the first route that names the disk.
+    std::function<void(const proto::DiskAddress&)> on_address;
+    // For subscribed volumes. A route may be older than one that the subscriber knows.
+    std::function<void(const proto::Route&)> on_route;
+    std::function<void(VolumeId)> on_deleted;
+  };
+  using RouteCallback = std::function<void(Result<proto::Route>)>;
+  using ListCallback = std::function<void(Result<std::vector<std::string>>)>;
+
+  virtual ~RouteSource() = default;
+
+  // The callbacks never run inside a call, and may destroy the source.
+  virtual void look_up(const std::string& name, RouteCallback callback) = 0;
+  virtual void list_names(ListCallback callback) = 0;
+
+  // Also asks for the current route, so calling it again refreshes the route.
+  virtual void subscribe(VolumeId volume) = 0;
+  virtual void unsubscribe(VolumeId volume) = 0;
+
+  virtual void collect_metrics(MetricList& metrics) const = 0;
+};
+
+}  // namespace buddy
