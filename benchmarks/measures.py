@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
+from connection_measures import ConnectionBenchmark
 from harness import (DEFAULT_EXECUTABLE, EXECUTABLE_HELP, GIB, MIB, BenchmarkError, Cluster,
                      CpuMeter, Figures, build_fio_command, print_figures, read_process_counter,
                      run_command, run_disk_fio, run_fio, run_in_background, start_ceph,
@@ -326,7 +327,7 @@ class Benchmark:
 
 MEASURES: dict[str, tuple[type, Callable[[Any], None]]] = {
     name.removeprefix("measure_"): (owner, function)
-    for owner in (Benchmark, StoreBenchmark, PacedBenchmark)
+    for owner in (Benchmark, StoreBenchmark, PacedBenchmark, ConnectionBenchmark)
     for name, function in vars(owner).items() if name.startswith("measure_")}
 
 
@@ -341,7 +342,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="a directory on the disk to measure (default: /var/tmp)")
     parser.add_argument("--scaling-directory", type=Path, default=Path("/dev/shm"),
-                        help="the same for `scaling`, which one disk limits (default: /dev/shm)")
+                        help="the same for `scaling` and `connections` (default: /dev/shm)")
     parser.add_argument("--seconds", type=float, default=8, help="length of a job (default: 8)")
     parser.add_argument("--sustained-seconds", type=int, default=60,
                         help="length of the writes at depth 128 (default: 60)")
