@@ -92,6 +92,8 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
     session_->set_reconnect_handler(std::move(handler));
   }
 
+  void abandon_writes() override { session_->abandon_writes(); }
+
   void detach(Callback<void> callback) override {
     session_->submit({.operation = Operation::kDetach, .callback = std::move(callback)});
   }

@@ -144,6 +144,8 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
+  } else if (part->request->is_modification() && part->request->submit_time <= abandon_time_) {
+    fail_request(part->request, make_reply_error(name_, *part, reply.status));
   } else if (part->operation == Operation::kRequestClaim &&
              reply.status == ReplyStatus::kWaitingForWriter &&
              queue_.has_blocked_control_request()) {

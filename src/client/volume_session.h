@@ -42,6 +42,8 @@ class VolumeSession final : public ServerLink::User,
     attach_ = AttachState(options);
   }
   void submit(VolumeRequest request);
+  // See OpenVolume.
+  void abandon_writes() { abandon_time_ = context_.runtime.get_time(); }
   // Drops the requests without their callbacks, and detaches in the background.
   void release();
   // Fails the current and all later requests, and stops using the network.
@@ -107,6 +109,7 @@ class VolumeSession final : public ServerLink::User,
   uint64_t connection_number_;
   // A standby has queued the attach that precedes its first write.
   bool is_taking_over_ = false;
+  MonotonicTime abandon_time_ = MonotonicTime::min();
   bool is_detaching_ = false;
   // kIdleFlag if the latest submitted request had it, which a new primary must learn too.
   uint32_t idle_flag_ = 0;

@@ -58,7 +58,8 @@ std::optional<Result<>> ExportHandle::check_write_access() {
 void ExportHandle::leave_session(ConnectionEnd end) {
   if (std::erase(session_->sockets, &socket_) == 0) return;
   SessionRecord& record = session_->record;
-  context_.arbiter.detach_if_unused(record.volume_name, export_);
+  context_.arbiter.detach_if_unused(
+      record.volume_name, export_, /*is_connection_lost=*/end != ConnectionEnd::kDisconnectCommand);
   // This may have been a reader beside the session's client, which is still to reconnect.
   if (!is_certain_) return;
 

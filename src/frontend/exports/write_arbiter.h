@@ -19,7 +19,10 @@ class WriteArbiter {
   // call, nor if the session has no connection left by its turn.
   void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
                      Client::Callback<void> callback);
-  void detach_if_unused(const std::string& volume_name, const std::shared_ptr<Export>& target);
+  // With `is_connection_lost`, nobody awaits the unfinished writes. They are not retried, because
+  // the detach and every later request would wait for them.
+  void detach_if_unused(const std::string& volume_name, const std::shared_ptr<Export>& target,
+                        bool is_connection_lost = false);
 
   // Leaves every volume attached from now on.
   void retain_attachments() { is_retaining_ = true; }

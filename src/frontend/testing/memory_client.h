@@ -151,6 +151,8 @@ class MemoryVolume final : public OpenVolume {
     cluster_.on_reconnect = std::move(handler);
   }
 
+  void abandon_writes() override {}
+
   void detach(Callback<void> callback) override {
     executor_.post([this, callback] {
       ++cluster_.detach_count;

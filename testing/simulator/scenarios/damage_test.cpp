@@ -14,10 +14,11 @@ constexpr uint64_t kBlock = 16;
 
 class DamageTest : public ScenarioTest {
  protected:
-  void start_without_scrub(uint32_t wait_seconds = kShortWaitSeconds) {
+  void start_without_scrub(uint32_t wait_seconds = kShortWaitSeconds, uint32_t gateway_count = 0) {
     ClusterOptions options = make_options(wait_seconds, /*server_count=*/5);
     options.settings.set_scrub_bytes_per_second(0);
     options.io_timeout = 50s;
+    options.gateway_count = gateway_count;
     start_cluster(options);
     cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
     cluster->run_for(3s);
@@ -307,6 +308,25 @@ TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
   ASSERT_TRUE(wait_until_synchronized());
   EXPECT_TRUE(read_block(kBlock + 1));
   EXPECT_TRUE(is_reported_damaged(kBlock));
+}
+
+// The gateway detaches between the two connections, and a detach waits for earlier writes.
+TEST_F(DamageTest, PartialWriteOfLostConnectionDoesNotBlockTheReconnectedGuest) {
+  start_without_scrub(/*wait_seconds=*/900, /*gateway_count=*/1);
+  get_client().detach_volume(volume);
+  damage_block(*old_primary, kBlock);
+  cluster->crash_server(*old_buddy);
+  const size_t guest_index = cluster->get_clients().size() - 1;
+  const auto write_intact_block = [&] {
+    return cluster->execute_io(volume, VolumeHistory::Kind::kWrite, 0, kSectorsPerBlock,
+                               guest_index);
+  };
+  ASSERT_TRUE(get_client(guest_index).is_guest() && write_intact_block());
+  get_client(guest_index)
+      .submit_request(volume, VolumeHistory::Kind::kWrite, kBlock * kSectorsPerBlock, 1);
+  cluster->run_for(2s);
+  get_network().reset_connections(get_client(guest_index).get_host());
+  EXPECT_TRUE(write_intact_block());
 }
 
 }  // namespace
