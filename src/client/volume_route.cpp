@@ -41,7 +41,8 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
 void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
                                    uint64_t connection_number) {
   if (buddy_ == nullptr || !buddy_->is_ready()) return;
-  const Health health = is_refusing ? Health::kUnreachable : primary_->get_health();
+  const Health health =
+      std::max(primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy);
   if (health <= buddy_->get_health()) return;
   if (health == Health::kDegraded &&
       !is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()))

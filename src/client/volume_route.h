@@ -27,7 +27,7 @@ class VolumeRoute {
   }
 
   // Tells the buddy if its link is better than the primary's, unless it was told recently. A
-  // primary that `is_refusing` counts as unreachable.
+  // primary that `is_refusing` counts as blocked.
   void request_handover(bool is_refusing, uint64_t attach_generation, uint64_t connection_number);
   // Asks the controller for the route, unless it was asked recently.
   void refresh(MonotonicTime now);

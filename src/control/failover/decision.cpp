@@ -145,9 +145,22 @@ bool must_await_other_member(const Situation& situation, const Option& option) {
   return other_option && *other_option < option;
 }
 
+// A primary that waits for a silent buddy blocks its clients, so their complaint is no evidence
+// against it until it has had an attempt.
+void ignore_explained_complaint(Situation& situation) {
+  const Member& primary = situation.sender.is_primary ? situation.sender : situation.other;
+  Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
+  if (buddy.report && buddy.report->pair.client_health == Health::kBlocked && primary.report &&
+      primary.report->pair.partner_health == Health::kUnreachable && !primary.had_last_grant &&
+      find_best_option(primary, buddy, *primary.report, /*is_partner_lost=*/false)) {
+    buddy.report->pair.client_health = Health::kHealthy;
+  }
+}
+
 }  // namespace
 
-Decision choose_configuration(const Situation& situation) {
+Decision choose_configuration(Situation situation) {
+  ignore_explained_complaint(situation);
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(
       situation.sender, other, get_sender_report(situation), situation.is_other_lost);

@@ -81,7 +81,7 @@ inline constexpr std::array kCauseNames = {"directive",      "member_absent", "m
 Cause find_cause(const Situation& situation);
 
 // Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
-Decision choose_configuration(const Situation& situation);
+Decision choose_configuration(Situation situation);
 
 // Whether the sender may pair as the planner has directed, given Decision::kKeep.
 bool may_follow_directive(const Situation& situation, bool replaces_partner);

@@ -240,5 +240,16 @@ TEST(ComplaintTest, PrimaryReplacesFaultyBuddyThatStallsItsClient) {
   }
 }
 
+TEST(ComplaintTest, BlockedPrimaryGetsTheFirstAttemptIfItsBuddyIsSilent) {
+  Situation situation{
+      .sender = {.report = MemberReport{.pair = {.client_health = Health::kBlocked, .age = 1min}}},
+      .other = {.is_primary = true,
+                .report = MemberReport{.pair = {.partner_health = Health::kUnreachable},
+                                       .replacement = Candidate{}}}};
+  EXPECT_EQ(choose_configuration(situation), Decision::kKeep);
+  situation.other.had_last_grant = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
+}
+
 }  // namespace
 }  // namespace buddy

@@ -187,7 +187,7 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   // Two witnesses of a silence need no longer timeout. A member that cannot serve gains nothing
   // from that haste.
   const bool is_accused = report.pair.partner_health == Health::kUnreachable ||
-                          report.pair.client_health == Health::kUnreachable;
+                          report.pair.client_health >= Health::kBlocked;
   if (is_accused && situation.sender.is_complete &&
       context_.monitor.get_remaining_heartbeat_time(other) == 0s &&
       !is_bug_seeded("heartbeats_corroborate_nothing")) {
@@ -208,7 +208,10 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   situation.other.had_last_grant = reports.last_proposer == &other;
 
   const IssuedGrant* grant = context_.grants.find_valid_grant(volume.id);
-  const Duration timeout = report.is_network_congested ? kMaxFailoverTime : kAttemptTimeout;
+  // A proposer extends its attempt on a slow link. An incomplete member gains nothing by ending it.
+  const Duration timeout = report.is_network_congested || !situation.sender.is_complete
+                               ? kMaxFailoverTime
+                               : kAttemptTimeout;
   if (grant != nullptr && grant->proposer == &other && now < grant->issue_time + timeout) {
     const Member candidate = describe_member(volume, *grant->candidate);
     situation.granted_candidate_health =

@@ -133,6 +133,15 @@ TEST_F(ReconfigurationTest, IncompleteMemberDeposesLivePrimaryOnlyForRetainedCop
   EXPECT_EQ(DiskId{request_grant(incomplete).candidate()}, buddy.get_disk());
 }
 
+TEST_F(ReconfigurationTest, IncompleteMemberDoesNotEndAnExtendedAttempt) {
+  FakeServer& incomplete = replace_buddy(900);
+  ASSERT_NE(request_grant(primary, kRenewal).epoch(), 0U);
+  world.run_for(2500ms);
+  EXPECT_EQ(request_grant(incomplete, kRenewal).epoch(), 0U);
+  world.run_for(1s);
+  EXPECT_NE(request_grant(incomplete, kRenewal).epoch(), 0U);
+}
+
 TEST_F(ReconfigurationTest, IncompleteMemberNeverDeposesSlowPrimary) {
   FakeServer& incomplete = replace_buddy(900);
   primary.heartbeat.set_condition(proto::CONDITION_SLOW_DISK);
