@@ -34,7 +34,7 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
     return fault_start_time_ + kReportWindow;
   }
   if (attempt_ == 0) {
-    const bool has_changed = report != previous && !is_bug_seeded("refusal_delays_new_report");
+    const bool has_changed = report != sent_report_ && !is_bug_seeded("refusal_delays_new_report");
     if (now < next_send_time_ && !has_changed) return next_send_time_;
     attempt_ = runtime.generate_random() | 1;
     sent_session_ = 0;
@@ -43,6 +43,7 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   const uint64_t session = host_.get_control_session();
   if (session == 0 || (session == sent_session_ && now < next_send_time_)) return std::nullopt;
   sent_session_ = session;
+  sent_report_ = report;
   next_send_time_ = now + add_jitter(runtime, kAttemptTimeout);
 
   proto::PartnerRequest& request = *host_.get_control_batch().add_partner_requests();

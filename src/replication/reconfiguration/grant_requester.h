@@ -48,7 +48,9 @@ class GrantRequester {
 
   ControlSender& host_;
   const VolumeId volume_;
-  PairReport report_;  // Without its age.
+  // The latest report and the latest sent one, without their ages.
+  PairReport report_;
+  PairReport sent_report_;
   MonotonicTime fault_start_time_{};
   uint64_t attempt_ = 0;
   uint64_t sent_session_ = 0;

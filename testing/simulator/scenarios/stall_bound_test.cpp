@@ -1,6 +1,8 @@
 // Faults under which adaptive timeouts, handshakes and retries must still fit the stall bound.
 
 #include "health/stall_bound.h"
+#include "rpc/pair_report.h"
+#include "rpc/timing.h"
 #include "simulator/scenarios/regression_fixture.h"
 
 namespace buddy {
@@ -120,6 +122,30 @@ TEST_F(StallBoundTest, OnlyCandidateNeedsHandshakeAtTheRoundTripLimit) {
   }
   // The detection, the handshake, the prepare and the write.
   EXPECT_LT(measure_write(3) / 1ms, (1500ms + kMaxHandshakeTime + 2 * kMaxRoundTrip) / 1ms);
+}
+
+// The primary keeps reporting its degraded link, and each refusal delays the next report by 1 s.
+TEST_F(StallBoundTest, RefusalOfAnEarlierReportDoesNotDelayANewOne) {
+  for (Duration delay = 0ms; delay < 1400ms; delay += 100ms) {
+    start_cluster();
+    congest_network();
+    for (const auto& controller : cluster->get_controllers())
+      set_round_trip(*old_primary, controller, kMaxRoundTrip);
+    cluster->run_for(2s + delay);
+    const auto first_age = std::make_shared<Duration>(Duration::max());
+    cluster->get_frame_monitor().add_observer([first_age](const ObservedFrame& frame) {
+      if (frame.type != FrameType::kServerMessage) return;
+      const auto message = frame.decode_message<proto::ServerMessage>();
+      for (const proto::PartnerRequest& request : message.partner_requests()) {
+        const PairReport report = decode_report(request);
+        if (report.is_stalled()) *first_age = std::min(*first_age, report.age);
+      }
+    });
+    cluster->crash_server(*old_buddy);
+    submit_write(3);
+    ASSERT_TRUE(cluster->run_until([&] { return *first_age != Duration::max(); }));
+    EXPECT_LE(*first_age / 1ms, (kMaxRoundTrip + kHeartbeatInterval) / 1ms);
+  }
 }
 
 TEST_F(StallBoundTest, DistantClientLeavesPrimaryThatMissedResizeInTime) {
