@@ -8,6 +8,7 @@
 #include "control/lineage/lineage_queries.h"
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
+#include "replication/wire_codec.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
 
@@ -20,8 +21,10 @@ constexpr Duration kMaxRoundTrip = 400ms;
 constexpr Duration kMaxDiskLatency = 100ms;
 constexpr Duration kMaxLogLatency = 300ms;
 
-// The longest time that a packet sent at `now` can take. Retransmissions have no bound.
-std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Duration now) {
+// The longest time that a packet sent at `now`, behind `load_bytes`, can take. Retransmissions have
+// no bound.
+std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Duration now,
+                                      uint64_t load_bytes = 0) {
   const LinkConditions& conditions = link.conditions;
   if (link.block_count > 0 || conditions.loss_probability > 0 ||
       conditions.max_segment_bytes != SIZE_MAX || conditions.is_queue_shared) {
@@ -30,6 +33,12 @@ std::optional<Duration> get_max_delay(const SimulatedNetwork::Link& link, Durati
   Duration busy_until = std::max(now, link.own_queue.busy_until);
   for (const NetworkQueue* queue : link.shared_queues) {
     busy_until = std::max(busy_until, queue->busy_until);
+  }
+  // The queue may already hold the load.
+  if (conditions.bytes_per_second > 0) {
+    busy_until =
+        std::max(busy_until, now + from_seconds(static_cast<double>(load_bytes) /
+                                                static_cast<double>(conditions.bytes_per_second)));
   }
   return busy_until - now + conditions.maximum_delay;
 }
@@ -224,9 +233,12 @@ bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
 
 bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& volume,
                                    DiskId disk) {
+  // Every partner must receive the tail, so that is the load of a link that is still idle too.
+  const CopyState* copy = find_open_copy(disk, volume.id);
+  const uint64_t tail_bytes = copy == nullptr ? 0 : count_data_bytes(copy->tail);
   const auto is_candidate = [&](DiskId candidate) {
     const SimulatedServer& other = deployment_.get_server(candidate);
-    return &other != &server && is_usable(candidate) && is_connected(server, other) &&
+    return &other != &server && is_usable(candidate) && is_connected(server, other, tail_bytes) &&
            reaches_control_plane(other);
   };
   const ClusterState& state = deployment_.get_state();
@@ -302,10 +314,12 @@ bool StallChecker::is_usable(DiskId disk) {
          !server.is_shutting_down() && is_working(server.get_host().get_disk().get_conditions());
 }
 
-bool StallChecker::is_connected(const SimulatedProcess& first, const SimulatedProcess& second) {
+bool StallChecker::is_connected(const SimulatedProcess& first, const SimulatedProcess& second,
+                                uint64_t load_bytes) {
   SimulatedNetwork& network = deployment_.get_network();
   const Duration now = deployment_.get_world().get_time();
-  const auto forward = get_max_delay(network.get_link(first.get_host(), second.get_host()), now);
+  const auto forward =
+      get_max_delay(network.get_link(first.get_host(), second.get_host()), now, load_bytes);
   const auto reverse = get_max_delay(network.get_link(second.get_host(), first.get_host()), now);
   return first.is_responsive() && second.is_responsive() && forward && reverse &&
          *forward + *reverse <= kMaxRoundTrip;

@@ -51,7 +51,9 @@ class StallChecker {
   // The members' damaged blocks, while a copy that may hold them cannot answer.
   SequenceRanges find_awaited_blocks(const Volume& volume);
   bool is_usable(DiskId disk);
-  bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second);
+  // The round trip includes the time that `first` needs to send `load_bytes`.
+  bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second,
+                    uint64_t load_bytes = 0);
 
   Deployment& deployment_;
   EventQueue::Event poll_event_;
