@@ -1,12 +1,6 @@
 #include "control/failover/grant_table.h"
 
 namespace buddy {
-namespace {
-
-constexpr int kTokenCapacity = 10;
-constexpr Duration kTokenInterval = 60s;
-
-}  // namespace
 
 GrantTable::GrantTable(Runtime& runtime, const ClusterState& state)
     : runtime_(runtime), state_(state) {
@@ -48,15 +42,6 @@ const IssuedGrant* GrantTable::find_outstanding_grant(VolumeId volume, Duration 
   const IssuedGrant* grant = find_valid_grant(volume);
   const bool is_recent = grant != nullptr && runtime_.get_time() - grant->issue_time < max_age;
   return is_recent ? grant : nullptr;
-}
-
-bool GrantTable::take_token(VolumeId volume) {
-  const MonotonicTime now = runtime_.get_time();
-  MonotonicTime& full_time = entries_[volume].bucket_full_time;
-  const MonotonicTime next_full_time = std::max(full_time, now) + kTokenInterval;
-  if (next_full_time - now > kTokenCapacity * kTokenInterval) return false;
-  full_time = next_full_time;
-  return true;
 }
 
 bool GrantTable::lacks_candidate(VolumeId volume) const {

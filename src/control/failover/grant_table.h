@@ -25,7 +25,14 @@ struct IssuedGrant {
   bool is_committing() const { return commit_index != 0; }
 };
 
-// One term's grants, and each volume's tokens for optional ones.
+struct FailoverHistory {
+  // The reserved copy that lost a role in the last failover, until the next planned change.
+  DiskId displaced_disk{};
+  // Failovers with no planned change between them are one loss.
+  std::vector<MonotonicTime> loss_times;
+};
+
+// One term's grants and failovers.
 class GrantTable {
  public:
   GrantTable(Runtime& runtime, const ClusterState& state);
@@ -43,8 +50,7 @@ class GrantTable {
   // The same, unless it was issued `max_age` ago or earlier.
   const IssuedGrant* find_outstanding_grant(VolumeId volume, Duration max_age) const;
 
-  // Takes a token for a reconfiguration that is not needed to resume service.
-  bool take_token(VolumeId volume);
+  FailoverHistory& get_history(VolumeId volume) { return entries_[volume].history; }
 
   // A request for a new buddy found no disk. The volume's next grant clears this.
   void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
@@ -56,8 +62,7 @@ class GrantTable {
  private:
   struct Entry {
     IssuedGrant grant;  // Its epoch is 0 if there is none.
-    // The token bucket, as the time at which it is full again.
-    MonotonicTime bucket_full_time{};
+    FailoverHistory history;
     bool lacks_candidate = false;
   };
 

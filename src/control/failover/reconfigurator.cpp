@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/membership/hold_down.h"
 #include "control/state/view_codec.h"
 #include "health/stall_bound.h"
 #include "rpc/restore_point.h"
@@ -20,6 +21,8 @@ constexpr Duration kWaitRetryDelayPerVolume = 100us;
 // For a pair that serves. It is also the lifetime of a report, and the interval of directives.
 constexpr Duration kReportRepeatInterval = 1s;
 constexpr Duration kDirectiveLifetime = 5s;
+// A failover may be a false suspicion, so a volume's hold-down doubles only three times.
+constexpr size_t kMaxLossCount = 4;
 
 }  // namespace
 
@@ -76,6 +79,7 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
       !verifier_.prepare_replacement(*volume, sender, request.watermark_limit())) {
     return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
   }
+  update_history(*volume, *grant);
   context_.add_commit(id, *grant, request.start_sequence());
   auto& counts = *context_.counts.mutable_causes(static_cast<int>(grant->cause));
   if (volume->is_member(candidate.id)) {
@@ -84,6 +88,29 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
     counts.set_replacement_count(counts.replacement_count() + 1);
   }
   context_.counts.set_commit_count(context_.counts.commit_count() + 1);
+}
+
+void Reconfigurator::update_history(const Volume& volume, const IssuedGrant& grant) {
+  FailoverHistory& history = context_.grants.get_history(volume.id);
+  const Copy* other = volume.find_copy(volume.get_other_member(grant.proposer->id));
+  if (grant.cause == Cause::kDirective) {
+    history.displaced_disk = {};
+  } else if (grant.candidate->id != volume.buddy && other != nullptr && other->is_reserved) {
+    std::vector<MonotonicTime>& times = history.loss_times;
+    if (std::exchange(history.displaced_disk, other->disk) != DiskId{}) times.pop_back();
+    if (times.size() == kMaxLossCount) times.erase(times.begin());
+    times.push_back(context_.runtime.get_time());
+  }
+}
+
+MonotonicTime Reconfigurator::get_hold_down_end(VolumeId volume, const Disk& disk) const {
+  const auto& [displaced_disk, loss_times] = context_.grants.get_history(volume);
+  // A later absence has started the hold-down of the whole disk.
+  if (displaced_disk != disk.id ||
+      context_.monitor.get_status(disk).change_time > loss_times.back())
+    return MonotonicTime::min();
+  return loss_times.back() +
+         compute_hold_down(context_.state.settings, loss_times, loss_times.back());
 }
 
 void Reconfigurator::handle_partner_request(const Disk& sender,
@@ -155,7 +182,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
 
   const bool is_serving = is_pair_serving(situation);
-  if (decision != Decision::kKeep && (!is_serving || context_.grants.take_token(volume.id))) {
+  if (decision != Decision::kKeep) {
     return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation)};
   }
   if (const Disk* directed = find_directed_candidate(volume, sender, finder);
@@ -297,7 +324,8 @@ bool Reconfigurator::send_directive(const Volume& volume, const Disk& proposer,
   // A reconfiguration that restores service or redundancy is not optional.
   const bool is_optional = volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
                            context_.monitor.is_alive(context_.get_disk(volume.primary));
-  if (is_optional && !context_.grants.take_token(volume.id)) return false;
+  if (is_optional && context_.runtime.get_time() < get_hold_down_end(volume.id, proposer))
+    return false;
   const Directive& directive =
       directives_[volume.id] = {volume.epoch, &proposer, &candidate, context_.runtime.get_time()};
   transmit_directive(volume.id, directive);

@@ -26,6 +26,8 @@ class Reconfigurator {
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   // See RecoveryContext::send_directive.
   bool send_directive(const Volume& volume, const Disk& proposer, const Disk& candidate);
+  // See RecoveryContext::get_hold_down_end.
+  MonotonicTime get_hold_down_end(VolumeId volume, const Disk& disk) const;
 
  private:
   struct Directive {
@@ -57,6 +59,7 @@ class Reconfigurator {
   using Answer = tl::expected<Change, Duration>;
 
   void handle_commit_request(const Disk& sender, const proto::CommitRequest& request);
+  void update_history(const Volume& volume, const IssuedGrant& grant);
   void handle_partner_request(const Disk& sender, const proto::PartnerRequest& request,
                               const proto::ServerMessage& message);
   Answer evaluate_partner_request(const Volume& volume, const Disk& sender,

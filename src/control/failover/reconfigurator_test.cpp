@@ -176,17 +176,6 @@ TEST_F(ReconfigurationTest, FlappingReusesRetainedCopies) {
   EXPECT_EQ(get_volume().copies.size(), 3U);
 }
 
-TEST_F(ReconfigurationTest, TokenBucketLimitsReplacementsOfSlowMember) {
-  buddy.heartbeat.set_condition(proto::CONDITION_SLOW_DISK);
-  world.run_for(300ms);
-  for (int count = 0; count < 10; ++count)
-    EXPECT_NE(request_grant(primary, "partner_health: 1").epoch(), 0U);
-  EXPECT_EQ(request_grant(primary, "partner_health: 1").epoch(), 0U);
-  buddy.stop();
-  world.run_for(10ms);
-  EXPECT_NE(request_grant(primary).epoch(), 0U);
-}
-
 TEST_F(ReconfigurationTest, WaitPolicyRefusesReplacement) {
   call("update_settings <recovery_policy: POLICY_WAIT_FOR_BUDDY server_wait_seconds: 3>");
   buddy.stop();

@@ -50,7 +50,9 @@ class CopyOperations final : public RecoveryContext {
   size_t count_parent_copies(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;
   bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) override;
-  bool take_token(VolumeId volume) override { return context_.grants.take_token(volume); }
+  MonotonicTime get_hold_down_end(VolumeId volume, DiskId disk) const override {
+    return reconfigurator_.get_hold_down_end(volume, context_.get_disk(disk));
+  }
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
 
  private:

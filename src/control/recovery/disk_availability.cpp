@@ -4,14 +4,14 @@
 #include <map>
 #include <utility>
 
+#include "control/membership/hold_down.h"
+
 namespace buddy {
 namespace {
 
 using std::chrono::seconds;
 
 constexpr Duration kUpdateInterval = 250ms;
-// Losses within this time before a return double the hold-down.
-constexpr Duration kFlappingWindow = 10min;
 constexpr size_t kMassOutagePercent = 5;
 // One server is an isolated failure, even where it is a whole rack or a large share of the fleet.
 constexpr size_t kMinMassOutageServers = 2;
@@ -156,13 +156,8 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
 
 MonotonicTime AvailabilityTracker::get_hold_down_end(const DiskStatus& status,
                                                      const Entry& entry) const {
-  const proto::ClusterSettings& settings = context_.get_state().settings;
-  const auto loss_count = std::ranges::count_if(status.loss_times, [&](MonotonicTime time) {
-    return time + kFlappingWindow >= status.change_time;
-  });
-  const Duration hold_down = std::min<Duration>(
-      seconds(settings.hold_down_seconds()) * (1 << std::max<int64_t>(loss_count - 1, 0)),
-      seconds(std::max(settings.hold_down_seconds(), settings.max_hold_down_seconds())));
+  const Duration hold_down =
+      compute_hold_down(context_.get_state().settings, status.loss_times, status.change_time);
   const MonotonicTime end =
       std::max(status.change_time + (status.loss_times.empty() ? 0s : hold_down),
                status.placement_exclusion_deadline + hold_down);

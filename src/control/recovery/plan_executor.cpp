@@ -47,41 +47,18 @@ PlanExecutor::PlanExecutor(const PlanInputs& inputs, FillQueue& queue, Rebalance
 
 VolumePlan PlanExecutor::get_plan(const Volume& volume) const {
   PlanHints hints{.move = rebalancer_.find_move(volume.id)};
-  bool is_rejoin_allowed = false;
   if (const auto entry = tasks_.find(volume.id); entry != tasks_.end()) {
     const VolumeTask& task = entry->second;
-    is_rejoin_allowed = task.is_rejoin_allowed;
     hints.has_renewed_pair = task.renewal_epoch != Epoch{} && task.renewal_epoch != volume.epoch;
     hints.failure_count = task.failure_count;
   }
   VolumePlan plan = plan_volume(inputs_, volume, hints);
-  if (is_rejoin(plan) && !is_rejoin_allowed) {
+  if (is_rejoin(plan) &&
+      context_.get_runtime().get_time() < context_.get_hold_down_end(volume.id, plan.target)) {
     plan.step = PlanStep::kWait;
     plan.wait_reason = WaitReason::kFlapping;
   }
   return plan;
-}
-
-// A server that the leader has missed has its own hold-down. After other faults, such as a short
-// pause or a failed link between the members, the volume has one, and needs a token.
-bool PlanExecutor::update_rejoin_permission(VolumeId volume, VolumeTask& task,
-                                            const VolumePlan& plan, MonotonicTime now) {
-  if (plan.step == PlanStep::kFill && plan.priority == FillPriority::kReplay) {
-    task.is_rejoin_allowed = false;
-    task.hold_down_end_time.reset();
-  }
-  if (plan.step != PlanStep::kWait) return false;
-  task.is_rejoin_allowed |= plan.wait_reason == WaitReason::kAbsentCopy;
-  if (plan.wait_reason != WaitReason::kFlapping) return false;
-  if (!task.hold_down_end_time) {
-    task.hold_down_end_time = now + 1s * context_.get_state().settings.hold_down_seconds();
-  }
-  if (now < *task.hold_down_end_time) {
-    schedule_retry(volume, *task.hold_down_end_time);
-    return false;
-  }
-  task.is_rejoin_allowed = context_.take_token(volume);
-  return task.is_rejoin_allowed;
 }
 
 void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoin) {
@@ -98,7 +75,6 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   }
 
   VolumeTask& task = tasks_[id];
-  if (update_rejoin_permission(id, task, plan, now)) plan = get_plan(*volume);
   if (task.directive_epoch != Epoch{} && task.directive_epoch != volume->epoch) {
     task.directive_epoch = {};
     recent_directives_.erase(id);
@@ -111,6 +87,8 @@ void PlanExecutor::advance_volume(VolumeId id, MonotonicTime now, bool may_rejoi
   if (is_waiting && plan.wait_reason == WaitReason::kNoSpace) {
     work_count_ += context_.get_state().disks.size() / kSearchedDisksPerPlan;
   }
+  if (is_waiting && plan.wait_reason == WaitReason::kFlapping)
+    schedule_retry(id, context_.get_hold_down_end(id, plan.target));
   set_wait_reason(task, is_waiting ? std::optional(plan.wait_reason) : std::nullopt);
   if (is_waiting || plan.step == PlanStep::kNone) {
     failing_volumes_.erase(id);

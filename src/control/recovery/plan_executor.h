@@ -34,9 +34,6 @@ struct VolumeTask {
   Epoch renewal_epoch{};
   uint32_t failure_count = 0;
   bool has_taken_step = false;
-  // The next rejoin follows a hold-down, or has taken its token.
-  bool is_rejoin_allowed = false;
-  std::optional<MonotonicTime> hold_down_end_time;
   MonotonicTime backoff_end_time;
   MonotonicTime retry_time;
 };
@@ -76,9 +73,6 @@ class PlanExecutor {
   const RecoveryCounters& get_counters() const { return counters_; }
 
  private:
-  // Returns whether a rejoin that waited for a token has now taken one.
-  bool update_rejoin_permission(VolumeId volume, VolumeTask& task, const VolumePlan& plan,
-                                MonotonicTime now);
   void erase_task(VolumeId volume, MonotonicTime now);
   void set_wait_reason(VolumeTask& task, std::optional<WaitReason> reason);
   bool can_continue_fill(const Volume& volume, const RunningFill& fill,

@@ -100,11 +100,12 @@ class RecoveryContext {
   // Asks the member `proposer` to become primary with `candidate`, which may be the other member
   // (to raise start_sequence or swap roles), a retained copy or any other disk. The core repeats
   // the directive each second, and forgets it after 5 s or when the epoch changes. False if busy,
-  // the proposer has no session, or both members are complete and the volume's token bucket is
-  // empty.
+  // the proposer has no session, or both members are complete and `proposer` is held down.
   virtual bool send_directive(VolumeId volume, DiskId proposer, DiskId candidate) = 0;
-  // Draws on that bucket. False if it is empty.
-  virtual bool take_token(VolumeId volume) = 0;
+  // Until this time `disk` does not get back the role that it lost in the volume's last failover.
+  virtual MonotonicTime get_hold_down_end(VolumeId /*volume*/, DiskId /*disk*/) const {
+    return MonotonicTime::min();
+  }
 
   // Sets the lease's number and heartbeat_time, sends it, and returns the number; 0 if the source
   // has no session. The lease ends within add_drift_margin(duration) of this call. The core sends

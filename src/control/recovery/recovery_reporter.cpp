@@ -103,9 +103,8 @@ std::string RecoveryReporter::describe_wait(const Volume& volume, const VolumePl
     case WaitReason::kParent:
       return "a complete copy of its parent";
     case WaitReason::kFlapping:
-      return fmt::format(
-          "up to a minute before it returns to {}, because that pair failed recently",
-          get_server_name(plan.target));
+      return fmt::format("its hold-down before it returns to {}, because that pair failed recently",
+                         get_server_name(plan.target));
   }
   return {};
 }

@@ -133,7 +133,6 @@ class ScriptedRecoveryContext : public RecoveryContext {
   }
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
   bool are_disks_idle(VolumeId /*volume*/) const override { return false; }
-  bool take_token(VolumeId /*volume*/) override { return true; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
   uint64_t get_reservable_bytes(DiskId disk) const override {
     return full_disks.contains(disk) ? 0 : kTiB;

@@ -28,7 +28,7 @@ enum class WaitReason : uint8_t {
   kAbsentCopy,   // The target is awaited or held down.
   kNoSpace,
   kParent,    // No copy of a clone's parent can send its blocks.
-  kFlapping,  // A rejoin waits for the volume's hold-down, or for a token.
+  kFlapping,  // A rejoin waits for the volume's hold-down.
 };
 
 inline constexpr size_t kWaitReasonCount = 8;

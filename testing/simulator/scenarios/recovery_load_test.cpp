@@ -96,7 +96,6 @@ TEST_F(RecoveryLoadTest, RebuildGetsOneBusyVolumesShareOfTheBottleneck) {
 
 TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
   start_cluster();
-  // A volume's token bucket holds 10 optional reconfigurations.
   for (int round = 0; round < 14; ++round) {
     replace_buddy();
     get_network().heal_partitions();
@@ -104,7 +103,7 @@ TEST_F(RecoveryLoadTest, ReplayIsNotDelayedByEarlierReconfigurations) {
   }
 }
 
-// The leader hears both members throughout, so no hold-down applies.
+// The leader hears both members throughout, so only the volume is held down.
 TEST_F(RecoveryLoadTest, VolumeStopsReturningToAFlappingLink) {
   start_cluster({});
   int failover_count = 0;
@@ -117,8 +116,8 @@ TEST_F(RecoveryLoadTest, VolumeStopsReturningToAFlappingLink) {
     get_network().heal_partitions();
     cluster->run_for(5s);
   }
-  // The first, and one per token: 10, and 3 from these 4 minutes.
-  EXPECT_LE(failover_count, 14);
+  // The hold-downs are 5, 10, 20 and then 40 s.
+  EXPECT_LE(failover_count, 8);
   EXPECT_TRUE(wait_until_synchronized(65s));
 }
 
@@ -137,7 +136,8 @@ TEST_F(RecoveryLoadTest, VolumeIsHeldDownBeforeItReturnsToABrieflyPausedServer) 
       old_buddy->get_host().resume();
       cluster->run_for(1100ms);
     }
-    // Only the failover: these 4.5 s are within the hold-down of 5 s.
+    // Only the failover: these 4.5 s and 9.5 s are within the hold-downs of 5 s and 10 s.
+    cluster->run_for(round * 5s);
     EXPECT_EQ(get_counter("control.configuration") - initial_count, 1U);
     EXPECT_FALSE(is_member(*old_buddy));
     ASSERT_TRUE(wait_until_synchronized(3s));
