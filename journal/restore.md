@@ -112,7 +112,35 @@ evidence. That request is now refused.
 - A copy with a later promise and no view counted as released if no member reported that proposal. Its missing ranges now
   show whether it has its coverage. They count only if they start at sequence 1, because 0.2.0 recorded no skipped range.
 
-**Not fixed: a finished fill that no view records.** The buddy misses the view that shows it complete, the retained copy is
-released, and the primary's disk is then old or lost. The data is intact, but `--force` refuses. Adding coverage from the buddy's
-report was rejected: an incomplete copy of 0.2.0 also reports no missing range, and would serve stale blocks. A fix needs the
-filled ranges in the report, or a release that waits until the buddy has stored the view.
+## An operator confirms the server list
+
+The admission records left a hole: if only the rolled-back primary saw the new server join, the reports are identical to
+those of a cluster in which nothing happened. The same unknown server can hold the only record of a clone.
+
+| option | outcome |
+| --- | --- |
+| Six servers store each admission | Built (see 3d41e50), and removed. It makes the wrong answer rarer, but proves nothing. |
+| Admit a disk only after two other servers have stored that | Not built. It blocks the replacement of a server in a small or mostly absent cluster, and misses the admissions of 0.2.0. |
+| Always require `buddy vouch` | Not built. The operator of an old disk cannot vouch for it, and a vouch says nothing about clones. |
+| `buddy control confirm` asserts that the server list is complete | Chosen. An operator can check that against an inventory. The controller refuses it until every known disk has reported. |
+
+The cost is one command in every restore. Pairs that kept running are confirmed without it.
+
+## Coverage that no view records
+
+**A finished fill.** The buddy misses the view that shows it complete, the retained copy is released, and the primary's disk
+is then old or lost. The data was intact, but `--force` refused. The absence of missing ranges proves nothing for a copy of
+0.2.0, and a release that waits for the stored view would add a round trip to every recovery. So reports list the finished
+fills. They list only those from before the session, once durable, because the confirmation records them as coverage.
+
+**An absent retained copy** was dropped, which left the primary with the only usable old blocks (held seed 1500095530, where
+the backup listed its server as removed). The schedules had avoided that case by starting such servers first. Waiting for the
+copy would deny failover to running pairs during a zone outage. Trusting the view is wrong too, because the copy may have been
+released since. It now stays recorded as unverified, like the partner of a vouched disk, until its report proves the coverage.
+
+**A member that the backup listed as lost** had no copy in the restored record, and no view supplied one (seed 1500047388).
+Unconfirmed volumes now keep their lost copies, and each member that reports has at least its epoch's log. The check in
+`Reconfigurator` stays, because the stored log of an earlier restore can hold a live member without a copy.
+
+**An old member need not have restarted.** In seed 1500046202, a duplicate of its store had been the member. The
+confirmation then asked for the restart of a disk that it had already quarantined.

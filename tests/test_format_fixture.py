@@ -50,6 +50,8 @@ def test_released_formats_open_with_their_data(create_cluster, archive):
                    check=True)
     volumes = json.loads((cluster.directory / "volumes.json").read_text())
     restore_control_plane(cluster)
+    cluster.start(*cluster.get_processes("server"))
+    cluster.run("control", "confirm")
     cluster.up()
     cluster.wait_until_healthy()
 

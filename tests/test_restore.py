@@ -30,6 +30,7 @@ def test_restored_backup_serves_later_writes_and_reuses_no_epoch(cluster, scratc
         destroy_control_plane(cluster)
         load.wait_for_progress()
         restore_control_plane(cluster, backup)
+        cluster.run("control", "confirm")
         cluster.wait_until_healthy()
 
         cluster.kill(old_volume["primary"])
@@ -55,6 +56,10 @@ def test_changes_after_backup_survive_restart_of_every_server(cluster, scratch_d
     cluster.kill(*servers_and_gateway)
     restore_control_plane(cluster, backup)
     cluster.start(*servers_and_gateway)
+    wait_until(lambda: any(finding["code"] == "restore_unconfirmed"
+                           for finding in cluster.get_status()["findings"]),
+               "the status reports the unconfirmed restore")
+    cluster.run("control", "confirm")
     wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 7, "every volume heals")
     load.verify_volumes()
     assert cluster.get_volume("disk0")["epoch"] > old_epoch
@@ -76,6 +81,7 @@ def test_volume_with_lost_member_needs_forced_confirmation(cluster, scratch_dire
     cluster.run("server-admin", "remove", lost)
     assert "--force" in cluster.run_failing("volume", "confirm", "disk")
     cluster.run("volume", "confirm", "disk", "--force")
+    cluster.run("control", "confirm")
     cluster.wait_until_healthy()
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
@@ -92,6 +98,9 @@ def test_deleted_volume_with_snapshots_can_be_deleted_again(cluster, scratch_dir
     restore_control_plane(cluster, backup)
 
     assert cluster.get_volume("disk")["state"] == "unavailable"
+    assert "control confirm" in cluster.run_failing("volume", "delete", "disk", "--force")
+    cluster.run("server-admin", "remove", volume["buddy"])
+    cluster.run("control", "confirm")
     assert "--force" in cluster.run_failing("volume", "delete", "disk")
     cluster.run("volume", "delete", "disk", "--force")
     assert cluster.run_json("volume", "list") == []

@@ -1,4 +1,4 @@
-// buddy control backup and restore.
+// buddy control backup, restore and confirm.
 
 #include <nlohmann/json.hpp>
 
@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kRestoreChunkBytes = 4 * kMiB;
 constexpr int kMaxAttemptCount = 5;
+// A running server registers and reports its copies within this time.
+constexpr Duration kReportTimeout = 10s;
+constexpr Duration kRetryInterval = 500ms;
 
 // A transfer is valid only within one session, so it starts again when the leader changes.
 class TransferCommand : public AdminCommand {
@@ -81,6 +84,8 @@ class RestoreCommand : public TransferCommand {
         read_file(path_).map([&](std::string content) { backup_ = std::move(content); }));
     RETURN_IF_ERROR(transfer_all());
     print_result("Restored");
+    if (!is_json())
+      fmt::print("When every server is up or removed, run `buddy control confirm`.\n");
     return {};
   }
 
@@ -96,11 +101,32 @@ class RestoreCommand : public TransferCommand {
   }
 };
 
+class ConfirmRestoreCommand : public AdminCommand {
+  Result<> execute() override {
+    proto::AdminRequest request;
+    request.mutable_confirm_restore();
+    auto reply = call(request);
+    for (Duration waited{};
+         !reply && reply.error().code == ErrorCode::kFailedPrecondition && waited < kReportTimeout;
+         waited += kRetryInterval) {
+      get_client().pause(kRetryInterval);
+      reply = call(request);
+    }
+    RETURN_IF_ERROR(reply);
+    is_json() ? print_json({{"is_confirmed", true}})
+              : fmt::print("No restore awaits confirmation now.\n");
+    return {};
+  }
+};
+
 const GroupRegistration kGroup("control", "Back up or restore the control plane");
 const CommandRegistration<BackupCommand> kBackup("control backup",
                                                  "Save the control plane's state");
 const CommandRegistration<RestoreCommand> kRestore(
     "control restore", "Load a backup into controllers started with --restore on an empty log");
+const CommandRegistration<ConfirmRestoreCommand> kConfirm(
+    "control confirm",
+    "After a restore, assert that no server is missing from `server-admin list`");
 
 }  // namespace
 }  // namespace buddy

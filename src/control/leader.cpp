@@ -100,7 +100,10 @@ void Leader::handle_state_changes(const StateChanges& changes) {
 void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
   const Volume* volume = context_.state.volumes.find(change.id);
   for (const DiskId disk : change.former_disks) {
-    if (volume != nullptr && volume->is_member(disk)) continue;
+    // CopyVerifier sends the view of an unverified copy.
+    if (volume != nullptr &&
+        (volume->is_member(disk) || context_.get_disk(disk).is_unverified(*volume)))
+      continue;
     sessions_.send_view(context_.get_disk(disk), change.id, volume);
   }
   verifier_.handle_volume_change(change);

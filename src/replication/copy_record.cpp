@@ -89,23 +89,24 @@ void store_skipped_range(Store& store, VolumeId volume, SequenceRange range) {
 
 void store_finished_fill(Store& store, VolumeId volume) {
   const CopyState* copy = store.find_copy(volume);
-  if (copy == nullptr) return;
-  SequenceRanges filled = get_finished_ranges(copy->fill_progress);
-  if (filled.empty()) return;
+  if (copy == nullptr || get_finished_ranges(copy->fill_progress).empty()) return;
   proto::VolumeView record = decode_record(*copy);
   record.set_volume(to_integer(volume));
   record.set_has_parent_blocks(has_parent_blocks(*copy));
-  filled.add(decode_ranges(record.filled_ranges()));
-  replace_ranges(filled, *record.mutable_filled_ranges());
+  replace_ranges(list_filled_ranges(*copy), *record.mutable_filled_ranges());
   store_record(store, record);
 }
 
+SequenceRanges list_filled_ranges(const CopyState& copy) {
+  SequenceRanges filled = decode_ranges(decode_record(copy).filled_ranges());
+  filled.add(get_finished_ranges(copy.fill_progress));
+  return filled;
+}
+
 SequenceRanges list_missing_ranges(const CopyState& copy) {
-  const proto::VolumeView record = decode_record(copy);
-  SequenceRanges missing = decode_ranges(record.skipped_ranges());
+  SequenceRanges missing = decode_ranges(decode_record(copy).skipped_ranges());
   missing.add({copy.get_last_sequence(), kMaxSequence});
-  return missing.subtract(decode_ranges(record.filled_ranges()))
-      .subtract(get_finished_ranges(copy.fill_progress));
+  return missing.subtract(list_filled_ranges(copy));
 }
 
 bool has_parent_blocks(const CopyState& copy) {

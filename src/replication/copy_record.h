@@ -25,6 +25,8 @@ SequenceRanges load_damaged_blocks(const CopyState& copy);
 void store_skipped_range(Store& store, VolumeId volume, SequenceRange range);
 // Call it before another fill replaces the copy's fill progress.
 void store_finished_fill(Store& store, VolumeId volume);
+// The ranges of the fills that have finished since a view last showed the copy as complete.
+SequenceRanges list_filled_ranges(const CopyState& copy);
 // The sequences that have reached the copy neither through its log nor through a fill. Unlike the
 // coverage in another server's view, this is also right for an old disk.
 SequenceRanges list_missing_ranges(const CopyState& copy);

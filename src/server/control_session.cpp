@@ -13,12 +13,6 @@ constexpr Duration kRegistrationRetryDelay = 1s;
 // A new term is saved at once, a new index at most this often.
 constexpr Duration kSaveInterval = 10s;
 
-void push_unless_present(std::span<uint64_t> disks, uint64_t disk) {
-  if (std::ranges::count(disks, disk) > 0) return;
-  std::ranges::rotate(disks, disks.begin() + 1);
-  disks.back() = disk;
-}
-
 }  // namespace
 
 ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, Store& store,
@@ -103,7 +97,6 @@ void ControlSession::send_registration() {
 void ControlSession::send_batch() {
   if (get_session() != 0) {
     handlers_.complete_batch(batch_);
-    if (batch_.has_all_copy_reports()) encode_admissions(*batch_.mutable_admissions());
     batch_timer_.record_sent_batch(batch_);
     connection_->send_to_leader(FrameType::kServerMessage, batch_);
   }
@@ -123,7 +116,6 @@ void ControlSession::handle_frame(const Frame& frame) {
   }
   if (is_deposed || get_session() == 0) return;
   remember_position(message);
-  if (message.has_admissions()) remember_admissions(message.admissions());
   batch_timer_.handle_message(message);
   handlers_.on_message(message);
 }
@@ -164,26 +156,6 @@ void ControlSession::remember_position(const proto::ControllerMessage& message) 
   if (is_position_saved_) return;
   if (is_bug_seeded("view_at_known_position_is_not_saved")) is_position_saved_ = true;
   if (is_decisive || runtime_.get_time() >= next_save_time_) save_record();
-}
-
-void ControlSession::remember_admissions(const proto::Admissions& admissions) {
-  const auto old = record_;
-  for (const uint64_t disk : admissions.new_disks()) push_unless_present(record_.new_disks, disk);
-  for (const uint64_t disk : admissions.returned_disks()) {
-    push_unless_present(record_.returned_disks, disk);
-  }
-  if (record_.new_disks != old.new_disks || record_.returned_disks != old.returned_disks) {
-    save_record();
-  }
-}
-
-void ControlSession::encode_admissions(proto::Admissions& admissions) const {
-  for (const uint64_t disk : record_.new_disks) {
-    if (disk != 0) admissions.add_new_disks(disk);
-  }
-  for (const uint64_t disk : record_.returned_disks) {
-    if (disk != 0) admissions.add_returned_disks(disk);
-  }
 }
 
 proto::LogPosition ControlSession::get_seen_position() const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 
@@ -58,9 +57,6 @@ class ControlSession {
     uint64_t term_nonce = 0;
     uint64_t incarnation = 0;
     ScrubPosition scrub_position;
-    // The latest proto::Admissions, oldest first. Unused elements are 0.
-    std::array<uint64_t, 16> new_disks{};
-    std::array<uint64_t, 4> returned_disks{};
   };
 
   void fill_heartbeat(proto::Heartbeat& heartbeat);
@@ -70,8 +66,6 @@ class ControlSession {
   void handle_frame(const Frame& frame);
   void handle_register_reply(const proto::RegisterReply& reply);
   void remember_position(const proto::ControllerMessage& message);
-  void remember_admissions(const proto::Admissions& admissions);
-  void encode_admissions(proto::Admissions& admissions) const;
   proto::LogPosition get_seen_position() const;
   void save_record();
 

@@ -8,6 +8,21 @@
 
 namespace buddy {
 
+void CopyReporter::update_session() {
+  if (session_ == host_.get_control_session()) return;
+  session_ = host_.get_control_session();
+  Runtime& runtime = host_.get_runtime();
+  next_report_time_ = next_full_report_time_ =
+      runtime.get_time() + add_jitter(runtime, kFirstReportDelay);
+  const Store& store = host_.get_store();
+  filled_position_ = store.get_position();
+  filled_ranges_.clear();
+  for (const VolumeId volume : store.list_copies()) {
+    SequenceRanges ranges = list_filled_ranges(*store.find_copy(volume));
+    if (!ranges.empty()) filled_ranges_.emplace(volume, std::move(ranges));
+  }
+}
+
 void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const {
   const CopyState* copy = host_.get_store().find_copy(volume);
   report.set_volume(to_integer(volume));
@@ -22,18 +37,18 @@ void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));
   report.set_proposed_candidate(to_integer(copy->proposed_candidate));
   encode_ranges(list_missing_ranges(*copy), *report.mutable_missing_ranges());
+  if (filled_ranges_.contains(volume) &&
+      host_.get_store().get_durable_position() >= filled_position_) {
+    encode_ranges(filled_ranges_.at(volume), *report.mutable_filled_ranges());
+  }
   const auto replica = replicas_.get_replicas().find(volume);
   report.set_is_restarted(replica == replicas_.get_replicas().end() ||
                           replica->second.is_restarted());
 }
 
 void CopyReporter::send_reports_if_due() {
-  Runtime& runtime = host_.get_runtime();
-  const MonotonicTime now = runtime.get_time();
-  if (session_ != host_.get_control_session()) {
-    session_ = host_.get_control_session();
-    next_report_time_ = next_full_report_time_ = now + add_jitter(runtime, kFirstReportDelay);
-  }
+  update_session();
+  const MonotonicTime now = host_.get_runtime().get_time();
   if (session_ == 0 || now < next_report_time_ || is_bug_seeded("orphan_copies_are_not_reported"))
     return;
   next_report_time_ = now + kReportInterval;
@@ -56,6 +71,7 @@ void CopyReporter::send_reports_if_due() {
 }
 
 void CopyReporter::answer_query(VolumeId volume) {
+  update_session();
   encode_copy(volume, *host_.get_control_batch().add_queried_copies());
 }
 

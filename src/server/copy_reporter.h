@@ -18,6 +18,7 @@ class CopyReporter {
   void answer_query(VolumeId volume);
 
  private:
+  void update_session();
   void encode_copy(VolumeId volume, proto::CopyReport& report) const;
 
   ReplicaHost& host_;
@@ -26,6 +27,10 @@ class CopyReporter {
   MonotonicTime next_report_time_{};
   MonotonicTime next_full_report_time_{};
   std::map<VolumeId, uint64_t> reported_bytes_;
+  // The fills that finished before the session, which a lost control log may have recorded. They
+  // are reported once the store is durable through filled_position_.
+  std::map<VolumeId, SequenceRanges> filled_ranges_;
+  StorePosition filled_position_ = 0;
 };
 
 }  // namespace buddy

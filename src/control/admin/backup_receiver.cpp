@@ -87,6 +87,7 @@ void BackupReceiver::queue_state(const ClusterState& backup, uint64_t request_id
   cluster.set_restored_term(std::max({backup.term, log_.get_state().term,
                                       log_.get_highest_seen_term(), highest_followed_term_}) +
                             kTermMargin);
+  cluster.set_is_restore_unconfirmed(true);
   cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm);
   encode_ranges({{to_integer(backup.last_volume_id), cluster.last_volume_id()}},
                 *cluster.mutable_unrecorded_volume_ids());

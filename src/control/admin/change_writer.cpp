@@ -34,6 +34,7 @@ Result<> ChangeWriter::queue_change(const Request& request) {
     return change_lineage(request);
   }
   if (request.has_confirm_volume()) return confirm_volume(request);
+  if (request.has_confirm_restore()) return confirmer_.confirm_restore(make_entry(request));
   if (request.has_vouch_for_disks()) return vouch_for_disks(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
   return update_settings(request);

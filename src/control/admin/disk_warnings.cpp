@@ -3,6 +3,7 @@
 #include "common/name_list.h"
 #include "control/admin/verdict.h"
 #include "control/admin/volume_health.h"
+#include "control/restore/reported_volume.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -87,6 +88,12 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
                 fmt::format("restarted servers wait for the absent partners of {} volume(s): start "
                             "those, or run `buddy vouch` if no restarted disk is an old copy",
                             reason.volume_count()));
+  }
+  if (state.is_restore_unconfirmed) {
+    add_finding(status, proto::VERDICT_WARNING, "restore_unconfirmed",
+                fmt::format("the backup may lack servers, so the volumes of restarted servers and "
+                            "the deletion of snapshots wait; {}",
+                            kRestoreRemedy));
   }
   std::vector<std::string> names;
   for (const VolumeId id : state.diverged_volumes) {

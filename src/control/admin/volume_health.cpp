@@ -75,7 +75,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   if (volume.is_unconfirmed) {
     return make_unavailable(
         "restored, but not confirmed by its servers",
-        "the reports of its servers; `buddy volume confirm` names the missing one");
+        "a report or `buddy control confirm`; `buddy volume confirm` says which");
   }
   if (!volume.has_started()) {
     return make_unavailable("starting", "the commit of its first configuration");

@@ -5,6 +5,7 @@
 #include "common/name_list.h"
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/restore/reported_volume.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -26,6 +27,13 @@ Result<> check_changeable(const Volume& volume) {
                       volume.name);
   }
   return {};
+}
+
+Result<> check_clones_are_known(const ClusterState& state, const Volume& volume) {
+  if (!state.is_restore_unconfirmed || is_bug_seeded("restore_assumes_no_unknown_clone")) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "after the restore, an absent server may have a clone of volume '{}'; {}",
+                    volume.name, kRestoreRemedy);
 }
 
 Result<> check_no_clones(const ClusterState& state, const Volume& volume,
@@ -161,7 +169,9 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
                       quote_text(volume.name + "@" + name));
   }
   RETURN_IF_ERROR(check_no_clones(context_.state, volume, *snapshot));
-  if (!is_published(*snapshot)) {
+  if (is_published(*snapshot)) {
+    RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
+  } else {
     context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
   }
   proto::Lineage lineage = volume.get_lineage();
@@ -191,6 +201,8 @@ Result<> LineageService::start_rollback(const Volume& volume, const std::string&
 }
 
 Result<> LineageService::check_deletable(const Volume& volume) const {
+  // Its record may lack snapshots.
+  if (volume.is_unconfirmed) RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
   std::vector<std::string> names;
   for (const Snapshot& snapshot : volume.get_lineage().snapshots()) {
     if (volume.is_unconfirmed) {

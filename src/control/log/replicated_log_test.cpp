@@ -270,6 +270,25 @@ TEST_F(RestoreTest, MemberWithLaterPromiseAndNoViewNeedsItsLogAllReportsAndForce
   EXPECT_FALSE(get_volume().is_unconfirmed);
 }
 
+// A duplicate of the buddy's store was the member, so the running original lacks the epoch.
+TEST_F(RestoreTest, OldMemberThatKeptRunningNeedsNoRestart) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  report_copy(buddy, 1, epoch + 1, true);
+  send(new_buddy, "copy_reports <volume: 1 is_missing: true>");
+  proto::CopyReport report;
+  report.set_stored_view(primary.views.at(1).SerializeAsString());
+  report.set_proposed_candidate(to_integer(buddy.get_disk()));
+  send(primary, "copy_reports <volume: 1 promise: {0} proposed_epoch: {0} last_sequence: 950 {1}>",
+       epoch + 1, report.ShortDebugString());
+  finish_reports();
+  EXPECT_TRUE(get_volume().is_unconfirmed);
+  EXPECT_EQ(call("confirm_restore <>").error_message(), "");
+  EXPECT_EQ(confirm_volume(false), "");
+}
+
 class RetainedCopyRestoreTest : public RestoreTest {
  protected:
   // Returns the coverage after a restore of a copy that was retained with (900, 920].

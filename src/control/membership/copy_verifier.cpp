@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/recovery/copy_operations.h"
+#include "control/restore/reported_volume.h"
 #include "rpc/restore_point.h"
 
 namespace buddy {
@@ -17,6 +18,10 @@ proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optiona
   change.set_disk(disk.index);
   if (limit) change.set_limit(*limit);
   return entry;
+}
+
+bool is_restored(const Volume* volume) {
+  return volume != nullptr && !volume->is_unconfirmed && volume->confirmed_epoch != Epoch{};
 }
 
 }  // namespace
@@ -48,12 +53,6 @@ void CopyVerifier::handle_session_change(const Disk& disk) {
 
 void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& change) {
   for (const DiskId disk : change.former_disks) check_copy(context_.get_disk(disk), change.id);
-  // A restore takes limits from the views, which can be after the disk's session has begun.
-  const ClusterState& state = context_.state;
-  if (const Volume* volume = state.restored_term == 0 ? nullptr : state.volumes.find(change.id);
-      volume != nullptr && !is_bug_seeded("restored_limit_is_not_checked")) {
-    for (const Copy& copy : volume->copies) check_copy(context_.get_disk(copy.disk), change.id);
-  }
   auto entry = waiting_copies_.lower_bound({change.id, DiskId{}});
   while (entry != waiting_copies_.end() && entry->first == change.id) {
     check_copy(context_.get_disk(entry->second), change.id);
@@ -63,6 +62,7 @@ void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& chang
 
 void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
+  for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
   for (const proto::CopyCheck& result : message.checked_copies()) {
     const auto limit = sender.watermark_limits.find(VolumeId{result.volume()});
     if (limit != sender.watermark_limits.end() && limit->second == result.limit())
@@ -73,27 +73,51 @@ void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage
 void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& report) {
   const ClusterState& state = context_.state;
   const VolumeId id{report.volume()};
-  if (state.restored_term == 0 || disk.watermark_limits.contains(id)) return;
+  if (state.restored_term == 0) return;
   const Volume* volume = state.volumes.find(id);
   proto::VolumeView view;
-  if (volume == nullptr || volume->is_unconfirmed || volume->confirmed_epoch == Epoch{} ||
-      volume->is_member(disk.id) || !view.ParseFromString(report.stored_view()) ||
-      is_bug_seeded("missed_configuration_is_not_reported")) {
+  if (!is_restored(volume) || volume->is_member(disk.id) ||
+      !view.ParseFromString(report.stored_view()))
     return;
-  }
   const RestorePoint restore_point{volume->confirmed_epoch, state.restored_term};
-  if (!restore_point.has_skipped(Epoch{view.epoch()})) return;
-  // As a pending change of the volume, it defers the release of the unrecorded copy.
-  context_.add_volume_entry(id, make_limit_entry(id, disk, 0));
-  check_copy_when_applied(disk, id);
+  const bool is_skipped = restore_point.has_skipped(Epoch{view.epoch()}) &&
+                          !is_bug_seeded("missed_configuration_is_not_reported");
+  const bool has_limit = disk.watermark_limits.contains(id);
+  const bool is_record_wrong =
+      has_limit && volume->find_copy(disk.id) != nullptr &&
+      restore_point.is_before_restore(Epoch{report.promise()}) &&
+      (is_skipped || !ReportedVolume::verify_copy(*volume, disk.id, report)) &&
+      !is_bug_seeded("absent_copy_is_not_verified");
+  if (is_skipped && (!has_limit || disk.watermark_limits.at(id) != 0)) {
+    // As a pending change of the volume, it defers the release of the unrecorded copy.
+    context_.add_volume_entry(id, make_limit_entry(id, disk, 0));
+    check_copy_when_applied(disk, id);
+  } else if (is_record_wrong) {
+    proto::LogEntry entry;
+    entry.mutable_release_copy()->set_volume(to_integer(id));
+    entry.mutable_release_copy()->set_disk(disk.index);
+    context_.add_volume_entry(id, std::move(entry));
+    // Without a limit, the server keeps the blocks until both members are complete.
+    if (disk.watermark_limits.at(id) == kMaxSequence) set_limit(id, disk, std::nullopt);
+    check_copy_when_applied(disk, id);
+  } else if (has_limit) {
+    send_check(disk, id);
+  }
 }
 
-// The view ends the copy's role, so the answer is final.
 void CopyVerifier::check_copy(const Disk& disk, VolumeId volume) {
   if (!disk.watermark_limits.contains(volume) || !sessions_.has_session(disk)) return;
   const Volume* record = context_.state.volumes.find(volume);
   if (record != nullptr && record->is_member(disk.id)) return;
-  sessions_.send_view(disk, volume, record);
+  if (!is_restored(record)) return send_check(disk, volume);
+  // handle_report needs the stored view, which send_check replaces.
+  sessions_.get_outbox(disk).add_copy_queries(to_integer(volume));
+}
+
+// The view ends the copy's role, so the answer is final.
+void CopyVerifier::send_check(const Disk& disk, VolumeId volume) {
+  if (!sessions_.has_session(disk)) return;
+  sessions_.send_view(disk, volume, context_.state.volumes.find(volume));
   proto::CopyCheck& check = *sessions_.get_outbox(disk).add_copy_checks();
   check.set_volume(to_integer(volume));
   check.set_limit(disk.watermark_limits.at(volume));

@@ -7,6 +7,10 @@
 // applied a later entry, the copy has diverged: it loses its record, the volume is reported, and
 // the server keeps the blocks until both members are complete.
 //
+// A copy that was absent when a restore confirmed its volume is unused too, because it may have
+// been released or reconfigured since the view that lists it. It keeps its record only if its
+// report proves the recorded coverage.
+//
 // An entry of Disk::watermark_limits lasts until the copy is verified or durably deleted.
 
 #include <set>
@@ -34,6 +38,7 @@ class CopyVerifier {
   // Does nothing unless the copy has a limit.
   void check_copy(const Disk& disk, VolumeId volume);
   void check_copy_when_applied(const Disk& disk, VolumeId volume);
+  void send_check(const Disk& disk, VolumeId volume);
   void handle_report(const Disk& disk, const proto::CopyReport& report);
   void handle_result(const Disk& disk, const proto::CopyCheck& result);
   void set_limit(VolumeId volume, const Disk& disk, std::optional<Sequence> limit);

@@ -1,7 +1,5 @@
 #include "control/membership/registrar.h"
 
-#include <ranges>
-
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
@@ -12,7 +10,6 @@ namespace {
 
 // A refused server registers again every second.
 constexpr Duration kRefusalLifetime = 3s;
-constexpr size_t kAdmissionRecipientCount = 6;
 
 // The registration stays pending without a reply, and is reconsidered at the next heartbeat.
 auto make_deferral() {
@@ -42,28 +39,12 @@ bool is_unrecorded_member(const ClusterState& state, const Disk& disk) {
 }
 
 // A disk that a backup lists as lost may have returned and received copies since. One that is lost
-// after the restore leaves no record in an unconfirmed volume.
+// after the restore may have copies that no unconfirmed volume records yet.
 bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
   if (is_bug_seeded("restore_trusts_lost_disks")) return false;
   return disk.incarnation == 0 || std::ranges::any_of(state.volumes, [](const auto& entry) {
            return entry.second.is_unconfirmed;
          });
-}
-
-// The disks that were admitted after `disk`, oldest first, if `disk` is recent enough to be a
-// recipient of their admissions.
-std::vector<DiskId> list_later_admissions(const ClusterState& state, const Disk& disk) {
-  std::vector<DiskId> disks;
-  std::set<const ServerRecord*> servers;
-  for (const Disk* later : std::views::reverse(state.disks_by_index)) {
-    if (later == &disk) break;
-    if (later->is_lost || later->server == disk.server) continue;
-    servers.insert(later->server);
-    if (servers.size() > kAdmissionRecipientCount) return {};
-    disks.push_back(later->id);
-  }
-  std::ranges::reverse(disks);
-  return disks;
 }
 
 }  // namespace
@@ -193,6 +174,12 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
     return make_error(ErrorCode::kFenced, "disk {:016x} is recorded as lost", disk.id);
   }
   RETURN_IF_ERROR(close_if_outdated(connection, disk));
+  // A confirmation in flight may drop the disk's copy.
+  if (std::ranges::any_of(context_.state.volumes, [this](const auto& entry) {
+        return entry.second.is_unconfirmed && context_.has_pending_change(entry.first);
+      })) {
+    return make_deferral();
+  }
   const bool is_foreign = message.registration().description().name() != disk.server->name;
   const bool is_needed =
       !disk.lost_volumes.empty() || may_have_unconfirmed_copies(context_.state, disk);
@@ -299,9 +286,7 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.set_start_position(heartbeat.durable_position());
   disk_entry.set_previous_incarnation(message.registration().stored_incarnation());
   const Disk* known_disk = context_.state.disks.find(DiskId{heartbeat.disk()});
-  const bool is_new = known_disk == nullptr && message.registration().cluster_id() == 0;
-  const bool is_returning = known_disk != nullptr && known_disk->is_lost;
-  disk_entry.set_is_returning(is_returning);
+  disk_entry.set_is_returning(known_disk != nullptr && known_disk->is_lost);
   const uint64_t log_index = context_.queue.add_entry(std::move(entry));
   if (known_disk != nullptr) {
     fence_disk(*known_disk, log_index, "a later process has registered the disk");
@@ -311,31 +296,17 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
             description.name(), description.loop_index(), heartbeat.disk(), description.zone());
   waiting_registrations_[connection].is_queued = true;
   const auto loop = queued_loops_.emplace(description.name(), description.loop_index()).first;
-  context_.queue.call_when_applied(
-      [this, connection, heartbeat, is_first, is_new, is_returning, loop] {
-        queued_loops_.erase(loop);
-        const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
-        if (is_new || is_returning) announce_admission(disk, is_returning);
-        const auto waiting = waiting_registrations_.find(connection);
-        if (waiting == waiting_registrations_.end()) return;
-        waiting->second.is_queued = false;
-        if (disk.is_lost || context_.has_pending_change(disk)) return;
-        // A running process does not wait for the reply, so only a new session repeats its reports.
-        if (!is_first)
-          return context_.connections.close(connection, "its first reports were dropped");
-        accept_process(connection, heartbeat, is_first);
-      });
-}
-
-void Registrar::announce_admission(const Disk& disk, bool is_returning) {
-  std::set<const ServerRecord*> servers{disk.server};
-  for (const Disk* recipient : std::views::reverse(context_.state.disks_by_index)) {
-    if (!sessions_.has_session(*recipient) || !servers.insert(recipient->server).second) continue;
-    proto::Admissions& admissions = *sessions_.get_outbox(*recipient).mutable_admissions();
-    is_returning ? admissions.add_returned_disks(to_integer(disk.id))
-                 : admissions.add_new_disks(to_integer(disk.id));
-    if (servers.size() > kAdmissionRecipientCount) return;
-  }
+  context_.queue.call_when_applied([this, connection, heartbeat, is_first, loop] {
+    queued_loops_.erase(loop);
+    const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
+    const auto waiting = waiting_registrations_.find(connection);
+    if (waiting == waiting_registrations_.end()) return;
+    waiting->second.is_queued = false;
+    if (disk.is_lost || context_.has_pending_change(disk)) return;
+    // A running process does not wait for the reply, so only a new session repeats its reports.
+    if (!is_first) return context_.connections.close(connection, "its first reports were dropped");
+    accept_process(connection, heartbeat, is_first);
+  });
 }
 
 void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat,
@@ -346,10 +317,6 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
   handle_closed_connection(connection);
   refusals_.erase(disk.server->name);
   sessions_.open_session(disk, connection, is_first);
-  // The disk missed the announcements that were made while it had no session.
-  for (const DiskId later : list_later_admissions(context_.state, disk)) {
-    sessions_.get_outbox(disk).mutable_admissions()->add_new_disks(to_integer(later));
-  }
   on_session_changed_(disk);
 }
 

@@ -58,8 +58,6 @@ class Registrar {
   Result<> check_store_is_current(const proto::ServerMessage& message, const Disk& disk) const;
   Result<> check_server(const proto::ServerDescription& description, bool is_replacement);
   void record_process(ConnectionId connection, const proto::ServerMessage& message);
-  // Has the latest other servers store the admission of `disk`. See proto::Admissions.
-  void announce_admission(const Disk& disk, bool is_returning);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
   // The session's process, which may only have been cut off, is then told to reopen its store.

@@ -28,6 +28,7 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .has_parent_blocks = report.has_parent_blocks(),
       .is_restarted = report.is_restarted(),
       .missing_ranges = decode_ranges(report.missing_ranges()),
+      .filled_ranges = decode_ranges(report.filled_ranges()),
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
@@ -43,6 +44,7 @@ std::string ReportedVolume::get_name() const {
 }
 
 Volume ReportedVolume::merge_views(Volume volume) const {
+  for (const Copy& copy : std::exchange(volume.lost_copies, {})) volume.copies.push_back(copy);
   for (const auto& [reporter, report] : reports_) {
     if (!report.view) continue;
     const Volume& view = *report.view;
@@ -71,9 +73,37 @@ Volume ReportedVolume::merge_views(Volume volume) const {
       merged->is_reserved |= merged->coverage.contains(Sequence{1});
     }
   }
+  if (volume.has_started()) add_member_coverage(volume);
   if (!is_bug_seeded("restore_assumes_parent_blocks")) remove_missing_parent_blocks(volume);
   if (!is_bug_seeded("restore_assumes_filled_ranges")) remove_missing_ranges(volume);
   return volume;
+}
+
+bool ReportedVolume::verify_copy(Volume volume, DiskId disk, const proto::CopyReport& report) {
+  ReportedVolume reports;
+  reports.add_report(disk, report);
+  const SequenceRanges recorded = volume.find_copy(disk)->coverage;
+  volume.epoch = volume.confirmed_epoch;
+  reports.remove_missing_parent_blocks(volume);
+  reports.remove_missing_ranges(volume);
+  return reports.is_copy_intact(volume, disk) && volume.find_copy(disk)->coverage == recorded;
+}
+
+// A member has its epoch's log and its finished fills, also if no view or backup records them.
+void ReportedVolume::add_member_coverage(Volume& volume) const {
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_report(member)) continue;
+    auto copy = std::ranges::find(volume.copies, member, &Copy::disk);
+    if (copy == volume.copies.end())
+      copy = volume.copies.insert(copy, Copy{member, {{volume.start_sequence, kMaxSequence}}});
+    if (is_bug_seeded("restore_ignores_finished_fills")) continue;
+    SequenceRanges filled = reports_.at(member).filled_ranges;
+    // The fills of a dependent clone omit kParentVersion, and count as if they included it.
+    if (volume.get_lineage().has_parent() && filled.contains(kParentVersion + 1))
+      filled.add({0, kParentVersion});
+    copy->coverage.add(filled);
+    copy->is_reserved |= filled.contains(Sequence{1});
+  }
 }
 
 // Another server's view may include a fill that an old disk lacks.
@@ -153,7 +183,8 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
     const bool is_unchecked = volume.is_member(id) && has_report(id) &&
                               reports_.at(id).is_restarted &&
                               !is_bug_seeded("second_restore_trusts_running_members");
-    if (is_unchecked || has_restarted_since_log_loss(state, *disk)) disks.push_back(disk);
+    if (is_unchecked || is_member_old(volume, id) || has_restarted_since_log_loss(state, *disk))
+      disks.push_back(disk);
   }
   return disks;
 }
@@ -204,10 +235,12 @@ Result<> ReportedVolume::check_no_successor(const ClusterState& state, const Vol
         "whose copy has been replaced or released since; start every server, then pass --force");
   }
   // The proposer may have served reads of its tail before its view was durable. Only a restarted
-  // member never drops the other's longer log.
+  // member never drops the other's longer log. An old or lost one makes no proposal.
   const DiskId other = volume.get_other_member(proposal->proposer);
+  const Disk& other_disk = *state.disks.find(other);
   if (reports_.at(other).last_sequence < reports_.at(proposal->proposer).last_sequence &&
-      !has_restarted_since_log_loss(state, *state.disks.find(other))) {
+      !has_restarted_since_log_loss(state, other_disk) && !other_disk.is_lost &&
+      !is_member_old(volume, other)) {
     return make_proposal_error(fmt::format("and {} needs a restart", describe_disk(state, other)));
   }
   return {};

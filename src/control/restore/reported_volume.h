@@ -9,7 +9,8 @@
 // was not committed, or the last one would not have been granted.
 //
 // A disk that has restarted since the log was lost may be old, and then hides its later proposals
-// and views. Only the reports of all other disks can rule out a successor in that case.
+// and views. Only the reports of all other disks can rule out a successor in that case, and only an
+// operator knows whether the cluster has a disk that the backup lacks.
 
 #include <map>
 #include <optional>
@@ -19,6 +20,11 @@
 #include "rpc/control.pb.h"
 
 namespace buddy {
+
+// Ends the messages about ClusterState::is_restore_unconfirmed.
+inline constexpr std::string_view kRestoreRemedy =
+    "run `buddy control confirm` when `buddy server-admin list` shows every server as up or "
+    "removed";
 
 class ReportedVolume {
  public:
@@ -31,8 +37,12 @@ class ReportedVolume {
   // The name in the latest view. Empty if no reported copy has a view.
   std::string get_name() const;
   Sequence get_last_snapshot_sequence() const { return last_snapshot_sequence_; }
-  // Applies every reported view to `volume`, which is the restored record or has only an id.
+  // Applies every reported view to `volume`, which is the restored record or has only an id. The
+  // result's `copies` include those on lost disks, and one for each member that has reported.
   Volume merge_views(Volume volume) const;
+  // Whether `report` proves the coverage that the confirmed `volume` records for the non-member
+  // `disk`.
+  static bool verify_copy(Volume volume, DiskId disk, const proto::CopyReport& report);
 
   // The remaining methods take the result of merge_views.
 
@@ -68,6 +78,7 @@ class ReportedVolume {
     bool has_parent_blocks = false;
     bool is_restarted = false;
     SequenceRanges missing_ranges;
+    SequenceRanges filled_ranges;
     Proposal proposal;
     // A release deletes it.
     std::optional<Volume> view;
@@ -79,6 +90,7 @@ class ReportedVolume {
   };
 
   bool has_reported_coverage(const Volume& volume, DiskId disk) const;
+  void add_member_coverage(Volume& volume) const;
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_service.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -27,11 +28,7 @@ VolumeConfirmer::VolumeConfirmer(LeaderContext& context, ServerSessions& session
 
 void VolumeConfirmer::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   if (context_.state.restored_term == 0) return;
-  if (message.has_all_copy_reports()) {
-    reported_disks_.insert(sender.id);
-    unreported_admissions_.erase(sender.id);
-    if (!is_bug_seeded("restore_ignores_admissions")) handle_admissions(message.admissions());
-  }
+  if (message.has_all_copy_reports()) reported_disks_.insert(sender.id);
   for (const proto::CopyReport& report : message.copy_reports()) handle_report(sender, report);
   for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
 }
@@ -44,23 +41,33 @@ Result<> VolumeConfirmer::confirm_volume(const Volume& volume, bool is_forced) {
   });
 }
 
+Result<> VolumeConfirmer::confirm_restore(proto::LogEntry entry) {
+  const ClusterState& state = context_.state;
+  if (!state.is_restore_unconfirmed) return {};
+  if (const Disk* disk = query_missing_reports()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} has not reported its copies; start it, or remove it if it is permanently lost",
+        describe_disk(state, disk->id));
+  }
+  for (const auto& [id, reports] : reports_) {
+    const VolumeId parent{get_pinned_snapshot(get_latest_volume(id).get_lineage()).volume()};
+    if (needs_confirmation(id) && parent != VolumeId{} && !state.clones.contains({parent, id})) {
+      return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",
+                        reports.get_name());
+    }
+  }
+  log_event(LogLevel::kInfo, "restore_confirmed", "servers={}", state.servers.size());
+  entry.mutable_confirm_restore();
+  context_.queue.add_entry(std::move(entry));
+  context_.queue.call_when_applied([this] { review_volumes(); });
+  return {};
+}
+
 bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
   const Volume* volume = context_.state.volumes.find(id);
   return volume != nullptr ? volume->is_unconfirmed
                            : context_.state.unrecorded_volume_ids.contains(to_integer(id));
-}
-
-void VolumeConfirmer::handle_admissions(const proto::Admissions& admissions) {
-  for (const uint64_t id : admissions.new_disks()) {
-    if (context_.state.disks.find(DiskId{id}) == nullptr)
-      unreported_admissions_.emplace(DiskId{id});
-  }
-  for (const uint64_t id : admissions.returned_disks()) {
-    const Disk* disk = context_.state.disks.find(DiskId{id});
-    if (disk != nullptr && disk->is_lost && disk->incarnation == 0) {
-      unreported_admissions_.insert(disk->id);
-    }
-  }
 }
 
 void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport& report) {
@@ -104,6 +111,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   }
 
   retire_old_members(volume);
+  const Volume reported = volume;
   boost::remove_erase_if(volume.copies,
                          [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
   if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
@@ -113,14 +121,20 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
         "the reported copies do not cover its whole history; start the absent servers");
   }
   for (const DiskId member : {volume.primary, volume.buddy}) {
-    if (state.disks.find(member) != nullptr) continue;
-    record_lost_disk(member, context_.get_disk(volume.get_other_member(member)));
-    context_.queue.call_when_applied([this, id = volume.id] {
+    // Only a member whose disk is durably lost may be without a copy.
+    const Disk* disk = state.disks.find(member);
+    if (disk == nullptr) {
+      record_lost_disk(member, context_.get_disk(volume.get_other_member(member)));
+    } else if (volume.find_copy(member) != nullptr || !context_.has_pending_change(*disk)) {
+      continue;
+    }
+    context_.queue.call_when_applied([this, id = volume.id, is_forced] {
       if (!needs_confirmation(id) || context_.has_pending_change(id)) return;
-      static_cast<void>(try_confirmation(get_latest_volume(id), /*is_forced=*/true));
+      static_cast<void>(try_confirmation(get_latest_volume(id), is_forced));
     });
     return {};
   }
+  if (!is_bug_seeded("restore_drops_absent_copy")) keep_absent_copies(reported, volume);
   volume.is_unconfirmed = false;
   volume.confirmed_epoch = volume.epoch;
   if (const Sequence snapshot = reports.get_last_snapshot_sequence();
@@ -139,6 +153,20 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
 bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
   return reports_.at(volume.id).is_copy_intact(volume, disk) && !context_.get_disk(disk).is_lost &&
          !old_disks_.contains(disk);
+}
+
+void VolumeConfirmer::keep_absent_copies(const Volume& reported, Volume& volume) const {
+  const SequenceRanges redundant = context_.state.get_redundant_coverage(volume);
+  for (Copy copy : reported.copies) {
+    const Disk* disk = context_.state.disks.find(copy.disk);
+    if (disk == nullptr || volume.is_member(copy.disk) ||
+        reports_.at(volume.id).has_report(copy.disk) || redundant.contains(copy.coverage)) {
+      continue;
+    }
+    if (!copy.restored_watermark_limit && !disk->is_unverified(volume))
+      copy.restored_watermark_limit = kMaxSequence;
+    volume.copies.push_back(std::move(copy));
+  }
 }
 
 Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool is_forced) const {
@@ -179,24 +207,32 @@ Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
   for (const Disk* restarted : reports.list_restarted_proposers(state, volume)) {
     const bool is_trusted = restarted->is_vouched && !reports.is_member_old(volume, restarted->id);
     if (is_trusted || is_bug_seeded("restore_trusts_restarted_members")) continue;
-    const auto make_report_error = [&](DiskId awaited, std::string_view remedy) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} has restarted, so its disk may be old, and {} has not reported whether "
-                        "it has a later configuration; start that server, {} if it is "
-                        "permanently lost, or run `buddy vouch` if no disk is an old copy",
-                        describe_disk(state, restarted->id), describe_disk(state, awaited), remedy);
-    };
-    if (awaited_disk_ != nullptr) return make_report_error(awaited_disk_->id, "remove it");
-    if (!unreported_admissions_.empty()) {
-      return make_report_error(*unreported_admissions_.begin(), "pass --force");
+    if (awaited_disk_ == nullptr &&
+        (!state.is_restore_unconfirmed || is_bug_seeded("restore_assumes_no_unknown_server"))) {
+      continue;
     }
+    const std::string cause =
+        awaited_disk_ == nullptr
+            ? fmt::format("a server that the backup lacks may have a later configuration; {}",
+                          kRestoreRemedy)
+            : fmt::format(
+                  "{} has not reported whether it has a later configuration; start that "
+                  "server, remove it if it is permanently lost",
+                  describe_disk(state, awaited_disk_->id));
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} has restarted, so its disk may be old, and {}, or run `buddy vouch` if no "
+        "disk is an old copy",
+        describe_disk(state, restarted->id), cause);
   }
-  // Dropping a retained copy would replace a replay with a full copy.
+  // A record cannot name the copy of an unknown disk, and a live disk is about to report.
   for (const Copy& copy : volume.copies) {
     const Disk* disk = state.disks.find(copy.disk);
-    if (disk == nullptr || reports.has_report(copy.disk)) continue;
-    if (!context_.monitor.is_alive(*disk)) continue;
-    return make_error(ErrorCode::kFailedPrecondition, "{} has not reported its retained copy yet",
+    if (reports.has_report(copy.disk)) continue;
+    if (disk == nullptr ? !state.is_restore_unconfirmed : !context_.monitor.is_alive(*disk))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has not reported its retained copy; start it, or pass --force",
                       describe_disk(state, copy.disk));
   }
   return {};
@@ -236,9 +272,12 @@ const Disk* VolumeConfirmer::query_missing_reports() {
 
 void VolumeConfirmer::retire_old_members(const Volume& volume) {
   for (const DiskId member : {volume.primary, volume.buddy}) {
-    if (!reports_.at(volume.id).is_member_old(volume, member)) continue;
+    if (!reports_.at(volume.id).is_member_old(volume, member) && !old_disks_.contains(member))
+      continue;
     const Disk& disk = context_.get_disk(member);
-    if (!old_disks_.insert(member).second) continue;
+    // A disk that has missed its retirement registers again.
+    const bool is_retired = disk.is_lost || context_.has_pending_change(disk);
+    if (!old_disks_.insert(member).second && is_retired) continue;
     registrar_.retire_disk(
         disk, sessions_.get_connection(disk),
         fmt::format("the disk is old: it lacks epoch {} of volume {}", volume.epoch, volume.id));
@@ -250,7 +289,9 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
   const Volume* recorded = state.volumes.find(volume.id);
   const auto is_unknown = [&](DiskId disk) { return state.disks.find(disk) == nullptr; };
   if (recorded != nullptr && (is_unknown(volume.primary) || is_unknown(volume.buddy))) {
+    auto lineage = std::move(volume.lineage);
     volume = *recorded;
+    volume.lineage = std::move(lineage);
   } else if (is_unknown(volume.primary) || is_unknown(volume.buddy)) {
     // The record only lists the volume, and claims no configuration.
     volume.epoch = {};
@@ -258,6 +299,7 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
     volume.copies.clear();
   }
   if (recorded != nullptr && recorded->epoch == volume.epoch &&
+      recorded->get_lineage().revision() == volume.get_lineage().revision() &&
       choose_name(volume) == volume.name) {
     return;
   }

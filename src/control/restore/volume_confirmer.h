@@ -22,14 +22,19 @@ class VolumeConfirmer {
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   // Queues the confirmation, or fails with the reason. `volume` has no pending change.
   Result<> confirm_volume(const Volume& volume, bool is_forced);
+  // Queues the end of ClusterState::is_restore_unconfirmed in `entry`. Fails until every known disk
+  // has reported, and every reported clone is recorded.
+  Result<> confirm_restore(proto::LogEntry entry);
 
  private:
   bool needs_confirmation(VolumeId id) const;
-  void handle_admissions(const proto::Admissions& admissions);
   void handle_report(const Disk& sender, const proto::CopyReport& report);
   Volume get_latest_volume(VolumeId id) const;
   Result<> try_confirmation(Volume volume, bool is_forced);
   bool is_copy_usable(const Volume& volume, DiskId disk) const;
+  // Adds the non-members of `reported` that have not reported and that `volume` still needs. They
+  // are unused until CopyVerifier has their reports.
+  void keep_absent_copies(const Volume& reported, Volume& volume) const;
   Result<> check_member(const Volume& volume, DiskId member, bool is_forced) const;
   Result<> check_required_reports(const Volume& volume) const;
   // Confirms what it can, and records what is known of the volumes that remain unconfirmed.
@@ -55,9 +60,6 @@ class VolumeConfirmer {
   std::map<VolumeId, ReportedVolume> reports_;
   // Those that have listed all their copies.
   std::set<DiskId> reported_disks_;
-  // Those that were admitted after the backup, as far as servers have reported it, and that are not
-  // in reported_disks_.
-  std::set<DiskId> unreported_admissions_;
   // Null only if the last review has found no report missing, and none has been added since.
   const Disk* awaited_disk_ = nullptr;
   // Those that this leader has retired because a report showed them to be rolled back.

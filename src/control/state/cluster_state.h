@@ -172,6 +172,9 @@ struct ClusterState {
   uint64_t restored_term = 0;
   // The volume identifiers that the history before a restore may have assigned after its backup.
   SequenceRanges unrecorded_volume_ids;
+  // A server that the backup lacks, or that has not reported, may hold a later configuration or a
+  // clone. Only an operator can rule that out.
+  bool is_restore_unconfirmed = false;
 
   proto::ClusterSettings settings;  // Every field is present.
   uint64_t replay_bytes = 0;

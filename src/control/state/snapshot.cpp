@@ -98,6 +98,7 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
   *entry.mutable_settings() = state.settings;
   entry.set_last_volume_id(to_integer(state.last_volume_id));
   entry.set_restored_term(state.restored_term);
+  entry.set_is_restore_unconfirmed(state.is_restore_unconfirmed);
   encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
   return entry;
 }

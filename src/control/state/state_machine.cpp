@@ -150,6 +150,9 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kClearDivergence:
       state_.diverged_volumes.erase(VolumeId{entry.clear_divergence()});
       break;
+    case Entry::kConfirmRestore:
+      state_.is_restore_unconfirmed = false;
+      break;
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;
@@ -451,6 +454,7 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.settings.MergeFrom(entry.settings());
   state_.last_volume_id = std::max(state_.last_volume_id, VolumeId{entry.last_volume_id()});
   state_.restored_term = entry.restored_term();
+  state_.is_restore_unconfirmed = entry.is_restore_unconfirmed();
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
   changes_.are_settings_changed = true;
 }
@@ -521,9 +525,7 @@ void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   volume.copies.erase(copy);
 }
 
-// The record of an unconfirmed volume is a backup, whose coverage may be outdated.
 void StateMachine::add_lost_copy(Volume& volume, const Copy& copy) {
-  if (volume.is_unconfirmed) return;
   volume.lost_copies.push_back(copy);
   state_.disks[copy.disk].lost_volumes.insert(volume.id);
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/snapshot_requests.h"
 #include "simulator/scenarios/scenario_fixture.h"
 #include "simulator/schedule/workload.h"
 
@@ -9,6 +10,9 @@ namespace buddy {
 namespace {
 
 using testing::HasSubstr;
+
+// Includes the report of a disk that replaces a quarantined one.
+constexpr Duration kReportDelay = 8s;
 
 class RestoreScenarioTest : public ScenarioTest {
  protected:
@@ -32,7 +36,7 @@ class RestoreScenarioTest : public ScenarioTest {
     for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
   }
 
-  // Starts every server except `absent`.
+  // Starts every server except `absent`, and confirms the restore if all are running.
   void restore_backup(const SimulatedServer* absent = nullptr) {
     cluster->wipe_control_plane();
     get_network().heal_partitions();
@@ -41,7 +45,17 @@ class RestoreScenarioTest : public ScenarioTest {
     }
     cluster->run_for(2s);
     EXPECT_TRUE(cluster->execute_request(restore_request_));
-    cluster->run_for(6s);
+    cluster->run_for(kReportDelay);
+    if (absent == nullptr &&
+        std::ranges::none_of(cluster->get_servers(), &SimulatedServer::is_destroyed)) {
+      EXPECT_EQ(confirm_restore(), "");
+    }
+  }
+
+  void start_last_server(SimulatedServer& server) {
+    server.start();
+    cluster->run_for(kReportDelay);
+    EXPECT_EQ(confirm_restore(), "");
   }
 
   bool is_confirmed() { return !cluster->get_volume(volume).is_unconfirmed; }
@@ -119,8 +133,7 @@ TEST_F(RestoreScenarioTest, ReplacedMemberIsNotPromotedWhileLatestOneIsAbsent) {
   EXPECT_THAT(confirm_volume(false), HasSubstr(old_primary->get_name()));
   EXPECT_THAT(confirm_volume(true), HasSubstr("remove it"));
   EXPECT_FALSE(is_confirmed());
-  old_primary->start();
-  cluster->run_for(6s);
+  start_last_server(*old_primary);
   expect_convergence();
 }
 
@@ -136,8 +149,7 @@ TEST_F(RestoreScenarioTest, WaitsForCandidateOfLastProposal) {
   lose_all_power();
   restore_backup(&candidate);
   EXPECT_THAT(confirm_volume(false), HasSubstr(candidate.get_name()));
-  candidate.start();
-  cluster->run_for(6s);
+  start_last_server(candidate);
   expect_convergence();
 }
 
@@ -233,8 +245,7 @@ TEST_F(RestoreScenarioTest, RestartedMembersWaitForEveryOtherServer) {
   cluster->roll_back_server(*old_primary, old_files);
   restore_backup(&new_buddy);
   EXPECT_THAT(confirm_volume(false), HasSubstr(new_buddy.get_name()));
-  new_buddy.start();
-  cluster->run_for(6s);
+  start_last_server(new_buddy);
   expect_convergence();
 }
 
@@ -338,35 +349,16 @@ TEST_F(SkippedConfigurationTest, FillTargetKeepsNoSkippedWrite) {
 TEST_F(RestoreScenarioTest, RestartedMembersWaitForServerThatBackupLacks) {
   start_with_backup(make_options(900, 2));
   const auto old_files = old_primary->get_host().get_disk().take_snapshot();
-  SimulatedServer& added = cluster->add_server();
-  cluster->run_for(3s);
-  ASSERT_EQ(&replace_buddy(), &added);
-  lose_all_power();
-  cluster->roll_back_server(*old_primary, old_files);
-  restore_backup(&added);
-  EXPECT_THAT(confirm_volume(false), HasSubstr("added after the backup"));
-  added.start();
-  cluster->run_for(6s);
-  expect_convergence();
-}
-
-TEST_F(RestoreScenarioTest, ServerThatReturnsStoresTheAdmissionsThatItMissed) {
-  start_with_backup(make_options(900, 2));
-  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
-  remove_server(*old_buddy);
+  // Only the disk that will be rolled back learns of the new server.
+  cluster->crash_server(*old_buddy);
   SimulatedServer& added = cluster->add_server();
   ASSERT_TRUE(cluster->run_until([&] { return is_member(added); }));
   ASSERT_TRUE(cluster->write_blocks(volume, 5));
-  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
-  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) != nullptr; }));
-  cluster->run_for(300ms);
-  ASSERT_FALSE(is_member(*old_buddy));
   lose_all_power();
   cluster->roll_back_server(*old_primary, old_files);
   restore_backup(&added);
-  EXPECT_THAT(confirm_volume(false), HasSubstr("added after the backup"));
-  added.start();
-  cluster->run_for(6s);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("buddy control confirm"));
+  start_last_server(added);
   expect_convergence();
 }
 
@@ -387,9 +379,8 @@ TEST_F(RestoreScenarioTest, RestartedMembersWaitForDiskThatBackupListsAsLost) {
   lose_all_power();
   cluster->roll_back_server(primary, old_files);
   restore_backup(old_buddy);
-  EXPECT_THAT(confirm_volume(false), HasSubstr(old_buddy->get_name()));
-  old_buddy->start();
-  cluster->run_for(6s);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("buddy control confirm"));
+  start_last_server(*old_buddy);
   expect_convergence();
 }
 
@@ -402,8 +393,7 @@ TEST_F(RestoreScenarioTest, SecondRestoreStillDistrustsMembersThatRestartedBefor
   restore_backup(&new_buddy);
   restore_backup(&new_buddy);
   EXPECT_THAT(confirm_volume(false), HasSubstr(new_buddy.get_name()));
-  new_buddy.start();
-  cluster->run_for(6s);
+  start_last_server(new_buddy);
   expect_convergence();
 }
 
@@ -495,6 +485,109 @@ TEST_F(RestoreScenarioTest, OldDiskThatLacksOnlyAFillIsFilledAgain) {
   EXPECT_GE(cluster->get_fill_bytes(), 2 * kPrefilledBytes);
 }
 
+TEST_F(RestoreScenarioTest, FinishedFillCountsWithoutAView) {
+  start_with_backup(make_options(kShortWaitSeconds, 6));
+  SimulatedServer& new_buddy = replace_buddy();
+  Store& store = *new_buddy.list_stores().front();
+  const std::string incomplete_record = store.find_copy(volume)->record;
+  ASSERT_TRUE(wait_until_synchronized());
+  get_network().heal_partitions();
+  cluster->run_for(10s);
+  // As if the buddy had missed the view that shows it as complete.
+  store.set_copy_record(volume, incomplete_record);
+  cluster->run_for(1s);
+  lose_all_power();
+  cluster->mark_disks_damaged(*old_primary);
+  old_primary->destroy_host();
+  restore_backup();
+  remove_server(*old_primary);
+  ASSERT_EQ(confirm_volume(true), "");
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, SnapshotIsKeptWhileAnAbsentServerMayHaveAClone) {
+  start_with_backup();
+  ASSERT_TRUE(cluster->execute_request(*make_create_snapshot_request("volume-1@base", {})));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  for (const auto* member : {old_primary, old_buddy})
+    ASSERT_TRUE(set_mode(*member, proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->execute_request(*make_clone_request("volume-1@base", "clone")));
+  const ServerPair clone = cluster->get_pair(cluster->get_state().volume_ids.at("clone"));
+  cluster->run_for(2s);
+  stop_clients();
+  cluster->crash_server(clone.primary);
+  clone.buddy.get_host().pause();
+  restore_backup(&clone.primary);
+  ASSERT_TRUE(is_confirmed());
+  ASSERT_TRUE(cluster->get_state().clones.empty());
+  const auto delete_snapshot = [&] {
+    const auto reply = cluster->execute_request(*make_delete_snapshot_request("volume-1@base"));
+    return reply ? "" : reply.error().message;
+  };
+  EXPECT_THAT(confirm_restore(), HasSubstr("has not reported"));
+  EXPECT_THAT(delete_snapshot(), HasSubstr("buddy control confirm"));
+  clone.buddy.get_host().resume();
+  start_last_server(clone.primary);
+  EXPECT_THAT(delete_snapshot(), HasSubstr("has clones"));
+}
+
+// The primary is lost before any fill, so the retained copy has the only old blocks.
+TEST_F(RestoreScenarioTest, RetainedCopyThatIsAbsentAtTheConfirmationIsUsedLater) {
+  for (const bool is_removed : {false, true}) {
+    start_with_backup();
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+    replace_buddy();
+    cluster->crash_server(*old_buddy);
+    cluster->run_for(2s);
+    if (is_removed) remove_server(*old_buddy);
+    take_backup();
+    stop_clients();
+    restore_backup(old_buddy);
+    ASSERT_TRUE(is_confirmed());
+    start_last_server(*old_buddy);
+    cluster->mark_disks_damaged(*old_primary);
+    old_primary->destroy_host();
+    remove_server(*old_primary);
+    ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+    expect_convergence();
+  }
+}
+
+TEST_F(RestoreScenarioTest, RetainedCopyThatReturnsWithoutItsCoverageLosesItsRecord) {
+  start_with_backup();
+  const auto old_files = old_buddy->get_host().get_disk().take_snapshot();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  ASSERT_TRUE(cluster->write_blocks(volume, 7));
+  replace_buddy();
+  cluster->run_for(2s);
+  stop_clients();
+  cluster->roll_back_server(*old_buddy, old_files);
+  restore_backup(old_buddy);
+  ASSERT_NE(find_copy(*old_buddy), nullptr);
+  start_last_server(*old_buddy);
+  EXPECT_EQ(find_copy(*old_buddy), nullptr);
+  EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
+}
+
+// No member has stored a view of the backup's configuration.
+TEST_F(RestoreScenarioTest, MemberThatBackupListsAsLostKeepsItsCopy) {
+  start_cluster();
+  const DiskId disk = cluster->get_volume(volume).primary;
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  lose_all_power();
+  cluster->run_for(2s);
+  remove_server(*old_primary);
+  take_backup();
+  restore_backup();
+  ASSERT_TRUE(is_confirmed()) << confirm_volume(false);
+  ASSERT_TRUE(cluster->get_volume(volume).is_complete(disk));
+  EXPECT_EQ(cluster->get_fill_bytes(), 0U);
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+  expect_convergence();
+}
+
 TEST_F(RestoreScenarioTest, RemovedDiskThatReturnsSuppliesTheOldestData) {
   start_with_backup();
   replace_buddy();
@@ -540,7 +633,7 @@ TEST_F(RestoreScenarioTest, VolumeKeepsItsNameWhenCopyWithoutViewReportsFirst) {
   const ServerPair members = cluster->get_pair(volume);
   stop_clients();
   for (SimulatedServer* member : {&members.primary, &members.buddy}) member->get_host().pause();
-  restore_backup();
+  restore_backup(&members.primary);
   EXPECT_EQ(cluster->get_volume(volume).name, "recovered-2");
   for (SimulatedServer* member : {&members.primary, &members.buddy}) member->get_host().resume();
   cluster->run_for(10s);
@@ -588,6 +681,9 @@ TEST_F(RestoreScenarioTest, RecoveredVolumeStaysDeleted) {
   SimulatedServer& absent = get_buddy();
   lose_all_power();
   restore_backup(&absent);
+  EXPECT_FALSE(cluster->execute_request(make_delete_request("volume-2")));
+  start_last_server(absent);
+  cluster->crash_server(absent);
   ASSERT_TRUE(cluster->execute_request(make_delete_request("volume-2")));
   absent.start();
   cluster->run_for(10s);

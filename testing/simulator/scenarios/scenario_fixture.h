@@ -121,6 +121,15 @@ class ScenarioTest : public testing::Test {
     return cluster->execute_request(request).has_value();
   }
 
+  // Returns the error message, or nothing on success.
+  std::string confirm_restore() {
+    proto::AdminRequest request;
+    request.mutable_confirm_restore();
+    const auto reply = cluster->execute_request(request);
+    cluster->run_for(1s);
+    return reply ? "" : reply.error().message;
+  }
+
   // Ends every partition, starts every process, and requires two complete and correct copies.
   void expect_convergence() {
     get_network().heal_partitions();

@@ -60,7 +60,8 @@ class SnapshotScenarioTest : public ScenarioTest {
     for (SimulatedServer& server : cluster->get_servers()) server.start();
     cluster->run_for(2s);
     ASSERT_TRUE(execute_request(restore_request_));
-    cluster->run_for(6s);
+    cluster->run_for(8s);
+    ASSERT_EQ(confirm_restore(), "");
   }
 
   Buffer expected_;  // Block 0 of the snapshot.

@@ -35,6 +35,7 @@ class ControlPlaneRestore {
     destroy_control_plane();
     RETURN_IF_ERROR(restore_backup());
     RETURN_IF_ERROR(correct_server_modes());
+    RETURN_IF_ERROR(confirm_restore());
     for (const auto& [id, name] : expected_names_) RETURN_IF_ERROR(confirm_volume(id, name));
     RETURN_IF_ERROR(delete_other_volumes());
     RETURN_IF_ERROR(restore_service(cluster_));
@@ -121,14 +122,6 @@ class ControlPlaneRestore {
         expected_names_[id] = volume.name;
       }
       sizes_[id] = volume.size_bytes;
-      for (const Copy& copy : volume.copies) {
-        if (copy.keep_through != 0) retaining_servers_.insert(&cluster_.get_server(copy.disk));
-      }
-      // The durability checker also counts a copy on an intact disk that is recorded as lost.
-      for (const Copy& copy : volume.lost_copies) {
-        if (observations_.damaged_disks.contains(copy.disk)) continue;
-        retaining_servers_.insert(&cluster_.get_server(copy.disk));
-      }
     }
   }
 
@@ -159,8 +152,7 @@ class ControlPlaneRestore {
   Result<> restore_backup() {
     const Duration absence = random_.generate_between(1s, 8s);
     for (SimulatedServer& server : cluster_.get_servers()) {
-      // A confirmation drops a retained copy that is absent.
-      if (retaining_servers_.contains(&server) || random_.generate_bool(0.5)) {
+      if (random_.generate_bool(0.5)) {
         server.start();
         continue;
       }
@@ -191,6 +183,17 @@ class ControlPlaneRestore {
           server.get_name(), server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE)));
     }
     cluster_.run_for(kReportDelay);
+    return {};
+  }
+
+  Result<> confirm_restore() {
+    proto::AdminRequest request;
+    request.mutable_confirm_restore();
+    // A disk that replaces a quarantined one may have only just registered.
+    if (!cluster_.execute_request(request)) {
+      cluster_.run_for(kReportDelay);
+      RETURN_IF_ERROR(cluster_.execute_request(request));
+    }
     return {};
   }
 
@@ -273,7 +276,6 @@ class ControlPlaneRestore {
   std::optional<SimulatedDisk::Snapshot> old_files_;
   std::map<VolumeId, std::string> expected_names_;
   std::map<VolumeId, uint64_t> sizes_;
-  std::set<const SimulatedServer*> retaining_servers_;
 };
 
 }  // namespace
