@@ -20,9 +20,11 @@ PROGRESS_REQUEST_COUNT = 20
 
 
 @contextlib.contextmanager
-def run_guests(testbed, gateway, volumes, *arguments, host=GUEST_HOSTS[0], kind="write"):
+def run_guests(testbed, gateway, volumes, *arguments, host=GUEST_HOSTS[0], kind="write",
+               remote_arguments=("--tagged",)):
     """Yields the recorders once requests of `kind` have succeeded."""
-    guests = testbed.start_guests(gateway, volumes, *arguments, host=host)
+    guests = testbed.start_guests(gateway, volumes, *arguments, host=host,
+                                  remote_arguments=remote_arguments)
     try:
         wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind=kind)
         yield guests
@@ -53,8 +55,9 @@ def run_guests_until_fenced(testbed):
     """Yields a new gateway, new volumes and their guests."""
     volumes = testbed.add_guest_volumes()
     with (PrivateGateway(testbed.cluster) as gateway,
-          run_guests(testbed, gateway, volumes, "--reconnect-delay", FENCED_RECONNECT_SECONDS)
-          as guests, expect_fencing(testbed, guests)):
+          run_guests(testbed, gateway, volumes, "--reconnect-delay", FENCED_RECONNECT_SECONDS,
+                     remote_arguments=()) as guests,
+          expect_fencing(testbed, guests)):
         yield gateway, volumes, guests
 
 
@@ -150,7 +153,7 @@ def start_second_guests(testbed):
     """
     new_volumes = testbed.add_guest_volumes()
     with (PrivateGateway(testbed.cluster) as other_gateway,
-          run_guests(testbed, testbed.guest_gateway, new_volumes)):
+          run_guests(testbed, testbed.guest_gateway, new_volumes, remote_arguments=())):
         paths = [(other_gateway, GUEST_HOSTS[0])]
         paths += [(testbed.guest_gateway, host) for host in GUEST_HOSTS]
         competitors = [

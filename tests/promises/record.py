@@ -89,7 +89,7 @@ class Attachment:
                 self.record.begin_request(kind="attach", volume=self.volume, worker=worker)
                 try:
                     self.session = self.open_session(self.volume.partition("#")[0])
-                    self.session.identifier = create_identifier()
+                    vars(self.session).setdefault("identifier", create_identifier())
                     result = {"session": self.session.identifier, "size": self.session.size_bytes}
                 except RequestError as error:
                     result = {"error": error.code}

@@ -1,10 +1,12 @@
 """Blocking NBD and native sessions with one interface. Needs only the standard library."""
 
+import contextlib
 import ctypes
 import errno
 import os
 import socket
 import struct
+import threading
 import urllib.parse
 
 NBD_OPTION_MAGIC = b"IHAVEOPT"
@@ -42,10 +44,15 @@ def connect_socket(uri):
 
 
 class NbdSession:
-    """One connection with one request at a time."""
+    """One connection. Several threads may use it at once, each with one request at a time."""
 
     def __init__(self, uri, volume):
         self.cookie = 0
+        self.send_lock = threading.Lock()
+        self.condition = threading.Condition()
+        self.is_receiving = False
+        self.reply_lengths = {}  # By cookie, as are the replies.
+        self.replies = {}
         try:
             self.socket = connect_socket(uri)
             self.size_bytes = self.open_export(volume.encode())
@@ -77,21 +84,45 @@ class NbdSession:
                 self.close()
                 raise RequestError("refused: " + payload.decode(errors="replace"))
 
+    def receive_reply(self):
+        magic, error_number, cookie = struct.unpack(">IIQ", self.receive(16))
+        if magic != NBD_REPLY_MAGIC or cookie not in self.reply_lengths:
+            raise RequestError("protocol")
+        length_bytes = self.reply_lengths.pop(cookie)
+        self.replies[cookie] = error_number, self.receive(0 if error_number else length_bytes)
+
+    def wait_for_reply(self, cookie):
+        """One waiting thread at a time receives for all."""
+        while True:
+            with self.condition:
+                self.condition.wait_for(lambda: cookie in self.replies or not self.is_receiving)
+                if cookie in self.replies:
+                    return self.replies.pop(cookie)
+                self.is_receiving = True
+            try:
+                self.receive_reply()
+            finally:
+                with self.condition:
+                    self.is_receiving = False
+                    self.condition.notify_all()
+
     def execute(self, kind, offset_bytes, length_bytes, data=b""):
-        self.cookie += 1
         try:
-            self.socket.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_COMMANDS[kind],
-                                            self.cookie, offset_bytes, length_bytes) + data)
-            magic, error_number, cookie = struct.unpack(">IIQ", self.receive(16))
-            if (magic, cookie) != (NBD_REPLY_MAGIC, self.cookie):
-                raise RequestError("protocol")
-            if error_number:
-                raise RequestError(errno.errorcode.get(error_number, "protocol"))
-            return self.receive(length_bytes) if kind == "read" else None
+            with self.send_lock:
+                cookie = self.cookie = self.cookie + 1
+                self.reply_lengths[cookie] = length_bytes if kind == "read" else 0
+                self.socket.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_COMMANDS[kind],
+                                                cookie, offset_bytes, length_bytes) + data)
+            error_number, data = self.wait_for_reply(cookie)
         except OSError as error:
             raise RequestError("closed") from error
+        if error_number:
+            raise RequestError(errno.errorcode.get(error_number, "protocol"))
+        return data if kind == "read" else None
 
     def close(self):
+        with contextlib.suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
         self.socket.close()
 
 
@@ -105,11 +136,21 @@ class NbdOpener:
         self.uri = uri
         self.is_writer = is_writer
         self.tags = {}
+        self.tagged_sessions = {}
+        self.locks = {}
+
+    def open_tagged_session(self, name):
+        """A tag has one connection, which the workers share."""
+        with self.locks.setdefault(name, threading.Lock()):
+            if name not in self.tagged_sessions or self.tagged_sessions[name].socket.fileno() < 0:
+                self.tagged_sessions[name] = NbdSession(self.uri, name)
+            return self.tagged_sessions[name]
 
     def open_session(self, volume):
         tag = self.tags.get(volume, 0)
         try:
-            session = NbdSession(self.uri, f"{volume}+{os.getpid()}-{tag}" if tag else volume)
+            session = (self.open_tagged_session(f"{volume}+{os.getpid()}-{tag}") if tag
+                       else NbdSession(self.uri, volume))
             if session.is_read_only and self.is_writer and "@" not in volume:
                 session.close()
                 raise RequestError("refused: read-only")
