@@ -188,7 +188,8 @@ def test_unknown_processes_behind_one_address_are_kept_apart(cluster, gateway):
         assert qemu.write(0x12)
     wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the gateway has detached")
     wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the other")
-    with start_qemu(gateway) as qemu:
+    export_name = "disk" if gateway.family == socket.AF_UNIX else "disk+new"
+    with start_qemu(gateway, export_name=export_name) as qemu:
         assert qemu.write(0x33)
 
 

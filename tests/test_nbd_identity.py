@@ -3,10 +3,13 @@
 import contextlib
 import copy
 import os
-import shutil
+import select
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import nbd
@@ -25,11 +28,11 @@ def cluster(create_cluster):
 
 
 @contextlib.contextmanager
-def start_proxy(target, executable="socat"):
+def start_proxy(target):
     """Yields a forking proxy, with the addressing methods of the Gateway or proxy `target`."""
     proxy = copy.copy(target)
     proxy.address += "p"
-    with start_tool(executable, f"UNIX-LISTEN:{proxy.address},fork,unlink-early",
+    with start_tool("socat", f"UNIX-LISTEN:{proxy.address},fork,unlink-early",
                     f"UNIX-CONNECT:{target.address}", start_new_session=True) as proxy.process:
         try:
             wait_until(proxy.is_listening, "the proxy listens")
@@ -37,6 +40,30 @@ def start_proxy(target, executable="socat"):
             yield proxy
         finally:
             os.killpg(proxy.process.pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def start_threaded_proxy(gateway):
+    """Like start_proxy, but inside this process. `upstreams` are its sockets to the gateway."""
+    proxy = copy.copy(gateway)
+    proxy.address += "t"
+    proxy.upstreams = []
+
+    def forward_bytes(downstream, *_):
+        with socket.socket(socket.AF_UNIX) as upstream, contextlib.suppress(OSError):
+            upstream.connect(gateway.address)
+            proxy.upstreams.append(upstream)
+            peers = {upstream: downstream, downstream: upstream}
+            while data := (source := select.select(peers, [], [])[0][0]).recv(MIB):
+                peers[source].sendall(data)
+
+    with socketserver.ThreadingUnixStreamServer(proxy.address, forward_bytes) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield proxy
+        finally:
+            server.shutdown()
 
 
 def list_children(proxy):
@@ -52,10 +79,8 @@ def check_guest_is_fenced_by_write(cluster, guest, uri):
 
 @pytest.mark.parametrize("export_name, policy", [("disk+vm", "never"), ("disk", "local")])
 def test_stale_guest_behind_forking_proxy_never_overwrites(cluster, export_name, policy):
-    executable = cluster.directory / "unknown-proxy"
-    executable.symlink_to(shutil.which("socat"))
     with (Gateway(cluster, multi_connection=policy) as gateway,
-          start_proxy(gateway, executable) as proxy,
+          start_proxy(gateway) as proxy,
           start_qemu(proxy, export_name=export_name) as guest):
         assert guest.write(0x11)
         gateway.kill()
@@ -101,6 +126,36 @@ def test_tagged_guest_replaces_its_half_open_connection(cluster):
         assert guest.write(0x12)
 
 
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+def test_stale_guest_behind_threaded_proxy_never_overwrites(cluster, export_name):
+    with (Gateway(cluster) as gateway, start_threaded_proxy(gateway) as proxy,
+          start_qemu(proxy, export_name=export_name) as guest):
+        for byte in (0x11, 0x12):
+            assert guest.write(byte)
+            proxy.upstreams[-1].shutdown(socket.SHUT_RDWR)
+        check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+def test_tags_separate_the_guests_of_a_threaded_proxy(cluster):
+    with (Gateway(cluster) as gateway, start_threaded_proxy(gateway) as proxy,
+          start_qemu(proxy, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        assert not try_write(proxy.get_uri("disk+second"), 0x22)
+        proxy.upstreams[0].shutdown(socket.SHUT_RDWR)
+        check_guest_is_fenced_by_write(cluster, guest, proxy.get_uri("disk+third"))
+
+
+def test_write_that_a_proxy_delays_never_follows_the_reconnect_of_its_tag(cluster):
+    delayed = nbd.NBD()
+    delayed.connect_uri(cluster.get_uri("disk+vm"))
+    with connect_uri(cluster.get_uri("disk+vm")) as reconnected:
+        reconnected.pwrite(b"n" * 512, 0)
+        with pytest.raises(nbd.Error):
+            delayed.pwrite(b"o" * 512, 0)
+        assert reconnected.pread(512, 0) == b"n" * 512
+        assert not reconnected.can_multi_conn()
+
+
 def restart_in_pid_namespace(gateway):
     """The gateway then knows only the address of a TCP client, as it does for a remote one."""
     for pid in list_children(gateway):
@@ -122,20 +177,35 @@ def test_gateway_in_its_own_pid_namespace_resumes_only_a_current_guest(cluster, 
             check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk"))
 
 
-def test_stale_guest_of_an_address_is_refused_after_two_restarts(cluster, capfd):
-    with Gateway(cluster, "tcp") as gateway, contextlib.ExitStack() as stack:
+def test_remote_guests_need_tags_after_an_untagged_writer_has_lost_its_connection(cluster):
+    with Gateway(cluster, "tcp") as gateway:
         restart_in_pid_namespace(gateway)
-        guests = []
-        for byte in (0x11, 0x22):
-            assert "uncertain_resume" not in capfd.readouterr().err
-            guests.append(stack.enter_context(start_qemu(gateway)))
-            assert guests[-1].write(byte)
+        with start_qemu(gateway) as guest:
+            assert guest.write(0x11)
             restart_in_pid_namespace(gateway)
-        assert not guests[0].write(0xaa)
+            with pytest.raises(nbd.Error, match="policy"):
+                nbd.NBD().connect_uri(gateway.get_uri("disk"))
+            check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk+new"))
+
+
+@pytest.mark.parametrize("reconnect_host", ["127.0.0.1", "127.0.0.2"])
+def test_remote_write_whose_reply_is_never_read_never_reverts_later_write(cluster, reconnect_host):
+    with Gateway(cluster, "tcp") as gateway:
+        restart_in_pid_namespace(gateway)
+        client, reconnected = nbd.NBD(), nbd.NBD()
+        client.connect_uri(gateway.get_uri("disk"))
+        client.aio_pwrite(b"\x11" * 4 * KIB, 0)
+        with socket.socket(fileno=os.dup(client.aio_get_fd())) as connection:
+            assert select.select([connection], [], [], 10)[0]
+            time.sleep(0.3)  # The kernel acknowledges the reply.
+            connection.shutdown(socket.SHUT_RDWR)
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+        reconnected.set_export_name("disk")
+        connection = socket.create_connection(gateway.address, source_address=(reconnect_host, 0))
+        with contextlib.suppress(nbd.Error):
+            reconnected.connect_socket(connection.detach())
+            reconnected.pwrite(b"\x11" * 4 * KIB, 0)
         assert cluster.read_volume("disk", 4 * KIB) == b"\x22" * 4 * KIB
-    (warning,) = [line for line in capfd.readouterr().err.splitlines()
-                  if "uncertain_resume" in line]
-    assert all(text in warning for text in ("volume=disk", "127.0.0.1", "disk+TAG"))
 
 
 @pytest.mark.parametrize("transport", ["unix", "tcp"])

@@ -150,7 +150,9 @@ def test_resize_and_delete_reach_open_export(cluster):
 
     cluster.run("volume", "delete", "disk", "--force")
     cluster.create_volume("disk")
-    assert cluster.read_volume("disk", 512) == bytes(512)
+    assert cluster.read_volume("disk+new", 512) == bytes(512)
+    with pytest.raises(nbd.Error, match="policy"):  # This could be the old handle's reconnect.
+        cluster.read_volume("disk", 512)
     with pytest.raises(nbd.Error):
         old_handle.pread(512, 0)
     assert not old_handle.aio_is_ready()

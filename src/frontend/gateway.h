@@ -22,10 +22,9 @@ inline constexpr uint64_t kMinTotalBufferBytes = 4 * kMaxNbdPayloadBytes;
 // Which clients may have several connections to an export. NBD cannot tell a reconnect from an
 // additional connection, and one whose close was lost can still deliver an outdated write.
 enum class MultiConnectionPolicy {
-  kLocal,  // Known processes.
+  kLocal,  // Known processes without a tag.
   kAlways,
-  // For clients behind a proxy, whose processes and closes prove nothing. A new connection closes
-  // an older one with its tag, and only a disconnect command ends a session.
+  // For clients behind a proxy: no process counts as a client.
   kNever,
 };
 

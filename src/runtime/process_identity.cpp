@@ -36,12 +36,6 @@ constexpr int kPassPidfdOption = 76;
 constexpr int kPidfdMessageType = 4;
 constexpr int kPidFileSystemMagic = 0x50494446;
 
-// Nothing else tells a proxy that does not fork from a client with several connections, or a
-// restarted proxy from a new client. The kernel truncates command names to 15 characters.
-constexpr auto kProxyCommandNames = std::to_array<std::string_view>(
-    {"docker-proxy", "envoy", "haproxy", "nc", "ncat", "nginx", "rootlesskit", "rootlessport",
-     "socat", "ssh", "sshd", "sshd-session", "stunnel", "stunnel4", "systemd-socket-"});
-
 // Empty if the file cannot be read.
 std::string read_first_line(const std::string& path) {
   std::string line;
@@ -93,10 +87,6 @@ std::string describe_process(pid_t pid) {
 }
 
 PeerIdentity identify_process(pid_t pid) {
-  const std::string name = read_command_name(pid);
-  if (std::ranges::find(kProxyCommandNames, name) != kProxyCommandNames.end()) {
-    return {.id = make_process_id(pid), .description = describe_process(pid), .parent_id = name};
-  }
   const pid_t parent = find_forking_parent(pid);
   return {.id = make_process_id(pid),
           .description = describe_process(pid),

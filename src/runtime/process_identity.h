@@ -1,7 +1,6 @@
 #pragma once
 
 // Identifies processes through the operating system. Deterministic code does not call this.
-// A well-known proxy program has no is_process, and its command name as parent_id.
 
 #include <string>
 

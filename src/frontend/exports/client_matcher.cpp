@@ -16,13 +16,15 @@ constexpr Duration kProbeTimeout = 3s;
 
 }  // namespace
 
-bool is_multi_connection_enabled(const GatewayOptions& options, const PeerIdentity& peer) {
-  return options.multi_connection_policy == MultiConnectionPolicy::kAlways ||
-         (peer.is_process && !may_be_proxy(options, peer.parent_id));
+bool is_anonymous(const GatewayOptions& options, const SessionRecord& record) {
+  return !record.is_process || options.multi_connection_policy == MultiConnectionPolicy::kNever ||
+         (!record.parent_id.empty() && !is_bug_seeded("proxy_child_is_a_new_client"));
 }
 
-bool may_be_proxy(const GatewayOptions& options, const std::string& parent_id) {
-  return options.multi_connection_policy == MultiConnectionPolicy::kNever || !parent_id.empty();
+bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {
+  return options.multi_connection_policy == MultiConnectionPolicy::kAlways
+             ? !client.tag.empty() || client.parent_id.empty()
+             : client.tag.empty() && !is_anonymous(options, client);
 }
 
 bool is_shared_export(const GatewayOptions& options, const std::string& volume_name) {
@@ -56,63 +58,49 @@ ClientMatcher::Match ClientMatcher::match_session(const Session& session) const 
   if (record.tag != client_.tag || is_bug_seeded("reconnect_starts_afresh")) return Match::kNone;
   if (!record.tag.empty()) return Match::kCertain;
   const MultiConnectionPolicy policy = options_.multi_connection_policy;
-  const bool is_same_peer = record.peer_id == client_.peer_id;
-  const bool is_sibling = !record.parent_id.empty() && record.parent_id == client_.parent_id &&
-                          !is_bug_seeded("proxy_child_is_a_new_client");
+  if (record.peer_id == client_.peer_id &&
+      (policy == MultiConnectionPolicy::kAlways ||
+       (policy == MultiConnectionPolicy::kLocal && record.is_process))) {
+    return Match::kCertain;
+  }
+  // A version 1 file has only the user of a process in another pid namespace.
   const bool is_member = client_.peer_id.starts_with(record.peer_id + '/');
-  if (!is_same_peer && !is_sibling && !is_member && policy != MultiConnectionPolicy::kNever) {
+  if (!is_anonymous(options_, record) || !(is_anonymous(options_, client_) || is_member)) {
     return Match::kNone;
   }
-  // With these two settings, the operator declares that such connections need not be told apart.
   const bool is_one_client =
-      policy == MultiConnectionPolicy::kAlways || is_shared_export(options_, record.volume_name) ||
-      (policy == MultiConnectionPolicy::kLocal && is_same_peer && record.is_process) ||
-      is_bug_seeded("possible_match_is_certain");
+      is_shared_export(options_, record.volume_name) || is_bug_seeded("possible_match_is_certain");
   return is_one_client ? Match::kCertain : Match::kPossible;
 }
 
-SessionList ClientMatcher::list_candidates(const SessionList& sessions,
-                                           const VolumeInfo& info) const {
+SessionList ClientMatcher::list_candidates(const SessionList& sessions) const {
+  Match best_match = Match::kPossible;
+  for (const auto& session : sessions) best_match = std::max(best_match, match_session(*session));
   SessionList candidates = sessions;
-  std::erase_if(candidates, [&](const std::shared_ptr<Session>& session) {
-    const Match match = match_session(*session);
-    if (match == Match::kNone || session->is_broken) return match == Match::kNone;
-    if (match == Match::kPossible && session->record.is_ambiguous) return false;
-    const bool is_deleted = session->record.volume != info.id;
-    // A client whose connections are all alive is not reconnecting, but a proxy can hide a close.
-    if (may_be_proxy(options_, session->record.parent_id) &&
-        (is_deleted || session->is_fenced(info))) {
-      return false;
-    }
-    return match == Match::kPossible || is_deleted;
+  std::erase_if(candidates,
+                [&](const auto& session) { return match_session(*session) != best_match; });
+  // The oldest claim is void whenever a later one is. A reader does not write after a reconnect.
+  std::ranges::stable_sort(candidates, {}, [](const auto& session) {
+    const SessionRecord& record = session->record;
+    return std::tuple(record.role == SessionRole::kReader, record.claim.owner_limit,
+                      record.claim.sequence);
   });
   return candidates;
 }
 
-Result<std::shared_ptr<Session>> ClientMatcher::select_session(const SessionList& candidates,
-                                                               const VolumeInfo& info) const {
-  std::shared_ptr<Session> selected;
-  for (const auto& session : candidates) {
-    const SessionRecord& record = session->record;
-    if (!is_same_export(record, info)) {
-      return refuse_resume(*session, "the export has been deleted, and its name used again");
-    }
-    const bool is_certain = match_session(*session) == Match::kCertain;
-    if (record.is_ambiguous && (record.role == SessionRole::kRevoked || !is_certain)) {
-      return refuse_resume(*session, "a client that may be another one has written since");
-    }
-    if (session->is_fenced(info))
-      return refuse_resume(*session, "another client has written since");
-    // A client that was told that it may only read does not write after a reconnect.
-    if (!is_certain && record.role == SessionRole::kReader) continue;
-    if (selected != nullptr &&
-        (record.claim.owner == info.owner) != (selected->record.claim.owner == info.owner)) {
-      return refuse_resume(*session, "several clients there had the export open");
-    }
-    // The oldest claim is void whenever a later one is.
-    if (selected == nullptr || record.claim.is_older(selected->record.claim)) selected = session;
+Result<> ClientMatcher::check_candidate(const Session& session, const VolumeInfo& info) const {
+  const SessionRecord& record = session.record;
+  if (!is_same_export(record, info)) {
+    return refuse_resume(session, "the export has been deleted, and its name used again");
   }
-  return selected;
+  if (session.is_fenced(info)) return refuse_resume(session, "another client has written since");
+  // A read-only export would be safe too, but cannot state the reason.
+  if (match_session(session) == Match::kPossible && session.is_broken &&
+      record.role != SessionRole::kReader &&
+      (record.role == SessionRole::kWriter || info.owner >= record.claim.owner_limit)) {
+    return refuse_resume(session, "it has no tag, and the volume has been written since it opened");
+  }
+  return {};
 }
 
 tl::unexpected<Error> ClientMatcher::refuse_resume(const Session& session,

@@ -1,19 +1,20 @@
 #pragma once
 
-// Finds the session that a new connection continues. NBD has no client identity, so a connection
-// is a session's client only if it has that session's tag or, without tags, comes from its process.
-// It may be that client if it comes from the same address or proxy. It then gets no more rights
-// than any session that it may belong to.
+// Finds the session that a new connection continues. NBD has no client identity, so a client is a
+// tag or, without one, the process that sends the handshake. Only that client continues a session.
+// An anonymous connection may be the reconnect of any anonymous session, so it starts its own and
+// counts as having opened the export when the oldest of them did.
 
 #include "frontend/exports/session.h"
 #include "frontend/gateway.h"
 
 namespace buddy {
 
-// Whether the peer's connections to one export stay open side by side.
-bool is_multi_connection_enabled(const GatewayOptions& options, const PeerIdentity& peer);
-// A proxy closes a connection also when its client only lost the path, and will reconnect.
-bool may_be_proxy(const GatewayOptions& options, const std::string& parent_id);
+// Whether a reconnect of the record's client can come from another peer: there is no known process,
+// or one that may serve a single connection, as the child of a forking proxy does.
+bool is_anonymous(const GatewayOptions& options, const SessionRecord& record);
+// Whether the client's connections to one export stay open side by side.
+bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);
 bool is_shared_export(const GatewayOptions& options, const std::string& volume_name);
 // Whether `info` describes the volume or snapshot that the session's client opened.
 bool is_same_export(const SessionRecord& record, const VolumeInfo& info);
@@ -31,11 +32,11 @@ class ClientMatcher {
       : options_(options), client_(client) {}
 
   Match match_session(const Session& session) const;
-  // The sessions whose client may be opening this connection.
-  SessionList list_candidates(const SessionList& sessions, const VolumeInfo& info) const;
-  // Returns the candidate to continue, null for a new client, or the reason for a refusal.
-  Result<std::shared_ptr<Session>> select_session(const SessionList& candidates,
-                                                  const VolumeInfo& info) const;
+  // The sessions that certainly are this client's or, if there is none, those that may be. The one
+  // that restricts the client's writes most comes first.
+  SessionList list_candidates(const SessionList& sessions) const;
+  // Fails if the client must be refused because of this candidate.
+  Result<> check_candidate(const Session& session, const VolumeInfo& info) const;
   tl::unexpected<Error> refuse_resume(const Session& session, std::string_view cause) const;
 
  private:

@@ -17,31 +17,28 @@ struct ExportContext {
 
 enum class ConnectionEnd {
   kDisconnectCommand,
-  // The peer has closed, with every request answered.
-  kIdleClose,
-  // The peer has closed or reset otherwise. It may resend its requests on a new connection.
-  kAbort,
-  // The gateway has closed, or the peer has stopped answering.
+  // Any other end. Even after an orderly close, the client may reconnect and resend a write: a
+  // proxy may have closed, and TCP does not show whether a reply has been read.
   kBreak,
 };
 
 // One connection's share of a session and of an open export.
 class ExportHandle {
  public:
-  // `socket` outlives the handle. Without `is_certain`, its client may or may not be the session's.
+  // `socket` outlives the handle.
   ExportHandle(const ExportContext& context, std::shared_ptr<Session> session,
-               std::shared_ptr<Export> target, NbdSocket& socket, bool is_certain);
+               std::shared_ptr<Export> target, NbdSocket& socket);
   ExportHandle(const ExportHandle&) = delete;
   ExportHandle& operator=(const ExportHandle&) = delete;
   ~ExportHandle() { leave_session(ConnectionEnd::kBreak); }
 
   AttachedVolume& get_volume() const { return *export_->data; }
   // The client must get no further data, because another may have replaced it as the writer.
-  bool is_fenced() const;
+  bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
 
   // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {
-    if (is_certain_ && std::exchange(is_unconfirmed_resume_, false)) replace_broken_connection();
+    if (std::exchange(is_unconfirmed_resume_, false)) replace_broken_connection();
   }
   // Call it immediately before submitting each write. If the result is empty, it resumes the
   // socket's input when the call is to be repeated.
@@ -51,7 +48,7 @@ class ExportHandle {
 
  private:
   void replace_broken_connection();
-  bool may_write() const;
+  bool may_write() const { return session_->may_write(get_volume().get_info()); }
   void become_writer();
   void finish_waiting(const Result<>& result);
 
@@ -59,10 +56,7 @@ class ExportHandle {
   const std::shared_ptr<Session> session_;
   const std::shared_ptr<Export> export_;
   NbdSocket& socket_;
-  bool is_certain_;
   bool is_unconfirmed_resume_;
-  const SessionRole initial_role_;
-  const uint64_t initial_resume_count_;
   bool is_waiting_ = false;
   Result<> refusal_;
   Lifetime lifetime_;

@@ -1,6 +1,7 @@
 #include "frontend/exports/export_opener.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
@@ -17,23 +18,6 @@ constexpr size_t kMaxTagBytes = 64;
 bool is_valid_tag(const std::string& tag) {
   const auto is_printable = [](char letter) { return letter > ' ' && letter <= '~'; };
   return !tag.empty() && tag.size() <= kMaxTagBytes && std::ranges::all_of(tag, is_printable);
-}
-
-// A proxy can hide a close, so a new client may be the reconnect of a claimant that still appears
-// connected. Returns `client`'s claim with the limits of the oldest such claim.
-WriteClaim limit_proxied_claim(const ExportContext& context, const SessionRecord& client) {
-  WriteClaim claim = client.claim;
-  const ClientMatcher matcher(context.options, client);
-  for (const auto& session : context.sessions.list_sessions(client.volume_name)) {
-    const SessionRecord& record = session->record;
-    if (record.volume == client.volume && record.role == SessionRole::kClaimant &&
-        may_be_proxy(context.options, record.parent_id) &&
-        matcher.match_session(*session) == Match::kPossible && record.claim.is_older(claim)) {
-      claim = record.claim;
-    }
-  }
-  claim.owner = client.claim.owner;
-  return claim;
 }
 
 }  // namespace
@@ -77,7 +61,7 @@ Client::Callback<Value> ExportOpener::make_step_callback(Opening opening, Store 
     }
     const ClientMatcher matcher(context_.options, opening->record);
     const SessionList candidates =
-        matcher.list_candidates(context_.sessions.list_sessions(opening->record.volume_name), {});
+        matcher.list_candidates(context_.sessions.list_sessions(opening->record.volume_name));
     const bool is_deleted = result.error().code == ErrorCode::kNotFound && !candidates.empty();
     finish_opening(opening, is_deleted
                                 ? matcher.refuse_resume(*candidates.front(), result.error().message)
@@ -119,16 +103,21 @@ void ExportOpener::advance_opening(Opening opening) {
 
   OpenVolume* const volume = opening->target->volume;
   const VolumeInfo info = opening->target->data->get_info();
-  const SessionList candidates = matcher.list_candidates(sessions, info);
+  const SessionList candidates = matcher.list_candidates(sessions);
   if (!candidates.empty() && !opening->is_owner_current) {
     return volume->inspect_attachment(
         /*is_idle=*/false, make_step_callback<AttachmentStatus>(opening, [opening](const auto&) {
           opening->is_owner_current = true;
         }));
   }
-  const auto session = matcher.select_session(candidates, info);
-  if (!session) return finish_opening(opening, session);
-  if (*session != nullptr) return continue_session(opening, *session);
+  for (const auto& candidate : candidates) {
+    if (const Result<> result = matcher.check_candidate(*candidate, info); !result) {
+      return finish_opening(opening, tl::unexpected(result.error()));
+    }
+  }
+  if (!candidates.empty() && matcher.match_session(*candidates.front()) == Match::kCertain) {
+    return continue_session(opening, candidates.front());
+  }
   if (volume != nullptr && !opening->claim) {
     const auto get_options = [this, opening] {
       return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target);
@@ -156,7 +145,8 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
       if (match != Match::kCertain || opening.request.is_query) break;
       if (socket->has_peer_closed()) {
         socket->close();
-      } else if (is_replaceable(opening.record, *session)) {
+      } else if (is_replaceable(opening.record, socket->get_peer()) &&
+                 !is_bug_seeded("tag_keeps_its_older_connection")) {
         socket->close_with_error("a newer connection has the same tag; see multi_connection");
       }
     }
@@ -167,18 +157,19 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
   return is_decided;
 }
 
-bool ExportOpener::is_replaceable(const SessionRecord& client, const Session& session) const {
-  return !client.tag.empty() && may_be_proxy(context_.options, session.record.parent_id) &&
-         context_.options.multi_connection_policy != MultiConnectionPolicy::kAlways;
+bool ExportOpener::is_replaceable(const SessionRecord& client, const PeerIdentity& peer) const {
+  const MultiConnectionPolicy policy = context_.options.multi_connection_policy;
+  return !client.tag.empty() && policy != MultiConnectionPolicy::kAlways &&
+         (policy == MultiConnectionPolicy::kNever || !peer.parent_id.empty() ||
+          (peer.is_process && peer.id == client.peer_id));
 }
 
 void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Session>& session) {
   const SessionRecord& client = opening->record;
-  const auto is_other_process = [&](const NbdSocket* socket) {
-    return !client.is_process || socket->get_peer().id != client.peer_id;
+  const auto is_in_use = [&](const NbdSocket* socket) {
+    return !is_replaceable(client, socket->get_peer());
   };
-  if (!client.tag.empty() && std::ranges::any_of(session->sockets, is_other_process) &&
-      !is_replaceable(client, *session) &&
+  if (!client.tag.empty() && std::ranges::any_of(session->sockets, is_in_use) &&
       context_.options.multi_connection_policy != MultiConnectionPolicy::kAlways &&
       !is_shared_export(context_.options, client.volume_name)) {
     return finish_opening(opening,
@@ -192,19 +183,30 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
   finish_opening(opening, session);
 }
 
-void ExportOpener::start_session(Opening opening, const SessionList& replaced) {
+void ExportOpener::start_session(Opening opening, const SessionList& candidates) {
   SessionRecord& record = opening->record;
   const VolumeInfo info = opening->target->data->get_info();
   record.volume = info.id;
   record.claim =
       find_shared_claim(*opening).value_or(opening->claim.value_or(WriteClaim{info.owner}));
-  record.claim = limit_proxied_claim(context_, record);
+  for (const auto& candidate : candidates) {
+    WriteClaim claim = candidate->record.claim;
+    claim.owner = record.claim.owner;
+    if (candidate->record.role == SessionRole::kClaimant && claim.is_older(record.claim)) {
+      record.claim = claim;
+    }
+  }
   const bool may_write = record.claim.is_granted() && record.claim.is_current(info.owner);
   record.role = may_write ? SessionRole::kClaimant : SessionRole::kReader;
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
   }
-  if (!replaced.empty()) context_.sessions.remove_session(*replaced.front());
+  // No client ends these sessions, and the first restricts later clients as much as all of them.
+  for (const auto& redundant : candidates | std::views::filter([](const auto& candidate) {
+                                 return candidate->is_broken && candidate->sockets.empty();
+                               }) | std::views::drop(1)) {
+    context_.sessions.remove_session(*redundant);
+  }
   const auto session = context_.sessions.add_session(*opening->request.file, record);
   context_.sessions.call_when_durable([this, opening, session](const Result<>& result) {
     if (!result || !opening->request.is_waiting()) context_.sessions.remove_session(*session);
@@ -241,17 +243,17 @@ void ExportOpener::finish_opening(Opening opening,
     return request.callback(tl::unexpected(session.error()));
   }
   const VolumeInfo info = state.target->data->get_info();
-  OpenedExport opened{.size_bytes = info.size_bytes, .is_read_only = !(*session)->may_write(info)};
+  OpenedExport opened{
+      .size_bytes = info.size_bytes,
+      .is_read_only = !(*session)->may_write(info),
+      .allows_multiple_connections = is_multi_connection_enabled(context_.options, state.record)};
   if (!request.is_query) {
     if (opened.is_read_only) {
       log_event(LogLevel::kInfo, "export_read_only", "volume={} client={:?}",
                 state.record.volume_name, client);
     }
-    const bool is_certain =
-        !(*session)->is_broken ||
-        ClientMatcher(context_.options, state.record).match_session(**session) == Match::kCertain;
-    opened.handle = std::make_shared<ExportHandle>(context_, *session, state.target,
-                                                   *request.socket, is_certain);
+    opened.handle =
+        std::make_shared<ExportHandle>(context_, *session, state.target, *request.socket);
   }
   request.callback(std::move(opened));
 }

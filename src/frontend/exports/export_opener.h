@@ -14,6 +14,7 @@ std::string get_volume_name(const std::string& export_name);
 struct OpenedExport {
   uint64_t size_bytes = 0;
   bool is_read_only = false;
+  bool allows_multiple_connections = false;
   std::shared_ptr<ExportHandle> handle;  // Null for a query.
 };
 
@@ -56,14 +57,15 @@ class ExportOpener {
   void advance_opening(Opening opening);
   // Returns false while it is unknown whether a connection that matters is alive.
   bool close_older_connections(const OpeningState& opening) const;
-  // Whether the session's connections may be dead without the gateway's being able to tell.
-  bool is_replaceable(const SessionRecord& client, const Session& session) const;
+  // Whether `client` replaces a connection of its session from `peer`, which may be a proxy that
+  // hides a close.
+  bool is_replaceable(const SessionRecord& client, const PeerIdentity& peer) const;
   // Returns the callback of a step, which passes the step's value to `store`.
   template <typename Value, typename Store>
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);
-  // `replaced` are the broken sessions of readers that this client may be.
-  void start_session(Opening opening, const SessionList& replaced);
+  // `candidates` are the sessions whose client this one may be.
+  void start_session(Opening opening, const SessionList& candidates);
   std::optional<WriteClaim> find_shared_claim(const OpeningState& opening) const;
   void finish_opening(Opening opening, const Result<std::shared_ptr<Session>>& session);
 

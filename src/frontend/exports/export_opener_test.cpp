@@ -63,7 +63,10 @@ class ExportOpenerTest : public GatewayFixture {
 };
 
 class ExportOpenerPeerTest : public ExportOpenerTest,
-                             public testing::WithParamInterface<std::string> {};
+                             public testing::WithParamInterface<std::string> {
+ protected:
+  const std::string resumable_name = GetParam() == kRemote ? "disk+vm" : "disk";
+};
 INSTANTIATE_TEST_SUITE_P(ProcessAndAddress, ExportOpenerPeerTest, testing::Values("vm", kRemote));
 
 TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
@@ -79,26 +82,32 @@ TEST_P(ExportOpenerPeerTest, FencedClientNeitherResumesNorForces) {
 }
 
 TEST_P(ExportOpenerPeerTest, ResumesAfterRestartUntilAnotherClientAttaches) {
-  start_writer(GetParam());
+  start_writer(GetParam(), resumable_name);
   cut_gateway_power();
-  EXPECT_EQ(open_as(GetParam()).read_range(0, 1), "w");
+  EXPECT_EQ(open_as(GetParam(), resumable_name).read_range(0, 1), "w");
   cut_gateway_power();
-  start_writer(GetParam());
+  start_writer(GetParam(), resumable_name);
   cut_gateway_power();
   attach_elsewhere();
-  expect_refusal(GetParam());
+  expect_refusal(GetParam(), nbd::kReplyPolicy, resumable_name);
   EXPECT_EQ(write_text(open_as(GetParam(), "disk+second"), "b"), nbd::kSuccess);
-  expect_refusal(GetParam());
+  expect_refusal(GetParam(), nbd::kReplyPolicy, resumable_name);
 }
 
 TEST_P(ExportOpenerPeerTest, ClientThatDisconnectedStartsAfresh) {
-  NbdTestClient& client = start_writer(GetParam());
-  disconnect_client(client);
+  disconnect_client(start_writer(GetParam()));
   attach_elsewhere();
-  close_client(open_as(GetParam()));
+  disconnect_client(open_as(GetParam()));
+  world.run_for(1s);
   cut_gateway_power();
   attach_elsewhere();
   EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
+}
+
+TEST_P(ExportOpenerPeerTest, OrderlyCloseIsNoDisconnect) {
+  close_client(start_writer(GetParam()));
+  attach_elsewhere();
+  expect_refusal(GetParam());
 }
 
 TEST_P(ExportOpenerPeerTest, CloseWithAnUnansweredRequestIsNoDisconnect) {
@@ -114,60 +123,45 @@ TEST_P(ExportOpenerPeerTest, CloseWithAnUnansweredRequestIsNoDisconnect) {
 }
 
 TEST_P(ExportOpenerPeerTest, AbandonedReconnectIsNoDisconnect) {
-  start_writer(GetParam());
+  start_writer(GetParam(), resumable_name);
   cut_gateway_power();
-  close_client(open_as(GetParam()));
+  close_client(open_as(GetParam(), resumable_name));
   attach_elsewhere();
-  expect_refusal(GetParam());
+  expect_refusal(GetParam(), nbd::kReplyPolicy, resumable_name);
 }
 
 TEST_P(ExportOpenerPeerTest, ReadersLeaveABrokenWriterItsVolume) {
-  start_writer(GetParam());
+  start_writer(GetParam(), resumable_name);
   cut_gateway_power();
   disconnect_client(open_as(kRemote));
   open_as(kRemote);
-  NbdTestClient& reader = open_as(kRemote, GetParam() == kRemote ? "disk+reader" : "disk");
-  EXPECT_EQ(write_text(open_as(GetParam()), "a"), nbd::kSuccess);
+  NbdTestClient& reader = open_as(kRemote);
+  EXPECT_EQ(write_text(open_as(GetParam(), resumable_name), "a"), nbd::kSuccess);
   EXPECT_EQ(reader.read_range(0, 1), "a");
   EXPECT_EQ(write_text(reader, "b"), nbd::kNotPermitted);
 }
 
 TEST_P(ExportOpenerPeerTest, ClientThatNeverWroteOnlyReadsOnceAnotherHasWritten) {
-  open_as(GetParam());
+  open_as(GetParam(), resumable_name);
   cut_gateway_power();
   disconnect_client(start_writer("second"));
-  NbdTestClient& client = open_as(GetParam());
+  NbdTestClient& client = open_as(GetParam(), resumable_name);
   EXPECT_EQ(write_text(client, "a"), nbd::kNotPermitted);
   EXPECT_EQ(client.read_range(0, 1), "w");
 }
 
-TEST_F(ExportOpenerTest, AddressIsRefusedAfterAClientThatMayBeAnotherHasLeft) {
+TEST_F(ExportOpenerTest, BrokenAnonymousWriterRefusesAnonymousClientsOfEveryPeer) {
   start_writer(kRemote);
-  cut_gateway_power();
-  disconnect_client(start_writer(kRemote));
-  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
-  start_writer(kRemote, "disk+new");
-}
-
-TEST_F(ExportOpenerTest, ClientThatAbortedIsRefusedAfterAnotherOfItsAddressHasWritten) {
-  NbdTestClient& first = start_writer(kRemote);
-  first.send_command(nbd::kWrite, 0, 1);
-  world.run_for(1s);
-  close_client(first);
-  disconnect_client(start_writer(kRemote));
-  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
-}
-
-TEST_F(ExportOpenerTest, StaleWriterOfAnAddressIsRefusedAfterTwoRestarts) {
-  start_writer(kRemote);
-  cut_gateway_power();
-  EXPECT_EQ(write_text(open_as(kRemote), "new"), nbd::kSuccess);
-  cut_gateway_power();
-  NbdTestClient& stale_writer = connect();
-  const NbdTestClient::OptionReply reply = stale_writer.request_export("disk").back();
-  if (reply.type == nbd::kReplyAck) write_text(stale_writer, "old");
-  EXPECT_THAT(reply.data, HasSubstr("cannot be told from"));
-  EXPECT_EQ(open_as(kRemote, "disk+reader").read_range(0, 3), "new");
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cut_gateway_power();
+    EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
+    EXPECT_THAT(expect_refusal("proxy>1"), HasSubstr("'disk+TAG'"));
+    client_host = &world.add_host(fmt::format("host-{}", restart_count));
+  }
+  EXPECT_EQ(open_as(kRemote, "disk+reader").read_range(0, 1), "w");
+  disconnect_client(start_writer(kRemote, "disk+new"));
+  disconnect_client(start_writer("vm"));
+  expect_refusal(kRemote);
 }
 
 TEST_F(ExportOpenerTest, IdentifiedWritersResumeAfterEveryRestart) {
@@ -178,36 +172,10 @@ TEST_F(ExportOpenerTest, IdentifiedWritersResumeAfterEveryRestart) {
   }
 }
 
-TEST_F(ExportOpenerTest, RefusedClientOfAnAddressStaysRefusedAfterARestart) {
-  start_writer(kRemote);
-  cut_gateway_power();
-  start_writer(kRemote);
-  expect_refusal(kRemote);
-  world.run_for(1s);
-  cut_gateway_power();
+TEST_F(ExportOpenerTest, BrokenAnonymousClaimsAdmitOneWriter) {
+  for (int index = 0; index < 3; ++index) close_client(open_as(kRemote));
+  disconnect_client(start_writer(kRemote));
   EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
-}
-
-TEST_F(ExportOpenerTest, NeitherOfTwoClientsThatResumedOneSessionResumesAgain) {
-  start_writer(kRemote);
-  cut_gateway_power();
-  open_as(kRemote);
-  start_writer(kRemote);
-  cut_gateway_power();
-  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
-}
-
-TEST_F(ExportOpenerTest, PossibleHolderIsFencedWhenAnotherConnectionOfItsAddressWrites) {
-  start_writer(kRemote);
-  cut_gateway_power();
-  NbdTestClient& holder = open_as(kRemote);
-  EXPECT_EQ(holder.read_range(0, 1), "w");
-  NbdTestClient& second = open_as(kRemote);
-  EXPECT_EQ(write_text(second, "a"), nbd::kSuccess);
-  holder.send_command(nbd::kRead, 0, 1);
-  EXPECT_TRUE(holder.wait_until_closed());
-  EXPECT_EQ(write_text(second, "b"), nbd::kSuccess);
-  EXPECT_EQ(second.read_range(0, 1), "b");
 }
 
 TEST_F(ExportOpenerTest, ClientThatNeverWroteStillReadsWhenAnotherConnectionOfItsAddressWrites) {
@@ -219,19 +187,11 @@ TEST_F(ExportOpenerTest, ClientThatNeverWroteStillReadsWhenAnotherConnectionOfIt
   EXPECT_EQ(write_text(reader, "a"), nbd::kNotPermitted);
 }
 
-TEST_F(ExportOpenerTest, ReaderThatMayBeTheLastWriterKeepsNoWriterOut) {
-  close_client(start_writer("proxy>1"));
-  EXPECT_EQ(open_as("proxy>2").read_range(0, 1), "w");
-  start_writer("vm");
-}
-
 TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
   NbdTestClient& first = start_writer("proxy>1");
   EXPECT_EQ(write_text(open_as("proxy>2"), "a"), nbd::kNotPermitted);
   close_client(first);
-  start_writer("proxy>3");
-  cut_gateway_power();
-  EXPECT_THAT(expect_refusal("proxy>4"), HasSubstr("cannot be told from"));
+  EXPECT_THAT(expect_refusal("proxy>3"), HasSubstr("cannot be told from"));
 }
 
 TEST_F(ExportOpenerTest, ProxyThatHidesACloseDoesNotRenewAVoidClaim) {
@@ -243,9 +203,10 @@ TEST_F(ExportOpenerTest, ProxyThatHidesACloseDoesNotRenewAVoidClaim) {
 }
 
 TEST_F(ExportOpenerTest, TagOfALiveConnectionIsRefusedToAnotherProcess) {
-  start_writer("first", "disk+vm");
+  NbdTestClient& older = start_writer("first", "disk+vm");
   EXPECT_THAT(expect_refusal("second", nbd::kReplyPolicy, "disk+vm"), HasSubstr("already open"));
   start_writer("first", "disk+vm");
+  EXPECT_TRUE(older.wait_until_closed());
 }
 
 TEST_F(ExportOpenerTest, SecondProcessOnlyReadsAlsoAfterRestart) {
@@ -305,7 +266,7 @@ TEST_F(ExportOpenerTest, ClientOfAFailedHostIsReplacedFromAnotherHost) {
   world.get_network().isolate_host(guest_host);
   first.send_write(0, "old");
   client_host = &world.add_host("second");
-  NbdTestClient& second = open_as(kRemote);
+  NbdTestClient& second = open_as(kRemote, "disk+second");
   EXPECT_EQ(write_text(second, "new"), nbd::kSuccess);
   world.get_network().heal_partitions();
   EXPECT_TRUE(first.wait_until_closed(60s));

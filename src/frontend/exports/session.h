@@ -38,8 +38,6 @@ struct Session {
   std::vector<NbdSocket*> sockets;
   // A connection has ended without ending the session, and none has replaced it.
   bool is_broken = false;
-  // Counts the connections that have replaced a broken one.
-  uint64_t resume_count = 0;
   // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
   std::shared_ptr<Export> retained_export;
   MonotonicTime next_refresh_time{};

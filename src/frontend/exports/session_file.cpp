@@ -22,8 +22,7 @@ struct StoredRecord {
   SessionRole role{};
   uint8_t is_process = 0;
   uint8_t is_abandoned = 0;
-  uint8_t is_ambiguous = 0;
-  uint8_t unused = 0;  // Ignored when read.
+  uint16_t unused = 0;  // Ignored when read.
   VolumeId volume{};
   uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
@@ -63,7 +62,6 @@ StoredRecord encode_record(const SessionRecord& record) {
   StoredRecord stored{.role = record.role,
                       .is_process = static_cast<uint8_t>(record.is_process),
                       .is_abandoned = static_cast<uint8_t>(record.is_abandoned),
-                      .is_ambiguous = static_cast<uint8_t>(record.is_ambiguous),
                       .volume = record.volume,
                       .owner = record.claim.owner,
                       .owner_limit = record.claim.owner_limit,
@@ -91,8 +89,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .volume = stored.volume,
           .claim = claim,
           .role = stored.role,
-          .is_abandoned = stored.is_abandoned != 0,
-          .is_ambiguous = stored.is_ambiguous != 0};
+          .is_abandoned = stored.is_abandoned != 0};
 }
 
 }  // namespace

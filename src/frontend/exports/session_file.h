@@ -48,9 +48,6 @@ struct SessionRecord {
   // The client has disconnected or ended, or the claim is void, so no writer is expected to
   // reconnect.
   bool is_abandoned = false;
-  // A connection that may have been another client's has continued the session and written, so the
-  // original client may still reconnect with an outdated view of the volume.
-  bool is_ambiguous = false;
 };
 
 class SessionFile {

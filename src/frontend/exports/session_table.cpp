@@ -59,7 +59,6 @@ Result<SessionFile*> SessionTable::open_file(const std::string& listen_address) 
       runtime_, path, std::move(*file), [this, index = files_.size()](auto records) {
         handle_records(*std::next(files_.begin(), index), std::move(records));
       });
-  if (!get_unix_path(listen_address)) tcp_files_.insert(&opened);
   return &opened;
 }
 
@@ -189,9 +188,7 @@ void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
 }
 
 bool SessionTable::has_client_ended(const SessionRecord& record) const {
-  return record.is_process && options_.multi_connection_policy != MultiConnectionPolicy::kNever &&
-         !options_.is_process_running(record.peer_id) &&
-         (record.parent_id.empty() || !options_.is_process_running(record.parent_id));
+  return !is_anonymous(options_, record) && !options_.is_process_running(record.peer_id);
 }
 
 }  // namespace buddy

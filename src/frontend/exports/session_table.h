@@ -26,7 +26,6 @@ class SessionTable {
   SessionList list_sessions(const std::string& volume_name) const;
   std::shared_ptr<Session> add_session(SessionFile& file, SessionRecord record);
   void remove_session(Session& session);
-  bool is_on_tcp(const Session& session) const { return tcp_files_.contains(session.file); }
   // Closes the connections of every session of the volume, whose clients may then reconnect.
   void close_connections(const std::string& volume_name) const;
 
@@ -55,7 +54,6 @@ class SessionTable {
   ExportTable& exports_;
   const std::function<void()> on_loaded_;
   std::list<SessionFile> files_;
-  std::set<const SessionFile*> tcp_files_;  // Never iterated.
   size_t loading_count_ = 0;
   Result<> load_result_;
   std::multimap<std::string, std::shared_ptr<Session>> sessions_;  // By volume name.

@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "frontend/exports/client_matcher.h"
 #include "frontend/gateway.h"
 #include "rpc/lineage.h"
 
@@ -210,8 +209,8 @@ void NbdHandshake::send_meta_contexts(const std::vector<std::string>& names) {
 
 void NbdHandshake::open_export(const std::string& name) {
   const auto finish_handshake = [this, name](OpenedExport opened) {
-    auto& [size_bytes, is_read_only, handle] = opened;
-    const nbd::ExportDescription description = describe_export(size_bytes, is_read_only);
+    std::shared_ptr<ExportHandle>& handle = opened.handle;
+    const nbd::ExportDescription description = describe_export(opened);
     if (handle == nullptr) return send_export_info(description);
     if (name != context_export_name_) context_names_.clear();
     auto contexts = resolve_meta_contexts(handle->get_volume(), context_names_);
@@ -229,7 +228,7 @@ void NbdHandshake::open_export(const std::string& name) {
     }
     state_ = State::kFinished;
     result_ = {.handle = std::move(handle),
-               .size_bytes = size_bytes,
+               .size_bytes = opened.size_bytes,
                .has_structured_replies = has_structured_replies_,
                .meta_contexts = std::move(*contexts)};
   };
@@ -244,14 +243,13 @@ void NbdHandshake::open_export(const std::string& name) {
                                .callback = wait_for_cluster<OpenedExport>(finish_handshake)});
 }
 
-nbd::ExportDescription NbdHandshake::describe_export(uint64_t size_bytes, bool is_read_only) const {
+nbd::ExportDescription NbdHandshake::describe_export(const OpenedExport& opened) const {
   uint16_t flags = nbd::kHasFlags | nbd::kSendFlush | nbd::kSendFua | nbd::kSendTrim |
                    nbd::kSendWriteZeroes | nbd::kSendFastZero;
   if (has_structured_replies_) flags |= nbd::kSendDontFragment;
-  if (is_read_only) flags |= nbd::kReadOnly;
-  if (is_multi_connection_enabled(context_.options, socket_.get_peer()))
-    flags |= nbd::kCanMultiConn;
-  return {.size_bytes = size_bytes, .flags = flags};
+  if (opened.is_read_only) flags |= nbd::kReadOnly;
+  if (opened.allows_multiple_connections) flags |= nbd::kCanMultiConn;
+  return {.size_bytes = opened.size_bytes, .flags = flags};
 }
 
 void NbdHandshake::send_export_info(const nbd::ExportDescription& description) {

@@ -58,7 +58,7 @@ class NbdHandshake {
   template <typename Value, typename Handler>
   Client::Callback<Value> wait_for_cluster(Handler handler);
 
-  nbd::ExportDescription describe_export(uint64_t size_bytes, bool is_read_only) const;
+  nbd::ExportDescription describe_export(const OpenedExport& opened) const;
   void send_export_info(const nbd::ExportDescription& description);
   void send_cluster_error(const Error& error);
   void send_reply(nbd::OptionReplyType type, ByteSpan fields = {}, std::string_view text = {});

@@ -79,7 +79,6 @@ void NbdSocket::handle_drained() {
 
 void NbdSocket::handle_close(const Error& error) {
   has_peer_closed_ = error.code == ErrorCode::kConnectionClosed;
-  has_peer_shut_down_ = stream_->has_peer_shut_down() && !is_input_stopped_ && backlog_.empty();
   close();
 }
 

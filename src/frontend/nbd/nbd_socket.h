@@ -58,8 +58,6 @@ class NbdSocket {
   bool is_accepting_input() const { return !is_input_stopped_; }
   // The sender of the first bytes.
   const PeerIdentity& get_peer() const { return peer_; }
-  // Whether the socket has closed because the peer shut down, with nothing unread or unsent.
-  bool has_peer_shut_down() const { return has_peer_shut_down_; }
   // As in Stream. The socket is open.
   Duration probe_peer() { return stream_->probe_peer(); }
   // Once the socket is closed: whether the peer closed or reset it first.
@@ -81,7 +79,6 @@ class NbdSocket {
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
   bool has_peer_closed_ = false;
-  bool has_peer_shut_down_ = false;
 };
 
 // Fills a fixed-size destination from input that arrives in pieces.

@@ -71,11 +71,7 @@ void NbdTransmission::release_sent_replies() {
 }
 
 void NbdTransmission::handle_close() {
-  const bool has_request =
-      !is_idle() || state_ != State::kHeader || partial_read_.get_filled_bytes() > 0;
-  ConnectionEnd end = socket_.has_peer_closed() ? ConnectionEnd::kAbort : ConnectionEnd::kBreak;
-  if (socket_.has_peer_shut_down() && !has_request) end = ConnectionEnd::kIdleClose;
-  negotiated_.handle->leave_session(end);
+  negotiated_.handle->leave_session(ConnectionEnd::kBreak);
 }
 
 bool NbdTransmission::consume_message(ByteSpan& input) {
