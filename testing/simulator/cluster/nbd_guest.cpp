@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <list>
-#include <map>
 
 #include "checkers/sector_content.h"
 #include "client/completion_queue.h"
@@ -25,9 +24,7 @@ constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
 constexpr auto kReadOnlyMessage = "read-only";
 constexpr uint64_t kKeepaliveCookie = 0;
 
-// By gateway address, process and export name: the writable connections of one host that have not
-// ended with a disconnect command. The next connection may resume the session of one of them.
-using ConnectionCounts = std::map<std::string, int>;
+enum class Proxy { kNone, kForking, kSingleProcess };
 
 [[noreturn]] void fail_unsupported() {
   fail_check(__FILE__, __LINE__, "NBD does not have this operation");
@@ -46,19 +43,23 @@ std::vector<BlockStatus> find_zero_sectors(const Buffer& data) {
 class GuestVolume final : public AttachedVolume {
  public:
   GuestVolume(SimulatedHost& host, const GuestOptions& options, const std::string& name,
-              std::shared_ptr<ConnectionCounts> connection_counts, Callback<void> on_opened)
+              Callback<void> on_opened)
       : host_(host),
-        connection_counts_(std::move(connection_counts)),
         address_(
             options.gateway_addresses[host.generate_random() % options.gateway_addresses.size()]),
         is_reader_(options.is_reader || is_snapshot_path(name)),
-        is_proxied_(options.has_proxy && host.generate_random() % 3 == 0),
-        process_id_(options.is_local && !is_proxied_
-                        ? fmt::format("process-{:x}", host.generate_random())
-                        : ""),
-        export_name_(options.may_use_tag && host.generate_random() % 4 == 0
-                         ? fmt::format("{}+{:x}", name, host.generate_random())
-                         : name),
+        proxy_(options.has_proxy && host.generate_random() % 2 == 0
+                   ? (host.generate_random() % 2 == 0 ? Proxy::kForking : Proxy::kSingleProcess)
+                   : Proxy::kNone),
+        is_process_known_(proxy_ == Proxy::kNone ? options.is_local : proxy_ != Proxy::kForking),
+        is_tagged_(options.may_use_tag && host.generate_random() % 2 == 0),
+        is_direct_(options.is_local && proxy_ == Proxy::kNone),
+        // A process is one client, so only guests with tags share one.
+        process_id_(!is_process_known_ ? ""
+                    : !is_direct_ && is_tagged_
+                        ? "shared-proxy"
+                        : fmt::format("process-{:x}", host.generate_random())),
+        export_name_(is_tagged_ ? fmt::format("{}+{:x}", name, host.generate_random()) : name),
         on_opened_(std::move(on_opened)),
         callbacks_(host, [](std::function<void()>& callback) { callback(); }),
         reconnect_timer_(host.create_timer([this] { connect(); })),
@@ -146,13 +147,10 @@ class GuestVolume final : public AttachedVolume {
     send_ready_requests();
   }
 
-  int& get_connection_count() {
-    return (*connection_counts_)[fmt::format("{} {} {}", address_, process_id_, export_name_)];
-  }
-
   void connect() {
-    host_.set_process_id(is_proxied_ ? fmt::format("proxy>{:x}", host_.generate_random())
-                                     : process_id_);
+    host_.set_process_id(proxy_ == Proxy::kForking
+                             ? fmt::format("proxy>{:x}", host_.generate_random())
+                             : process_id_);
     connection_ = std::make_unique<NbdClientConnection>(
         host_.connect(address_), export_name_,
         NbdClientConnection::Handlers{
@@ -174,7 +172,6 @@ class GuestVolume final : public AttachedVolume {
     }
     is_refused_ = false;
     not_found_count_ = 0;
-    is_resume_ = get_connection_count()++ > 0;
     if (on_opened_) {
       size_bytes_ = description.size_bytes;
       callbacks_.push([callback = std::exchange(on_opened_, nullptr)] { callback({}); });
@@ -183,13 +180,11 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void send_ready_requests() {
-    if (connection_ == nullptr || !connection_->is_open()) return;
+    if (connection_ == nullptr || !connection_->is_open() || is_path_lost_) return;
     for (auto request = requests_.begin(); request != requests_.end(); ++request) {
       const auto blocks = [&](const Request& earlier) { return request->must_follow(earlier); };
       if (request->is_sent || std::any_of(requests_.begin(), request, blocks)) continue;
       request->is_sent = true;
-      has_written_after_resume_ |= is_resume_ && request->header.command != nbd::kRead &&
-                                   request->header.command != nbd::kDisconnect;
       connection_->send_command(request->header, request->data);
     }
   }
@@ -208,7 +203,12 @@ class GuestVolume final : public AttachedVolume {
   }
 
   void handle_reply(const nbd::SimpleReply& reply, ByteSpan data) {
-    if (reply.cookie == kKeepaliveCookie) return;
+    if (reply.cookie == kKeepaliveCookie || is_path_lost_) return;
+    if (!is_direct_ && requests_.size() == 1 && host_.generate_random() % 20 == 0) {
+      is_path_lost_ = true;
+      callbacks_.push([this] { lose_path(); });
+      if (host_.generate_random() % 2 == 0) return;  // The reply stays unread.
+    }
     silence_timer_->start(kSilenceTimeout);
     Result<Buffer> result = Buffer::copy_from(data);
     if (reply.error != nbd::kSuccess) {
@@ -220,22 +220,21 @@ class GuestVolume final : public AttachedVolume {
     }
     finish_request(find_request(reply.cookie), result);
     send_ready_requests();
-    if (is_proxied_ && host_.generate_random() % 20 == 0)
-      callbacks_.push([this] { lose_idle_path(); });
   }
 
-  // The proxy then closes its connection to the gateway in an orderly way.
-  void lose_idle_path() {
-    if (!requests_.empty()) return;
+  // The gateway sees an orderly close with every reply delivered.
+  void lose_path() {
+    is_path_lost_ = false;
     connection_.reset();
+    for (Request& request : requests_) request.is_sent = false;
     reconnect_timer_->start(add_jitter(host_, kPathOutageDuration));
   }
 
   void handle_silence() {
     silence_timer_->start(kSilenceTimeout);
     if (connection_ == nullptr || (connection_->is_open() && requests_.empty())) return;
-    if (process_id_.empty() || !connection_->is_open()) {
-      has_abandoned_connection_ = true;
+    // The connections of a process without a tag are concurrent, so it must not abandon one.
+    if (!is_process_known_ || (is_tagged_ && !is_direct_) || !connection_->is_open()) {
       return handle_close({ErrorCode::kTimeout, "the gateway does not answer"});
     }
     // Stands for the close that a local process gets when its gateway's host loses power.
@@ -244,12 +243,10 @@ class GuestVolume final : public AttachedVolume {
 
   void handle_close(const Error& error) {
     // Until the proxy closes the abandoned connection, the gateway sees a live writer there.
-    const bool is_own_competitor = is_proxied_ && has_abandoned_connection_ &&
-                                   export_name_.find('+') == std::string::npos &&
+    const bool is_own_competitor = proxy_ == Proxy::kForking && !is_tagged_ &&
                                    host_.get_network().has_undelivered_close(host_);
     connection_.reset();
-    const bool has_identity = !process_id_.empty() || export_name_.find('+') != std::string::npos;
-    CHECK(!(has_identity && is_identity_refusal(error)));
+    CHECK(!((is_process_known_ || is_tagged_) && is_identity_refusal(error)));
     if (on_opened_) {
       return callbacks_.push([callback = std::exchange(on_opened_, nullptr), error] {
         callback(tl::unexpected(error));
@@ -259,10 +256,7 @@ class GuestVolume final : public AttachedVolume {
         ((error.message == kReadOnlyMessage && !is_own_competitor) ||
          error.message.find("cannot resume") != std::string::npos) &&
         ++refusal_count_ == kMaxRefusalCount) {
-      const bool is_uncertain =
-          is_proxied_ || has_abandoned_connection_ ||
-          (has_written_after_resume_ &&
-           error.message.find("may be another one has written") != std::string::npos);
+      const bool is_uncertain = !is_process_known_ && !is_tagged_;
       return close(
           {ErrorCode::kFenced, error.message + (is_uncertain ? kUncertainGuestSuffix : "")});
     }
@@ -272,10 +266,7 @@ class GuestVolume final : public AttachedVolume {
     }
     is_refused_ = error.code == ErrorCode::kAttachedElsewhere || error.code == ErrorCode::kNotFound;
     if (requests_.empty()) return;
-    if (requests_.front().header.command == nbd::kDisconnect) {
-      if (requests_.front().is_sent) --get_connection_count();
-      return close(error);
-    }
+    if (requests_.front().header.command == nbd::kDisconnect) return close(error);
     for (Request& request : requests_) request.is_sent = false;
     reconnect_timer_->start(add_jitter(host_, kReconnectDelay));
   }
@@ -291,10 +282,12 @@ class GuestVolume final : public AttachedVolume {
   }
 
   SimulatedHost& host_;
-  const std::shared_ptr<ConnectionCounts> connection_counts_;
   const std::string address_;
   const bool is_reader_;
-  const bool is_proxied_;
+  const Proxy proxy_;
+  const bool is_process_known_;
+  const bool is_tagged_;
+  const bool is_direct_;
   const std::string process_id_;
   const std::string export_name_;
   Callback<void> on_opened_;  // Null once the first handshake has ended.
@@ -305,9 +298,7 @@ class GuestVolume final : public AttachedVolume {
   int refusal_count_ = 0;
   int not_found_count_ = 0;
   bool is_refused_ = false;
-  bool has_abandoned_connection_ = false;
-  bool is_resume_ = false;
-  bool has_written_after_resume_ = false;
+  bool is_path_lost_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;
@@ -322,7 +313,7 @@ class NbdGuest final : public Client {
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
     const auto entry = opening_volumes_.emplace(opening_volumes_.end());
     *entry = std::make_shared<GuestVolume>(
-        host_, options_, name, connection_counts_,
+        host_, options_, name,
         [this, entry, callback = std::move(callback)](const Result<>& result) {
           std::shared_ptr<AttachedVolume> volume = std::move(*entry);
           opening_volumes_.erase(entry);
@@ -344,7 +335,6 @@ class NbdGuest final : public Client {
  private:
   SimulatedHost& host_;
   const GuestOptions options_;
-  const std::shared_ptr<ConnectionCounts> connection_counts_ = std::make_shared<ConnectionCounts>();
   std::list<std::shared_ptr<GuestVolume>> opening_volumes_;
 };
 

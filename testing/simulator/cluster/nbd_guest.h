@@ -10,8 +10,8 @@
 namespace buddy {
 
 inline constexpr auto kNbdPort = "10809";
-// Ends the error of a refused guest that is behind the proxy, has abandoned a connection itself, or
-// is refused because of its own write after an earlier reconnect.
+// Ends the error of a guest that has neither a tag nor a known process, if its reconnect is
+// refused.
 inline constexpr auto kUncertainGuestSuffix = " (after an uncertain reconnect)";
 
 struct GuestOptions {
@@ -20,8 +20,8 @@ struct GuestOptions {
   // Each attachment is a process that the gateway can identify. Otherwise the gateway sees only the
   // host, and the guest also abandons a connection that does not answer.
   bool is_local = true;
-  // Some attachments connect through a forking proxy, which all guests share, and sometimes lose
-  // their path to it.
+  // Some attachments connect through a proxy, which may fork. Like remote ones, they sometimes lose
+  // their path to the gateway, also with a reply unread.
   bool has_proxy = false;
   // A gateway has force_attach.
   bool may_force = false;
