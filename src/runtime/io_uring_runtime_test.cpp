@@ -167,40 +167,6 @@ TEST_F(EventLoopTest, DeliversMixedSendsInOrder) {
   ASSERT_TRUE(run_until([&] { return accepted_[0].error.has_value(); }));
 }
 
-TEST_F(EventLoopTest, ShutdownIsNotOrderlyIfASendWasDiscarded) {
-  listen(address_);
-  Endpoint client(loop_->connect(address_));
-  ASSERT_TRUE(run_until([&] { return !accepted_.empty(); }));
-  client.stream.reset();
-  ASSERT_TRUE(run_until([&] { return accepted_[0].error.has_value(); }));
-  EXPECT_TRUE(accepted_[0].stream->has_peer_shut_down());
-  accepted_[0].stream->send(make_pattern(1, 1));
-  EXPECT_FALSE(accepted_[0].stream->has_peer_shut_down());
-}
-
-TEST_F(EventLoopTest, ShutdownIsNotOrderlyIfALaterCloseDiscardsUnreadBytes) {
-  const std::string listen_address = "unix:" + get_path("test.sock");
-  listen(listen_address);
-  const SocketAddress address = resolve_address(listen_address).value()[0];
-  std::deque<FileDescriptor> clients;
-  while (clients.size() < 2) {
-    const int client = clients.emplace_back(socket(AF_UNIX, SOCK_STREAM, 0)).get();
-    ASSERT_EQ(connect(client, address.get(), address.size), 0);
-    ASSERT_EQ(send(client, "x", 1, 0), 1);
-  }
-  ASSERT_TRUE(run_until([&] { return accepted_.size() == 2 && !accepted_[1].received.empty(); }));
-  accepted_[1].stream->send(make_pattern(1, 1));
-  ASSERT_TRUE(run_until([&] { return accepted_[1].stream->get_unsent_bytes() == 0; }));
-
-  // Both receives complete together, so the close follows the end of the stream and precedes its
-  // handling.
-  accepted_[0].stream->set_handlers({.on_data = [&](ByteSpan) { clients.pop_back(); }});
-  ASSERT_EQ(send(clients[0].get(), "x", 1, 0), 1);
-  ASSERT_EQ(shutdown(clients[1].get(), SHUT_RDWR), 0);
-  ASSERT_TRUE(run_until([&] { return accepted_[1].error.has_value(); }));
-  EXPECT_FALSE(accepted_[1].stream->has_peer_shut_down());
-}
-
 TEST_F(EventLoopTest, PausedReceiverAppliesBackPressure) {
   listen(address_);
   const Endpoint client(loop_->connect(address_));

@@ -76,8 +76,6 @@ class Stream {
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.
   virtual bool has_peer_closed() const { return false; }
-  // Inside on_closed: whether the peer closed in an orderly way, having read all that was sent.
-  virtual bool has_peer_shut_down() const { return false; }
   // Identifies the sender of the first bytes, inside their on_data. May block for some
   // milliseconds.
   virtual PeerIdentity identify_peer() const { return {}; }

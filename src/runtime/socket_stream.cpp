@@ -1,10 +1,8 @@
 #include "runtime/socket_stream.h"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 
 #include <array>
 
@@ -90,8 +88,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns the queue to append to, or null if the bytes are to be discarded.
   SendQueue* prepare_send() {
-    // on_closed runs after the end of the stream, and the peer never gets what is sent in between.
-    has_peer_shut_down_ = false;
     if (state_ == State::kClosed) return nullptr;
     if (!send_timer_->is_started()) send_timer_->start(Duration::zero());
     return &send_queue_;
@@ -116,7 +112,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return poll(&entry, 1, 0) > 0;
   }
 
-  bool has_peer_shut_down() const { return has_peer_shut_down_; }
   int get_socket() const { return socket_.get(); }
   PeerIdentity identify_peer() const {
     return sender_ ? *sender_ : identify_tcp_peer(socket_.get());
@@ -270,21 +265,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
   }
 
-  // A Unix socket's close sets the peer's error if it discards unread bytes, and then empties the
-  // peer's SIOCOUTQ. So the error must be read second.
-  bool has_delivered_all_bytes() const {
-    int unacknowledged_bytes = 0;
-    int socket_error = 0;
-    socklen_t length = sizeof(socket_error);
-    return get_unsent_bytes() == 0 && ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
-           unacknowledged_bytes == 0 &&
-           getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &socket_error, &length) == 0 &&
-           socket_error == 0;
-  }
-
   // An `error_number` of 0 is the end of the stream.
   void fail_transfer(int error_number) {
-    has_peer_shut_down_ = error_number == 0 && has_delivered_all_bytes();
     const bool is_unanswered =
         error_number == ETIMEDOUT || error_number == EHOSTUNREACH || error_number == ENETUNREACH;
     fail({is_unanswered ? ErrorCode::kTimeout : ErrorCode::kConnectionClosed,
@@ -319,7 +301,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<PeerIdentity> sender_;  // Of an accepted Unix socket.
   RingOperation first_poll_{[this](const Completion&) { identify_sender(); }};
 
-  bool has_peer_shut_down_ = false;
   bool is_receive_paused_ = false;
   // The remaining receives before the multishot receive resumes.
   int single_receive_count_ = 0;
@@ -355,7 +336,6 @@ class SocketStream final : public Stream {
   void set_low_priority() override { connection_->set_low_priority(); }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
-  bool has_peer_shut_down() const override { return connection_->has_peer_shut_down(); }
   PeerIdentity identify_peer() const override { return connection_->identify_peer(); }
   Duration probe_peer() override {
     const int socket = connection_->get_socket();

@@ -34,7 +34,6 @@ class SimulatedConnection::OpenStream final : public Stream {
     return !end_.is_open || end_.pending_error ||
            (sender.arrived_count > 0 && sender.segments[sender.arrived_count - 1].size_bytes == 0);
   }
-  bool has_peer_shut_down() const override { return end_.has_peer_shut_down; }
   PeerIdentity identify_peer() const override {
     const std::string& process_id = connection_->client_process_id_;
     const std::string& id = process_id.empty() ? end_.peer.host.get_name() : process_id;
@@ -275,8 +274,6 @@ void SimulatedConnection::run_handlers(End& end) {
   const Error error =
       end.pending_error.value_or(Error{ErrorCode::kConnectionClosed, "connection closed by peer"});
   const auto handlers = end.handlers;
-  end.has_peer_shut_down =
-      !end.pending_error && end.segments.empty() && end.get_unsent_bytes() == 0;
   close(end);
   if (handlers->on_closed) handlers->on_closed(error);
 }

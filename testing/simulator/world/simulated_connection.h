@@ -51,7 +51,6 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     // False once the stream is destroyed, has reported an error or has lost power.
     bool is_open = true;
     bool is_receive_paused = false;
-    bool has_peer_shut_down = false;
     std::optional<Error> pending_error;
 
     // [0, delivered_offset) is garbage, then come the segments, then the unsent bytes.
