@@ -13,7 +13,8 @@ struct Attachment {
   // Opaque to the store. See AttachFence.
   uint64_t owner = 0;
   uint64_t last_owner = 0;
-  uint64_t handover_seconds = 0;
+  uint32_t handover_seconds = 0;
+  uint32_t permit_count = 0;
 
   bool operator==(const Attachment&) const = default;
 };

@@ -24,8 +24,9 @@ void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
                          const Attachment& attachment, Changes& changes) {
   changes.push_back(
       make_change(code, volume, sequence, attachment.generation, to_integer(attachment.client)));
-  changes.push_back(make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
-                                attachment.handover_seconds));
+  changes.push_back(
+      make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
+                  uint64_t{attachment.permit_count} << 32 | attachment.handover_seconds));
 }
 
 void describe_text(OperationCode code, VolumeId volume, std::string_view text, Changes& changes) {
@@ -227,7 +228,12 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
       return damage_tail_block(copy, first);
     case kSetAttachOwners: {
       Attachment& attachment = state.tail.empty() ? state.attachment : state.tail.back().attachment;
-      attachment = {attachment.generation, attachment.client, first, second, third};
+      attachment = {attachment.generation,
+                    attachment.client,
+                    first,
+                    second,
+                    static_cast<uint32_t>(third),
+                    static_cast<uint32_t>(third >> 32)};
       return true;
     }
     case kClearSnapshots:

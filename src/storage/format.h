@@ -147,7 +147,8 @@ enum class OperationCode : uint16_t {
   kClearSnapshots,
   kAddSnapshot,     // sequence
   kAppendSnapshot,  // sequence
-  // owner, last_owner, handover_seconds: of the last entry, or of the copy if its tail is empty
+  // owner, last_owner, permit_count << 32 | handover_seconds: of the last entry, or of the copy if
+  // its tail is empty
   kSetAttachOwners,
 };
 

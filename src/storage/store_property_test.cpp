@@ -154,10 +154,11 @@ class Schedule : public StoreFixture {
       return {sequence, EntryKind::kSnapshot};
     }
     if (choice == 0) {
-      return {.sequence = sequence,
-              .kind = EntryKind::kAttach,
-              .attachment = {sequence, ClientId{random_.generate()}, sequence + 1, sequence + 2,
-                             sequence + 3}};
+      return {
+          .sequence = sequence,
+          .kind = EntryKind::kAttach,
+          .attachment = {sequence, ClientId{random_.generate()}, sequence + 1, sequence + 2,
+                         static_cast<uint32_t>(sequence + 3), static_cast<uint32_t>(sequence + 4)}};
     }
     if (choice < 3)
       return {sequence, EntryKind::kZero, generate_block(), generate_block_count(true)};

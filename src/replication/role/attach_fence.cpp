@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kPrimaryDiscoveryTimeout = 3 * kClientKeepaliveInterval;
 constexpr size_t kMaxRecordedClients = 64;
 constexpr uint64_t kPermitStride = 2 * kOwnerStride;
-constexpr uint64_t kRevocationStride = 128 * kPermitStride;
 
 bool has_flag(const ClientRequest& request, uint32_t flag) {
   return (request.flags & flag) != 0;
@@ -315,9 +314,9 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
       claim.is_current(newest_.owner) && claim.owner_limit <= newest_.last_owner + 1;
   if (!(is_current && is_unwritten) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
-  const bool has_permit_claim = is_handover_pending() && claim.is_handover() &&
-                                claim.owner_limit % kOwnerStride == 0 &&
-                                newest_.last_owner - claim.owner_limit < kRevocationStride;
+  const bool has_permit_claim =
+      is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0 &&
+      newest_.last_owner - claim.owner_limit < newest_.permit_count * kPermitStride;
   const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
   if (status != ReplyStatus::kOk) return status;
   return replace_holder(request, claim.owner);
@@ -328,11 +327,13 @@ AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
   if (request.header.attach_generation != newest_.generation) {
     return ReplyStatus::kGenerationMismatch;
   }
+  const bool ends_permit = owner > newest_.last_owner;
   return Attachment{.generation = newest_.generation + 1,
                     .client = request.client,
                     .owner = owner,
                     .last_owner = std::max(newest_.last_owner, owner),
-                    .handover_seconds = owner > newest_.last_owner ? 0 : newest_.handover_seconds};
+                    .handover_seconds = ends_permit ? 0 : newest_.handover_seconds,
+                    .permit_count = ends_permit ? 0 : newest_.permit_count};
 }
 
 AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
@@ -343,8 +344,9 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
   Attachment changed = newest_;
   if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
-  changed.last_owner = get_permit_number(changed.last_owner) +
-                       (timeout_seconds == 0 ? kRevocationStride + 1 : kPermitStride);
+  changed.last_owner =
+      get_permit_number(changed.last_owner) + kPermitStride + (timeout_seconds == 0 ? 1 : 0);
+  changed.permit_count = timeout_seconds == 0 ? 0 : changed.permit_count + 1;
   changed.handover_seconds = timeout_seconds;
   return changed;
 }

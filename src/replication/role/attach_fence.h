@@ -11,8 +11,8 @@
 //
 // A permit raises last_owner to a multiple of kOwnerStride, above every number granted so far. That
 // is the owner_limit of the claims granted while handover_seconds is not 0, so earlier clients
-// cannot void them, and the first of them to attach voids all others. A revocation raises
-// last_owner by much more than a permit does, which tells its claims from those of later permits.
+// cannot void them, and the first of them to attach voids all others. permit_count counts the
+// permits since the last use or revocation, whose claims may displace a live holder.
 
 #include <map>
 #include <optional>

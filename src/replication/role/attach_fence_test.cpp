@@ -101,9 +101,10 @@ TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
   EXPECT_EQ(submit_claim(kThirdClient, revoked_claim), ReplyStatus::kAttachedElsewhere);
   const WriteClaim claim = request_claim(kThirdClient);
-  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  for (int index = 0; index < 1000; ++index) ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
   world.run_for(61s);
   copy.attachment = fence->expire_permit();
+  EXPECT_EQ(submit_claim(kThirdClient, revoked_claim), ReplyStatus::kAttachedElsewhere);
   EXPECT_EQ(submit_claim(kThirdClient, claim), ReplyStatus::kOk);
 }
 
