@@ -1,7 +1,7 @@
 # Who may write a volume
 
-The sections up to "Checking it" describe 0.2.0. [The first write decides](#the-first-write-decides) describes what
-replaced part of it.
+The sections up to "Checking it" describe 0.2.0. [The first write decides](#the-first-write-decides) and
+[A tag or a process](#a-tag-or-a-process) each replaced part of what precedes them.
 
 ## The problem
 
@@ -179,3 +179,47 @@ A guest behind a proxy abandoned its connection before its first write, and anot
 gateway before the close did, so it got a new claim, and wrote. Only fenced writers had counted while they appeared connected.
 Making such a session a candidate would turn every writer beside a reader into an uncertain resume. So the new client keeps
 its own session and owner number, and inherits the limits of the oldest claim from its proxy.
+
+## A tag or a process
+
+Real processes still reverted another client's write in three ways: a remote client that closed with a reply unread, the
+same client from a second address, and a guest whose path through an unlisted threaded proxy broke. Each rested on a guess:
+that an orderly close is a client's end, that a client keeps its address, and that a list names every proxy.
+
+A client is now a tag or, without one, a process. Only `DISC` or that process's end ends its session, and only it resumes the
+session. An anonymous connection gets its own owner number with the limits of the oldest anonymous claim. Whichever
+session's client it is, it then writes only if nobody has written since that client opened the export.
+That removed the list, the uncertain resume with its stored flag, and the detection of orderly closes in the streams.
+
+| option | judgment |
+| --- | --- |
+| Anonymous clients only read | Equally safe, but remote `qemu-img convert` and forked workers stop working even without a fault |
+| Keep the one uncertain resume | It only postponed the refusal to the second restart, and needed most of the special cases |
+| Trust an idle close on a Unix socket | A proxy closes that way when its guest has lost the path |
+| One connection per process | Keeps two live guests of a proxy apart, but fails `fio --thread --numjobs`, and leaves the other two rows below |
+| Several connections per tag | A proxy can deliver an abandoned connection's write after the reconnect, so a tag would not be a complete remedy |
+
+### Why no gateway can separate the untagged guests of a process
+
+A gateway's decisions depend only on each connection's bytes, their times, and what the kernel says about its process. A proxy
+can have any name, and copies bytes unchanged. So the two runs of each row give the gateway the same input. The last write must
+succeed on the left, and therefore succeeds on the right.
+
+| one program that keeps the NBD contract | guests behind a proxy |
+| --- | --- |
+| `nbdcopy` writes on two connections | A and B write at once |
+| QEMU writes before, between and after two gateway restarts | A writes, then B, then the stale A |
+| QEMU writes and is killed, another client writes, and a new QEMU writes | A writes and its proxy is killed, another client writes, and A writes through a new proxy |
+
+Promise 3 can thus hold for untagged connections only if the process is the client. The list refused the right column for
+15 command names, so their users now need tags or `multi_connection = "never"`, as those of every other proxy did. A forked
+child is a fact that the kernel reports, and treating it as anonymous can only refuse more.
+
+Held seed 1500059388 was a correct refusal. The guest's host had lost power with a connection open, and with it the
+checker's record of that connection.
+
+### Counting permits
+
+A revocation was recorded as a jump of 128 permits in the owner numbers, so 128 real permits looked like one, and an
+earlier standby got `EPERM`. Any fixed jump has such a limit. The attachment now counts the permits since the last use or
+revocation, in the unused upper half of the stored timeout.

@@ -92,10 +92,11 @@ def test_guest_that_lost_its_path_is_fenced_by_a_writer_behind_the_same_proxy(cl
     with Gateway(cluster) as gateway, start_proxy(gateway) as proxy, start_qemu(proxy) as guest:
         assert guest.write(0x11)
         os.kill(*list_children(proxy), signal.SIGKILL)
-        check_guest_is_fenced_by_write(cluster, guest, proxy.get_uri("disk"))
+        wait_until(lambda: not list_children(proxy), "the proxy's child has exited")
         refusal = subprocess.run(["qemu-img", "info", proxy.get_uri("disk")], capture_output=True)
         assert b"cannot be told from an earlier one" in refusal.stderr
-        assert try_write(proxy.get_uri("disk+new"), 0x33)
+        assert b"disk+TAG" in refusal.stderr
+        check_guest_is_fenced_by_write(cluster, guest, proxy.get_uri("disk+new"))
 
 
 def test_stale_guest_is_refused_after_a_restart_of_its_proxy(cluster):
@@ -114,7 +115,7 @@ def test_guest_whose_proxy_has_closed_counts_as_attached(cluster, export_name):
         assert guest.write(0x11)
         os.kill(*list_children(proxy), signal.SIGKILL)
         assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
-        assert guest.write(0x12)
+        assert guest.write(0x12) == ("+" in export_name)
 
 
 def test_tagged_guest_replaces_its_half_open_connection(cluster):
