@@ -205,7 +205,10 @@ TEST_F(MigrationTest, EachStepSurvivesAFailoverAndGatewayRestarts) {
 TEST_F(MigrationTest, FailedMigrationLeavesTheSourceRunningAndThePermitInForce) {
   const Handle source = start_writer(0);
   allow_handover();
-  EXPECT_EQ(read_sector(open_export(1).value()), 's');
+  const Handle destination = open_export(1).value();
+  EXPECT_EQ(read_sector(destination), 's');
+  static_cast<void>(
+      wait_for<void>([&](auto callback) { destination->detach(std::move(callback)); }));
   cluster->run_for(1s);
   EXPECT_TRUE(write_sector(source, 'a'));
   EXPECT_TRUE(send_command({})->standbys.empty());
