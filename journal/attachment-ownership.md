@@ -215,6 +215,10 @@ Promise 3 can thus hold for untagged connections only if the process is the clie
 15 command names, so their users now need tags or `multi_connection = "never"`, as those of every other proxy did. A forked
 child is a fact that the kernel reports, and treating it as anonymous can only refuse more.
 
+The simulator's guests now also use proxies that do not fork, and close with a reply unread. Of 1,000 schedules, 20 fail if a
+close ends a session, 6 if a forked child is a new client, 3 if anonymous connections resume, and 2 if a tag keeps its older
+connection.
+
 Held seed 1500059388 was a correct refusal. The guest's host had lost power with a connection open, and with it the
 checker's record of that connection.
 
