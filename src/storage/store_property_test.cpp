@@ -244,7 +244,7 @@ class Schedule : public StoreFixture {
     PreparedLog log{Epoch{++last_epoch_},
                     random_.generate_between(0, last_sequence),
                     random_.generate_between(last_sequence * 3 / 4, last_sequence + 20),
-                    {last_epoch_, ClientId{7}, 8, 9, last_epoch_}};
+                    {last_epoch_, ClientId{7}, 8, 9, static_cast<uint32_t>(last_epoch_)}};
     uint64_t data_bytes = 0;
     for (uint64_t count = random_.generate_below(120); count > 0 && data_bytes < kMiB; --count) {
       log.tail.push_back(generate_entry(model_[volume], log.start_sequence + log.tail.size() + 1));
