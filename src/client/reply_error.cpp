@@ -25,7 +25,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kInvalidRequest, ErrorCode::kInvalidArgument, "rejected as an invalid request"},
     {ReplyStatus::kNoSpace, ErrorCode::kNoSpace, "out of disk space"},
     {ReplyStatus::kDamaged, ErrorCode::kDamaged, "damaged on every copy"},
-    {ReplyStatus::kDamagedOnReachableCopies, ErrorCode::kDamaged,
+    {ReplyStatus::kDamagedOnReachableCopies, ErrorCode::kDamagedOnReachableCopies,
      "damaged on every reachable copy"},
     {ReplyStatus::kSnapshotDeleted, ErrorCode::kNotFound, "the snapshot has been deleted"},
 });
@@ -40,10 +40,6 @@ StatusMeaning get_meaning(ReplyStatus status) {
 
 std::string_view describe_status(ReplyStatus status) {
   return get_meaning(status).description;
-}
-
-bool is_repairable_damage(const Error& error) {
-  return error.message.ends_with(describe_status(ReplyStatus::kDamagedOnReachableCopies));
 }
 
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status) {

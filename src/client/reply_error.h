@@ -11,7 +11,4 @@ std::string_view describe_status(ReplyStatus status);
 // The error that the application sees for a final status.
 Error make_reply_error(std::string_view volume_name, const RequestPart& part, ReplyStatus status);
 
-// Whether `error` stands for kDamagedOnReachableCopies, which shares its ErrorCode with kDamaged.
-bool is_repairable_damage(const Error& error);
-
 }  // namespace buddy

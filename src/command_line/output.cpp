@@ -27,7 +27,8 @@ constexpr std::array kErrorCodeNames = {"unknown",
                                         "damaged",
                                         "attached_elsewhere",
                                         "fenced",
-                                        "cancelled"};
+                                        "cancelled",
+                                        "damaged"};
 
 }  // namespace
 

@@ -27,6 +27,8 @@ enum class ErrorCode : uint32_t {
   kAttachedElsewhere,
   kFenced,
   kCancelled,
+  // Unlike with kDamaged, an absent copy may still hold the block.
+  kDamagedOnReachableCopies,
 };
 
 struct Error {
@@ -48,6 +50,10 @@ template <typename... Arguments>
 constexpr bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
          code == ErrorCode::kConnectionClosed;
+}
+
+constexpr bool is_damage(ErrorCode code) {
+  return code == ErrorCode::kDamaged || code == ErrorCode::kDamagedOnReachableCopies;
 }
 
 }  // namespace buddy

@@ -18,6 +18,7 @@ ErrorCode convert_error_code(buddy::ErrorCode code) {
     case buddy::ErrorCode::kNoSpace:
       return ErrorCode::kNoSpace;
     case buddy::ErrorCode::kDamaged:
+    case buddy::ErrorCode::kDamagedOnReachableCopies:
       return ErrorCode::kDamaged;
     case buddy::ErrorCode::kAttachedElsewhere:
       return ErrorCode::kAttachedElsewhere;

@@ -184,7 +184,8 @@ bool SimulatedCluster::corrupt_disk(SimulatedServer& server, size_t block_count,
                                     bool is_client_data_only) {
   record_fault("corrupt", server.get_name());
   mark_disks_damaged(server);
-  get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  get_observations().expected_errors.insert(
+      {ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
   Random& random = get_world().get_random();
   bool has_hit_superblock = false;
   damage_blocks(server, block_count, is_client_data_only, [&](FileContent& file, uint64_t offset) {
@@ -202,7 +203,7 @@ void SimulatedCluster::add_bad_sectors(SimulatedServer& server, size_t block_cou
   CHECK(observations.bad_sector_server.empty() ||
         observations.bad_sector_server == server.get_name());
   observations.bad_sector_server = server.get_name();
-  observations.expected_errors.insert(ErrorCode::kDamaged);
+  observations.expected_errors.insert({ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
   damage_blocks(server, block_count, /*is_client_data_only=*/true,
                 [](FileContent& file, uint64_t offset) { file.add_bad_sector(offset); });
 }

@@ -1,6 +1,5 @@
 #include "replication/lineage/volume_reader.h"
 
-#include "client/reply_error.h"
 #include "common/seeded_bug.h"
 #include "rpc/lineage.h"
 
@@ -37,7 +36,8 @@ std::vector<AllocationRun> overlay_runs(std::vector<AllocationRun> own,
 }
 
 ReplyStatus get_status(const Error& parent_error) {
-  if (is_repairable_damage(parent_error)) return ReplyStatus::kDamagedOnReachableCopies;
+  if (parent_error.code == ErrorCode::kDamagedOnReachableCopies)
+    return ReplyStatus::kDamagedOnReachableCopies;
   return parent_error.code == ErrorCode::kDamaged ? ReplyStatus::kDamaged
                                                   : ReplyStatus::kUnavailable;
 }

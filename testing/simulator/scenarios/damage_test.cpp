@@ -20,7 +20,8 @@ class DamageTest : public ScenarioTest {
     options.io_timeout = 50s;
     options.gateway_count = gateway_count;
     start_cluster(options);
-    cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+    cluster->get_observations().expected_errors.insert(
+        {ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
     cluster->run_for(3s);
   }
 
@@ -53,7 +54,7 @@ class DamageTest : public ScenarioTest {
 
   bool is_reported_damaged(uint64_t block) {
     const Result<> result = read_block(block);
-    return !result && result.error().code == ErrorCode::kDamaged;
+    return !result && is_damage(result.error().code);
   }
 
   bool is_pair_complete() {
@@ -152,7 +153,8 @@ TEST_F(DamageTest, CloneWithDamagedParentBlockBecomesIndependent) {
   ClusterOptions options = make_options(kShortWaitSeconds, /*server_count=*/6);
   options.settings.set_server_bytes_per_second(kSlowBudget / 16);
   start_cluster(options);
-  cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  cluster->get_observations().expected_errors.insert(
+      {ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
   const std::string path = cluster->get_volume(volume).name + "@first";
   ASSERT_TRUE(cluster->execute_request(make_create_snapshot_request(path, {}).value()));
   ASSERT_TRUE(cluster->execute_request(make_clone_request(path, "clone").value()));

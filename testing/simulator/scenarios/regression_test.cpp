@@ -67,7 +67,8 @@ TEST_F(RegressionTest, StoreWithDamagedMetadataIsReplacedWithoutRestart) {
   cluster->crash_server(*old_primary);
   old_primary->start();
   cluster->run_for(100ms);
-  cluster->get_observations().expected_errors.insert(ErrorCode::kDamaged);
+  cluster->get_observations().expected_errors.insert(
+      {ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
   cluster->corrupt_disk(*old_primary, /*block_count=*/10'000, /*is_client_data_only=*/false);
   EXPECT_TRUE(
       cluster->run_until([&] { return cluster->get_state().disks.find(disk)->is_lost; }, 5min));

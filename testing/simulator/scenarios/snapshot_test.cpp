@@ -199,9 +199,8 @@ TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
   proto::AdminRequest request = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
   request.mutable_set_server_mode()->set_is_forced(true);
   ASSERT_TRUE(execute_request(request));
-  EXPECT_TRUE(cluster->run_until([&] {
-    return reply_ && !reply_->has_value() && reply_->error().code == ErrorCode::kDamaged;
-  }));
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return reply_ && !reply_->has_value() && is_damage(reply_->error().code); }));
 }
 
 // Each new primary would start the rollback again.
