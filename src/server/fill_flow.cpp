@@ -19,6 +19,8 @@ constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
 constexpr size_t kMaxOpenFills = 4;
 constexpr Duration kReconnectDelay = 500ms;
 constexpr Duration kReplyTimeout = 5s;
+// Exceeds a lease and the delay of a reply together.
+constexpr Duration kMaxTargetClockLag = 2 * kReplyTimeout;
 
 }  // namespace
 
@@ -120,6 +122,8 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
     return close_connection();
   }
   target_time_ = MonotonicTime(Duration(reply.target_time));
+  // A reboot has set the target's clock back, so it cannot time this lease.
+  if (target_time_ + kMaxTargetClockLag < target_expiry_) target_expiry_ = target_time_;
   check_target_expiry();
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();

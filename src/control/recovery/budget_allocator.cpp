@@ -1,6 +1,7 @@
 #include "control/recovery/budget_allocator.h"
 
 #include <algorithm>
+#include <limits>
 #include <tuple>
 #include <utility>
 
@@ -21,7 +22,7 @@ constexpr uint64_t kReplyBurstBytes = 2 * kKiB;
 // Bounds the flows on a link, and with them the one-block bursts.
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 // A source that has died under a much higher budget must not stop the re-copy of its data.
-constexpr double kMaxSilentShare = 0.1;
+constexpr double kMaxOutdatedShare = 0.1;
 
 // Allocating takes about a microsecond per flow, so these keep it to a few percent of a core.
 constexpr Duration kMinAllocationInterval = 20ms;
@@ -31,6 +32,10 @@ constexpr int kUpdatesPerAllocation = 4;
 // only at this interval bounds them to 1,000 leases per second.
 constexpr Duration kAdjustmentIntervalPerSource = 1ms;
 constexpr uint64_t kLargeChangeFactor = 2;
+// Between checks of all silent flows and ceilings.
+constexpr Duration kSweepInterval = 1s;
+// A lowering_number that no acknowledgement reaches.
+constexpr uint64_t kUnsentLeaseNumber = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
@@ -38,9 +43,24 @@ BudgetAllocator::BudgetAllocator(const BudgetLinks& links, MonotonicTime takeove
                                  Transport transport)
     : links_(links),
       transport_(std::move(transport)),
-      silent_flows_(transport_.get_source_time,
+      silent_flows_(transport_.get_clock,
                     add_drift_margin(kRateLeaseDuration + from_seconds(kBudgetWindowSeconds))),
+      ceilings_(transport_.log),
       first_lease_time_(takeover_time + add_drift_margin(kRateLeaseDuration)) {}
+
+void BudgetAllocator::inherit_lease(FlowId id, const LinkPath& path, const RateCeiling& ceiling) {
+  ceilings_.add_recorded_ceiling(id, ceiling);
+  if (transport_.get_clock(id.source).is_disk_lost) return;
+  Source& source = sources_[id.source];
+  source.is_inherited = true;
+  Flow& flow = source.flows[id.target] = {
+      .demand = {path}, .leased_rate = ceiling.bytes_per_second, .budgets = ceiling.budgets};
+  for (const uint32_t link : path) {
+    flow.leased_rate = std::min(flow.leased_rate, flow.budgets[to_integer(links_.get_scope(link))]);
+  }
+  link_rates_.resize(links_.get_link_count());
+  reserve_rate(flow, flow.leased_rate);
+}
 
 void BudgetAllocator::set_budgets(const Budgets& budgets) {
   if (std::exchange(budgets_, budgets) == budgets) return;
@@ -67,7 +87,11 @@ void BudgetAllocator::clear_demand(FlowId id) {
 
 void BudgetAllocator::update_leases(MonotonicTime now) {
   if (now < first_lease_time_ || now < next_update_time_) return;
-  has_new_demands_ |= silent_flows_.remove_expired_flows();
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + kSweepInterval;
+    has_new_demands_ |= silent_flows_.update_flows();
+    ceilings_.lower_ceilings([this](FlowId id) { return get_needed_ceiling(id); });
+  }
   if (has_new_demands_ && now >= next_allocation_time_) {
     compute_fair_rates();
     next_allocation_time_ = now + allocation_interval_;
@@ -88,10 +112,23 @@ void BudgetAllocator::update_leases(MonotonicTime now) {
 }
 
 uint64_t BudgetAllocator::get_leased_rate(FlowId id) const {
+  const Flow* flow = find_flow(id);
+  return flow == nullptr ? 0 : flow->leased_rate;
+}
+
+const BudgetAllocator::Flow* BudgetAllocator::find_flow(FlowId id) const {
   const auto source = sources_.find(id.source);
-  if (source == sources_.end()) return 0;
+  if (source == sources_.end()) return nullptr;
   const auto flow = source->second.flows.find(id.target);
-  return flow == source->second.flows.end() ? 0 : flow->second.leased_rate;
+  return flow == source->second.flows.end() ? nullptr : &flow->second;
+}
+
+RateCeiling BudgetAllocator::get_needed_ceiling(FlowId id) const {
+  const RateCeiling silent = silent_flows_.get_lease(id);
+  const Flow* flow = find_flow(id);
+  if (flow == nullptr) return silent;
+  const uint64_t rate = std::max(flow->fair_rate, flow->reserved_rate);
+  return rate > silent.bytes_per_second ? RateCeiling{rate, flow->budgets} : silent;
 }
 
 // Returns the flows that may run, by priority and then age, and counts them per link.
@@ -132,7 +169,7 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
       for (const uint32_t link : flow.demand.path) ++reserved_counts[link];
     }
   }
-  const std::vector<uint64_t> silent_bytes = silent_flows_.count_link_bytes(flow_counts.size());
+  const auto silent_bytes = silent_flows_.count_link_bytes(links_, budgets_);
   for (uint32_t link = 0; link < flow_counts.size(); ++link) {
     const uint32_t reverse_link = BudgetLinks::get_reverse_link(link);
     const uint64_t opposing_count =
@@ -140,8 +177,10 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
     const uint64_t burst_bytes = flow_counts[link] * kMinFlowBurst.forward_bytes +
                                  opposing_count * (kMinFlowBurst.reverse_bytes + kReplyBurstBytes);
     const auto budget = static_cast<double>(get_budget(link));
-    const double silent_rate = std::min(
-        static_cast<double>(silent_bytes[link]) / kBudgetWindowSeconds, kMaxSilentShare * budget);
+    const double silent_rate =
+        static_cast<double>(silent_bytes[link].charged_bytes) / kBudgetWindowSeconds +
+        std::min(static_cast<double>(silent_bytes[link].outdated_bytes) / kBudgetWindowSeconds,
+                 kMaxOutdatedShare * budget);
     const double paced_rate =
         (budget - silent_rate - static_cast<double>(burst_bytes) / kBudgetWindowSeconds) /
         kBurstFactor / (is_bug_seeded("budget_ignores_fast_clocks") ? 1 : kClockFactor);
@@ -194,16 +233,22 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
   if (source.lowering_number != 0 && !is_renewal_due) return;
   if (!is_renewal_due && now < source.adjustment_time && !has_large_change(source)) return;
 
+  // An earlier leader's lease has at most a whole duration left, on any clock.
+  if (source.is_inherited && source.lowering_number == 0) set_expiries(source, now);
+
   bool is_lowered = false;
   bool is_raised = false;
   bool has_rate = false;
   for (auto entry = source.flows.begin(); entry != source.flows.end();) {
     Flow& flow = entry->second;
-    uint64_t rate = flow.fair_rate;
+    uint64_t rate = source.is_inherited ? 0 : flow.fair_rate;
+    if (rate >= flow.reserved_rate) flow.budgets = budgets_;
     if (rate > flow.reserved_rate) {
-      rate = std::min(rate, flow.reserved_rate + get_available_rate(flow));
+      rate = std::clamp(ceilings_.request_rate({disk, entry->first}, {rate, budgets_}),
+                        flow.reserved_rate, flow.reserved_rate + get_available_rate(flow));
       reserve_rate(flow, rate);
     }
+    if (rate < flow.leased_rate) flow.lowering_target_expiry = flow.target_expiry;
     is_lowered |= rate < flow.leased_rate;
     is_raised |= rate > flow.leased_rate;
     has_rate |= rate > 0;
@@ -212,7 +257,7 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
     entry = is_finished ? source.flows.erase(entry) : std::next(entry);
   }
   if (is_lowered) {
-    source.lowering_number = last_lease_number_ + 1;
+    source.lowering_number = kUnsentLeaseNumber;
     source.lowering_deadline = source.expiry_time;
   }
   if (is_lowered || is_raised || (has_rate && is_renewal_due)) send_lease(disk, source, now);
@@ -232,11 +277,19 @@ void BudgetAllocator::send_lease(DiskId disk, Source& source, MonotonicTime now)
     source.renewal_time = now + kHeartbeatInterval;
     return;
   }
-  last_lease_number_ = number;
+  if (source.lowering_number == kUnsentLeaseNumber) source.lowering_number = number;
   source.renewal_time = now + kRateLeaseDuration / 3;
   source.adjustment_time =
       now + kAdjustmentIntervalPerSource * static_cast<int64_t>(sources_.size());
+  set_expiries(source, now);
+}
+
+void BudgetAllocator::set_expiries(Source& source, MonotonicTime now) const {
   source.expiry_time = now + add_drift_margin(kRateLeaseDuration);
+  for (auto& [target, flow] : source.flows) {
+    const std::optional<MonotonicTime> time = transport_.get_clock(target).time;
+    flow.target_expiry = time ? *time + kRateLeaseDuration : MonotonicTime::max();
+  }
 }
 
 uint64_t BudgetAllocator::get_available_rate(const Flow& flow) const {
@@ -267,13 +320,19 @@ void BudgetAllocator::reserve_rate(Flow& flow, uint64_t rate) {
 void BudgetAllocator::record_silent_flows(DiskId disk, const Source& source) {
   for (const auto& [target, flow] : source.flows) {
     if (flow.reserved_rate == flow.leased_rate) continue;
-    silent_flows_.add_flow(disk, target, flow.demand.path, flow.reserved_rate);
+    const std::optional<MonotonicTime> time = transport_.get_clock(target).time;
+    const Duration remaining_time =
+        time ? std::clamp(flow.lowering_target_expiry, *time, *time + kRateLeaseDuration) - *time
+             : kRateLeaseDuration;
+    silent_flows_.add_flow({disk, target}, flow.demand.path, {flow.reserved_rate, flow.budgets},
+                           remaining_time);
     has_new_demands_ = true;
   }
 }
 
 void BudgetAllocator::release_lowered_rates(Source& source) {
   source.lowering_number = 0;
+  source.is_inherited = false;
   for (auto& [target, flow] : source.flows) reserve_rate(flow, flow.leased_rate);
 }
 

@@ -5,7 +5,8 @@
 // Invariant: on every link, the rates that sources may still be obeying sum to no more than the
 // budget, less an allowance for packet headers, acknowledgements and pacing bursts. So a lowered
 // rate stays reserved until the source acknowledges the lease that lowered it, or the earlier lease
-// expires. Nothing here is durable: a new leader starts empty and waits out its predecessor.
+// expires and SilentFlows takes over. A new leader waits out its predecessor, and then withdraws
+// every recorded ceiling in the same way.
 
 #include <array>
 #include <functional>
@@ -26,13 +27,6 @@ namespace buddy {
 
 inline constexpr Duration kRateLeaseDuration = 2s;
 
-struct FlowId {
-  DiskId source{};
-  DiskId target{};
-
-  auto operator<=>(const FlowId&) const = default;
-};
-
 struct FlowDemand {
   LinkPath path;
   // A flow gets only what the flows with a lower value leave.
@@ -47,13 +41,15 @@ class BudgetAllocator {
     // Numbers and sends the lease. Returns its number, or 0 if it was not sent.
     std::function<uint64_t(DiskId source, proto::RateLease lease)> send_lease;
     std::function<uint64_t(DiskId source)> get_acknowledged_number;
-    // The source's own clock, as of its last heartbeat.
-    std::function<MonotonicTime(DiskId source)> get_source_time;
+    std::function<DiskClock(DiskId disk)> get_clock;
+    RateCeilings::Log log;
   };
 
   // No earlier leader sends a lease after `takeover_time`.
   BudgetAllocator(const BudgetLinks& links, MonotonicTime takeover_time, Transport transport);
 
+  // Call it for each recorded ceiling, before any demand is set.
+  void inherit_lease(FlowId id, const LinkPath& path, const RateCeiling& ceiling);
   void set_budgets(const Budgets& budgets);
   void set_demand(FlowId id, const FlowDemand& demand);
   void clear_demand(FlowId id);
@@ -79,6 +75,11 @@ class BudgetAllocator {
     uint64_t leased_rate = 0;
     // The highest rate that the source may be obeying.
     uint64_t reserved_rate = 0;
+    // Those that allowed that rate.
+    Budgets budgets{};
+    // On the target's clock: the end of the latest lease, and of the one before a decrease.
+    MonotonicTime target_expiry;
+    MonotonicTime lowering_target_expiry;
   };
 
   struct Source {
@@ -91,6 +92,8 @@ class BudgetAllocator {
     // lease before it expires. Otherwise 0.
     uint64_t lowering_number = 0;
     MonotonicTime lowering_deadline;
+    // Its reservations are an earlier leader's ceilings, which may add up to more than a budget.
+    bool is_inherited = false;
   };
 
   std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
@@ -99,24 +102,28 @@ class BudgetAllocator {
   bool has_large_change(const Source& source) const;
   void update_lease(DiskId disk, Source& source, MonotonicTime now);
   void send_lease(DiskId disk, Source& source, MonotonicTime now);
+  void set_expiries(Source& source, MonotonicTime now) const;
   uint64_t get_available_rate(const Flow& flow) const;
   void reserve_rate(Flow& flow, uint64_t rate);
   void record_silent_flows(DiskId disk, const Source& source);
   void release_lowered_rates(Source& source);
+  const Flow* find_flow(FlowId id) const;
+  RateCeiling get_needed_ceiling(FlowId id) const;
 
   const BudgetLinks& links_;
   Transport transport_;
   SilentFlows silent_flows_;
+  RateCeilings ceilings_;
   Budgets budgets_{};
   std::map<DiskId, Source> sources_;
   std::vector<uint64_t> link_capacities_;
   std::vector<uint64_t> link_rates_;
   uint64_t last_serial_number_ = 0;
-  uint64_t last_lease_number_ = 0;
   bool has_new_demands_ = false;
   Duration allocation_interval_{};
   MonotonicTime next_allocation_time_;
   MonotonicTime next_update_time_;
+  MonotonicTime next_sweep_time_;
   const MonotonicTime first_lease_time_;
 };
 

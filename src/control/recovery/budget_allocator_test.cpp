@@ -31,6 +31,7 @@ class BudgetAllocatorTest : public ::testing::Test {
     proto::RateLease lease;
     MonotonicTime expiry_time;
     bool is_reachable = true;
+    bool is_lost = false;
     MonotonicTime heartbeat_time;
   };
 
@@ -53,9 +54,26 @@ class BudgetAllocatorTest : public ::testing::Test {
     const auto get_number = [this](DiskId disk) {
       return sources_[to_integer(disk)].lease.number();
     };
-    const auto get_time = [this](DiskId disk) { return sources_[to_integer(disk)].heartbeat_time; };
-    allocator_.emplace(links_, now_, BudgetAllocator::Transport{send_lease, get_number, get_time});
+    const auto get_clock = [this](DiskId disk) {
+      const Source& source = sources_[to_integer(disk)];
+      return DiskClock{source.heartbeat_time, source.is_lost};
+    };
+    const auto record_ceiling = [this](FlowId id, const RateCeiling& ceiling) {
+      ceilings_[id] = ceiling;
+      if (ceiling.bytes_per_second == 0) ceilings_.erase(id);
+      return ++log_index_;
+    };
+    const RateCeilings::Log log{record_ceiling,
+                                [this] { return std::min(log_index_, max_applied_index_); }};
+    allocator_.emplace(links_, now_,
+                       BudgetAllocator::Transport{send_lease, get_number, get_clock, log});
     allocator_->set_budgets(budgets_);
+    for (const auto& [id, ceiling] : ceilings_) {
+      allocator_->inherit_lease(id,
+                                BudgetLinks::get_path(locations_[to_integer(id.source)],
+                                                      locations_[to_integer(id.target)]),
+                                ceiling);
+    }
   }
 
   void set_budgets(const Budgets& budgets) { allocator_->set_budgets(budgets_ = budgets); }
@@ -70,6 +88,7 @@ class BudgetAllocatorTest : public ::testing::Test {
       allocator_->update_leases(now_);
       for (uint64_t disk = 0; disk < kDiskCount; ++disk) {
         Source& source = sources_[disk];
+        if (source.is_reachable) source.heartbeat_time += 10ms;
         if (!source.is_reachable || source.undelivered.empty()) continue;
         std::tie(source.lease, source.expiry_time) = source.undelivered.front();
         source.undelivered.pop_front();
@@ -109,6 +128,9 @@ class BudgetAllocatorTest : public ::testing::Test {
   MonotonicTime now_{1h};
   bool can_send_ = true;
   uint64_t lease_number_ = 0;
+  std::map<FlowId, RateCeiling> ceilings_;
+  uint64_t log_index_ = 0;
+  uint64_t max_applied_index_ = UINT64_MAX;
 };
 
 TEST(MaxMinFairnessTest, GivesUnusedShareToOtherFlowsByWeight) {
@@ -189,6 +211,45 @@ TEST_F(BudgetAllocatorTest, SilentSourceDoesNotExhaustLoweredBudget) {
   set_budgets({kMiB, kBudget, kBudget});
   run_for(5s);
   EXPECT_THAT(get_rate(2, 1), is_nearly(0.9 * kMiB));
+  start_leader();
+  add_flow(2, 1);
+  run_for(5s);
+  EXPECT_THAT(get_rate(2, 1), is_nearly(0.9 * kMiB));
+}
+
+TEST_F(BudgetAllocatorTest, RateIsLeasedOnlyWhileItsCeilingIsRecorded) {
+  max_applied_index_ = log_index_;
+  add_flow(0, 1);
+  run_for(1s);
+  EXPECT_EQ(get_rate(0, 1), 0);
+  max_applied_index_ = UINT64_MAX;
+  run_for(1min);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kBudget));
+  EXPECT_EQ(log_index_, 1U);
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  run_for(2s);
+  EXPECT_TRUE(ceilings_.empty());
+}
+
+TEST_F(BudgetAllocatorTest, LaterLeadersChargeTheWholeLeaseWhileBothEndsAreSilent) {
+  add_flow(0, 1);
+  run_for(100ms);
+  const double full_rate = get_rate(0, 1);
+  sources_[0].is_reachable = sources_[1].is_reachable = false;
+  const auto measure_share_of_new_leader = [&] {
+    start_leader();
+    add_flow(2, 13);
+    run_for(10s);
+    return get_rate(2, 13) / full_rate;
+  };
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(measure_share_of_new_leader(), AllOf(Ge(0.75), Le(0.8)));
+  }
+  sources_[1].is_reachable = true;
+  run_for(20s);
+  EXPECT_THAT(get_rate(2, 13) / full_rate, AllOf(Ge(0.98), Le(0.99)));
+  sources_[0].is_lost = true;
+  EXPECT_EQ(measure_share_of_new_leader(), 1);
 }
 
 TEST_F(BudgetAllocatorTest, OpposingFlowWaitsUntilItsRepliesFit) {

@@ -301,6 +301,12 @@ Epoch CopyOperations::send_rate_lease(DiskId source_id, proto::RateLease lease) 
   return number;
 }
 
+uint64_t CopyOperations::record_rate_ceiling(const proto::RateCeilingEntry& ceiling) {
+  proto::LogEntry entry;
+  *entry.mutable_set_rate_ceiling() = ceiling;
+  return context_.queue.add_entry(std::move(entry));
+}
+
 void CopyOperations::handle_fill_result(const Disk& sender, const proto::FillResult& result) {
   const FillKey key{VolumeId{result.volume()}, Epoch{result.number()}};
   const auto fill = fills_.find(key);

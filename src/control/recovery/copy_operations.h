@@ -54,6 +54,7 @@ class CopyOperations final : public RecoveryContext {
     return reconfigurator_.get_hold_down_end(volume, context_.get_disk(disk));
   }
   Epoch send_rate_lease(DiskId source, proto::RateLease lease) override;
+  uint64_t record_rate_ceiling(const proto::RateCeilingEntry& ceiling) override;
 
  private:
   using CopyKey = std::pair<VolumeId, DiskId>;

@@ -61,6 +61,7 @@ class Planner final : public RecoveryPlanner {
     for (const Disk* disk : state_.disks_by_index) changed_disks_.push(disk->id);
     disks_.update(get_time());
     Planner::on_settings_changed();
+    inherit_leases();
   }
 
   void on_volume_changed(VolumeId volume) override {
@@ -126,10 +127,35 @@ class Planner final : public RecoveryPlanner {
             },
         .get_acknowledged_number =
             [this](DiskId source) { return context_.get_disk_status(source).rate_lease_number; },
-        .get_source_time =
-            [this](DiskId source) {
-              return MonotonicTime(Duration(context_.get_disk_status(source).heartbeat_sent_time));
-            }};
+        .get_clock = [this](DiskId disk) { return get_disk_clock(disk); },
+        .log = {.record_ceiling = std::bind_front(&Planner::record_ceiling, this),
+                .get_applied_index = [this] { return state_.log_index; }}};
+  }
+
+  DiskClock get_disk_clock(DiskId id) const {
+    const Disk& disk = *state_.disks.find(id);
+    if (!context_.has_session(disk)) return {.is_disk_lost = disk.is_lost};
+    return {MonotonicTime(Duration(context_.get_disk_status(id).heartbeat_sent_time))};
+  }
+
+  uint64_t record_ceiling(FlowId id, const RateCeiling& ceiling) {
+    proto::RateCeilingEntry entry;
+    entry.set_source(to_integer(id.source));
+    entry.set_target(to_integer(id.target));
+    entry.set_bytes_per_second(ceiling.bytes_per_second);
+    entry.set_server_budget(ceiling.budgets[to_integer(LinkScope::kServer)]);
+    entry.set_rack_budget(ceiling.budgets[to_integer(LinkScope::kRack)]);
+    entry.set_zone_budget(ceiling.budgets[to_integer(LinkScope::kZone)]);
+    return context_.record_rate_ceiling(entry);
+  }
+
+  void inherit_leases() {
+    for (const auto& [disks, entry] : state_.rate_ceilings) {
+      const FlowId id{disks.first, disks.second};
+      allocator_.inherit_lease(id, usage_.get_path(id),
+                               {entry.bytes_per_second(),
+                                {entry.server_budget(), entry.rack_budget(), entry.zone_budget()}});
+    }
   }
 
   MonotonicTime get_time() const { return context_.get_runtime().get_time(); }

@@ -173,6 +173,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
     leases[source] = std::move(lease);
     return Epoch{statuses[source].rate_lease_number = ++last_number};
   }
+  uint64_t record_rate_ceiling(const proto::RateCeilingEntry& /*ceiling*/) override { return 0; }
 
   SimulatedWorld world;
   SimulatedHost& host = world.add_host("controller");

@@ -6,29 +6,63 @@
 
 namespace buddy {
 
-void SilentFlows::add_flow(DiskId source, DiskId target, const LinkPath& path,
-                           uint64_t bytes_per_second) {
-  Flow& flow = flows_[{source, target}];
-  flow = {path, std::max(flow.size_bytes, compute_max_unanswered_bytes(bytes_per_second)),
-          get_source_time_(source)};
+void SilentFlows::add_flow(FlowId id, const LinkPath& path, const RateCeiling& lease,
+                           Duration remaining_time) {
+  Flow& flow = flows_[id];
+  flow = {.path = path,
+          .lease = std::ranges::max(lease, flow.lease, {}, &RateCeiling::bytes_per_second),
+          .remaining_time = std::max(flow.remaining_time, remaining_time),
+          .source_time = get_clock_(id.source).time};
 }
 
-bool SilentFlows::remove_expired_flows() {
-  const auto is_expired = [this](const auto& entry) {
-    // A reboot can set the clock back.
-    return std::chrono::abs(get_source_time_(entry.first.first) - entry.second.source_time) >
-           retention_time_;
-  };
-  return std::erase_if(flows_, is_expired) > 0;
+bool SilentFlows::update_flows() {
+  bool has_changed = false;
+  for (auto entry = flows_.begin(); entry != flows_.end();) {
+    auto& [id, flow] = *entry;
+    if (!flow.is_source_lost && get_clock_(id.source).is_disk_lost) {
+      has_changed = flow.is_source_lost = true;
+    }
+    if (flow.remaining_time > 0s &&
+        (flow.is_source_lost || has_clock_run(id.target, flow.target_time))) {
+      flow.remaining_time = 0s;
+      has_changed = true;
+    }
+    const bool has_ended = has_clock_run(id.source, flow.source_time);
+    has_changed |= has_ended;
+    entry = has_ended ? flows_.erase(entry) : std::next(entry);
+  }
+  return has_changed;
 }
 
-std::vector<uint64_t> SilentFlows::count_link_bytes(size_t link_count) const {
-  std::vector<uint64_t> link_bytes(link_count);
+bool SilentFlows::has_clock_run(DiskId disk, std::optional<MonotonicTime>& start_time) const {
+  const std::optional<MonotonicTime> time = get_clock_(disk).time;
+  if (!time) return false;
+  if (!start_time) start_time = *time;
+  // A reboot can set the clock back.
+  return std::chrono::abs(*time - *start_time) > retention_time_;
+}
+
+RateCeiling SilentFlows::get_lease(FlowId id) const {
+  const auto entry = flows_.find(id);
+  return entry == flows_.end() ? RateCeiling{} : entry->second.lease;
+}
+
+std::vector<SilentFlows::LinkBytes> SilentFlows::count_link_bytes(const BudgetLinks& links,
+                                                                  const Budgets& budgets) const {
+  std::vector<LinkBytes> link_bytes(links.get_link_count());
   for (const auto& [id, flow] : flows_) {
+    const uint64_t rate = flow.lease.bytes_per_second;
+    const double size_bytes =
+        static_cast<double>(compute_max_unanswered_bytes(rate)) +
+        static_cast<double>(rate) * kHeaderFactor * to_seconds(flow.remaining_time);
     for (const uint32_t link : flow.path) {
-      link_bytes[link] += flow.size_bytes;
-      link_bytes[BudgetLinks::get_reverse_link(link)] +=
-          static_cast<uint64_t>(kMaxReverseShare * static_cast<double>(flow.size_bytes));
+      const size_t scope = to_integer(links.get_scope(link));
+      const auto counter = flow.is_source_lost || flow.lease.budgets[scope] > budgets[scope]
+                               ? &LinkBytes::outdated_bytes
+                               : &LinkBytes::charged_bytes;
+      link_bytes[link].*counter += static_cast<uint64_t>(size_bytes);
+      link_bytes[BudgetLinks::get_reverse_link(link)].*counter +=
+          static_cast<uint64_t>(kMaxReverseShare * size_bytes);
     }
   }
   return link_bytes;

@@ -196,6 +196,9 @@ struct ClusterState {
   std::vector<std::string> zone_names;
   std::vector<std::string> rack_names;
 
+  // By source and target: upper bounds on the rate leases of this and every earlier leader.
+  std::map<std::pair<DiskId, DiskId>, proto::RateCeilingEntry> rate_ceilings;
+
   // The latest administrative changes, oldest first.
   std::deque<proto::RecordedRequest> recent_requests;
   // The highest ticket_number that has left recent_requests.

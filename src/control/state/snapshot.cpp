@@ -127,6 +127,9 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
     entry.set_mode(server.mode);
     entry.set_is_replaceable(server.is_replaceable);
   }
+  for (const auto& [flow, ceiling] : state.rate_ceilings) {
+    *entries.emplace_back().mutable_set_rate_ceiling() = ceiling;
+  }
   // These entries precede the volumes, so they erase no copy.
   for (const VolumeId volume : state.diverged_volumes) {
     entries.emplace_back().mutable_record_divergence()->set_volume(to_integer(volume));

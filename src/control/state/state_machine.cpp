@@ -153,6 +153,13 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kConfirmRestore:
       state_.is_restore_unconfirmed = false;
       break;
+    case Entry::kSetRateCeiling: {
+      const proto::RateCeilingEntry& ceiling = entry.set_rate_ceiling();
+      const std::pair flow{DiskId{ceiling.source()}, DiskId{ceiling.target()}};
+      state_.rate_ceilings.erase(flow);
+      if (ceiling.bytes_per_second() > 0) state_.rate_ceilings.emplace(flow, ceiling);
+      break;
+    }
     case Entry::kSetServerMode:
       set_server_mode(entry.set_server_mode());
       break;

@@ -73,6 +73,18 @@ TEST_F(FillBudgetTest, FrozenSourceSendsOneWindowAfterItsLease) {
   }
 }
 
+TEST_F(FillBudgetTest, RebootedTargetDoesNotProlongTheLeaseOfAFrozenSource) {
+  start_full_copy();
+  SimulatedServer& target = get_buddy();
+  isolate_from_controllers(*old_primary);
+  old_primary->get_host().freeze();
+  target.kill();
+  target.get_host().set_clock_back(10min);
+  target.start();
+  cluster->run_for(4s);
+  EXPECT_LE(resume_source(), kSlowBudget * 15 / 100);
+}
+
 // The frame has left the product before the freeze, so no check could hold it back.
 TEST_F(FillBudgetTest, SourceThatWasFrozenWhileRecopyWasPausedSendsOnlyItsLastFrame) {
   start_full_copy();
@@ -84,8 +96,20 @@ TEST_F(FillBudgetTest, SourceThatWasFrozenWhileRecopyWasPausedSendsOnlyItsLastFr
   EXPECT_LT(resume_source(), 2 * kBlockBytes);
 }
 
+struct FreezeCase {
+  int source_count = 0;
+  bool is_target_frozen = false;
+  int leader_change_count = 0;
+};
+
+class FrozenFlowTest : public FillBudgetTest, public testing::WithParamInterface<FreezeCase> {};
+
+INSTANTIATE_TEST_SUITE_P(, FrozenFlowTest,
+                         testing::Values(FreezeCase{3, false, 0}, FreezeCase{3, false, 2},
+                                         FreezeCase{1, true, 0}, FreezeCase{1, true, 2}));
+
 // The other sources inherit the rate of each one that freezes.
-TEST_F(FillBudgetTest, FrozenSourcesResumeWithinTheBudgetThatOthersUse) {
+TEST_P(FrozenFlowTest, SourcesResumeWithinTheBudgetThatOthersUse) {
   constexpr uint64_t kZoneBudget = 64 * kKiB;
   ClusterOptions options = make_options(900, /*server_count=*/10);
   options.zone_count = 2;
@@ -98,19 +122,31 @@ TEST_F(FillBudgetTest, FrozenSourcesResumeWithinTheBudgetThatOthersUse) {
     ASSERT_TRUE(cluster->write_blocks(cluster->create_volume(4 * kMiB), 0, kPrefilledBlocks));
   }
   SimulatedHost* source = nullptr;
-  cluster->get_frame_monitor().add_observer([&source](const ObservedFrame& frame) {
-    if (frame.type == FrameType::kFillData) source = &frame.stream.source;
+  SimulatedHost* target = nullptr;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    if (frame.type != FrameType::kFillData) return;
+    source = &frame.stream.source;
+    target = &frame.stream.destination;
   });
   for (const SimulatedServer& server : cluster->get_servers()) {
     server.get_host().set_clock_drift(40'000);
   }
   ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
   std::set<SimulatedHost*> frozen_hosts;
-  for (int count = 0; count < 3; ++count) {
+  for (int count = 0; count < GetParam().source_count; ++count) {
     cluster->run_for(5s);
     ASSERT_TRUE(source != nullptr && frozen_hosts.insert(source).second);
-    isolate_from_controllers(*cluster->find_server(*source));
-    source->freeze();
+    for (SimulatedHost* host : {source, target}) {
+      if (host == target && !GetParam().is_target_frozen) continue;
+      isolate_from_controllers(*cluster->find_server(*host));
+      host->freeze();
+    }
+  }
+  for (int count = 0; count < GetParam().leader_change_count; ++count) {
+    SimulatedController& leader = *cluster->find_leader();
+    leader.kill();
+    cluster->run_for(6s);
+    leader.start();
   }
   cluster->run_for(5s);
   const uint64_t initial_bytes = cluster->get_fill_bytes();

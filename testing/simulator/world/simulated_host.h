@@ -37,6 +37,8 @@ class SimulatedHost final : public Runtime {
 
   // From now on the clock gains `parts_per_million` on true time, or loses if it is negative.
   void set_clock_drift(int64_t parts_per_million);
+  // As a reboot does. No process may be running.
+  void set_clock_back(Duration duration) { reference_clock_ -= duration; }
 
   // Peers identify the connections that this host opens from now on as those of a local process
   // with this identifier. If it is empty, they see only the host's name.
