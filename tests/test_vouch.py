@@ -29,6 +29,7 @@ def test_one_command_restores_service_after_a_power_loss_without_one_zone(cluste
     for name, data in expected.items():
         cluster.write_volume(name, data)
     assert cluster.run("vouch").stdout.startswith("No process waits")
+    assert cluster.run_json("vouch", "--clear-report") == {"cleared": "writes_possibly_lost"}
     processes = cluster.get_processes()
     absent_names = {name for name, process in processes.items()
                     if process["zone"] == "zone-1" and process["role"] != "gateway"}

@@ -24,9 +24,12 @@ class VouchCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
     options.add("NAME", names_, "Only these etcd members and servers");
     options.add_flag("--dry-run", is_dry_run_, "List what waits, and release nothing");
+    options.add_flag("--clear-report", clears_report_,
+                     "Only clear the finding writes_possibly_lost of earlier vouches");
   }
 
   Result<> execute() override {
+    if (clears_report_) return clear_report();
     Result<> result = list_disks(kAnswerTimeout);
     if (!result && is_retryable(result.error().code)) result = release_control_plane();
     if (result && are_disks_known_) result = release_servers();
@@ -35,6 +38,19 @@ class VouchCommand : public AdminCommand {
     }
     RETURN_IF_ERROR(result);
     is_json() ? print_document() : print_text();
+    return {};
+  }
+
+  Result<> clear_report() {
+    if (is_dry_run_ || !names_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--clear-report takes neither NAME nor --dry-run");
+    }
+    proto::AdminRequest request;
+    request.mutable_clear_saved_tails();
+    RETURN_IF_ERROR(call(request));
+    is_json() ? print_json({{"cleared", "writes_possibly_lost"}})
+              : fmt::print("The finding writes_possibly_lost is cleared.\n");
     return {};
   }
 
@@ -137,6 +153,7 @@ class VouchCommand : public AdminCommand {
 
   std::vector<std::string> names_;
   bool is_dry_run_ = false;
+  bool clears_report_ = false;
   proto::WaitingLogMembers members_;
   proto::WaitingDisks disks_;
   bool are_disks_known_ = false;

@@ -100,7 +100,7 @@ class DiskService final : private ReplicaHost {
   FillSender fill_sender_;
   FillReceiver fill_receiver_;
   Scrubber scrubber_;
-  CopyChecker copy_checker_{*this};
+  CopyChecker copy_checker_{*this, options_.store_path};
   CopyReporter copy_reporter_;
   Acceptor acceptor_;
   Acceptor fill_acceptor_;

@@ -361,6 +361,11 @@ def vouch_while_zone_stays_down(testbed):
         time.sleep(LONG_OUTAGE_SECONDS)
         testbed.cluster.start(*absent)
     assert len(released["etcd_members"]) == 2 and released["disks"], released
+    # The absent zone may hold writes that were in flight.
+    wait_until(lambda: all(volume["state"] == "healthy"
+                           for volume in testbed.get_volumes().values()),
+               "every volume is healthy", FILL_TIMEOUT_SECONDS)
+    testbed.cluster.run("vouch", "--clear-report")
 
 
 @register_fault

@@ -127,7 +127,8 @@ void AdminService::send_result(const Call& call, const Result<>& result) {
 
 void AdminService::send_change_reply(const Call& call) {
   const Request& request = call.request;
-  if (request.has_delete_volume() || request.has_vouch_for_disks() || request.has_confirm_restore())
+  if (request.has_delete_volume() || request.has_vouch_for_disks() ||
+      request.has_clear_saved_tails() || request.has_confirm_restore())
     return send_result(call, {});
   if (request.has_create_volumes()) {
     return creator_.call_when_started(

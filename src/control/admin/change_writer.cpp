@@ -36,6 +36,7 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_confirm_volume()) return confirm_volume(request);
   if (request.has_confirm_restore()) return confirmer_.confirm_restore(make_entry(request));
   if (request.has_vouch_for_disks()) return vouch_for_disks(request);
+  if (request.has_clear_saved_tails()) return clear_saved_tails(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
   return update_settings(request);
 }
@@ -129,6 +130,13 @@ Result<> ChangeWriter::confirm_volume(const Request& request) {
   proto::LogEntry entry = make_entry(request);
   entry.set_clear_divergence(to_integer(volume.id));
   context_.add_volume_entry(volume.id, std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::clear_saved_tails(const Request& request) {
+  proto::LogEntry entry = make_entry(request);
+  entry.mutable_clear_saved_tails();
+  context_.queue.add_entry(std::move(entry));
   return {};
 }
 

@@ -95,15 +95,21 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
                             "the deletion of snapshots wait; {}",
                             kRestoreRemedy));
   }
-  std::vector<std::string> names;
-  for (const VolumeId id : state.diverged_volumes) {
-    if (const Volume* volume = state.volumes.find(id)) names.push_back(volume->name);
-  }
-  if (names.empty()) return;
-  add_finding(status, proto::VERDICT_CRITICAL, "volumes_diverged",
-              fmt::format("volumes continued from an old disk and lost writes: {}; check each "
-                          "one's data, then run `buddy volume confirm`",
-                          format_names(names, kMaxWarningCount)));
+  const auto report_volumes = [&](const std::set<VolumeId>& ids, proto::Verdict severity,
+                                  const char* code, fmt::format_string<std::string> format) {
+    std::vector<std::string> names;
+    for (const VolumeId id : ids) {
+      if (const Volume* volume = state.volumes.find(id)) names.push_back(volume->name);
+    }
+    if (names.empty()) return;
+    add_finding(status, severity, code, fmt::format(format, format_names(names, kMaxWarningCount)));
+  };
+  report_volumes(state.diverged_volumes, proto::VERDICT_CRITICAL, "volumes_diverged",
+                 "volumes continued from an old disk and lost writes: {}; check each one's data, "
+                 "then run `buddy volume confirm`");
+  report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
+                 "volumes continued without their last writes, which were acknowledged only if a "
+                 "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");
 }
 
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status) {

@@ -65,8 +65,9 @@ void CopyVerifier::handle_message(const Disk& sender, const proto::ServerMessage
   for (const proto::CopyReport& report : message.queried_copies()) handle_report(sender, report);
   for (const proto::CopyCheck& result : message.checked_copies()) {
     const auto limit = sender.watermark_limits.find(VolumeId{result.volume()});
-    if (limit != sender.watermark_limits.end() && limit->second == result.limit())
-      handle_result(sender, result);
+    if (limit == sender.watermark_limits.end()) continue;
+    limit->second == result.limit() ? handle_result(sender, result)
+                                    : check_copy(sender, limit->first);
   }
 }
 
@@ -141,20 +142,31 @@ void CopyVerifier::handle_result(const Disk& disk, const proto::CopyCheck& resul
   const bool has_diverged = result.has_diverged() &&
                             (record == nullptr || record->keep_through <= result.limit()) &&
                             !is_bug_seeded("diverged_copy_is_used");
+  if (result.has_saved_tail() && volume != nullptr &&
+      !context_.state.volumes_with_saved_tail.contains(id)) {
+    log_event(LogLevel::kWarning, "writes_possibly_lost",
+              "volume={} volume_id={} server={} limit={}", volume->name, id, disk.server->name,
+              result.limit());
+    proto::LogEntry entry;
+    entry.set_record_saved_tail(to_integer(id));
+    context_.add_volume_entry(id, std::move(entry));
+    return check_copy_when_applied(disk, id);
+  }
   if (result.is_missing() || (record != nullptr && !has_diverged))
     return set_limit(id, disk, std::nullopt);
 
   if (has_diverged && volume != nullptr) {
-    if (record != nullptr || !context_.state.diverged_volumes.contains(id)) {
+    if (record != nullptr || result.limit() != 0 || !context_.state.diverged_volumes.contains(id)) {
       log_event(LogLevel::kError, "copy_diverged", "volume={} server={} limit={}", volume->name,
                 disk.server->name, result.limit());
       proto::LogEntry entry;
       entry.mutable_record_divergence()->set_volume(to_integer(id));
       entry.mutable_record_divergence()->set_disk(disk.index);
       context_.add_volume_entry(id, std::move(entry));
+      set_limit(id, disk, 0);
       return check_copy_when_applied(disk, id);
     }
-    if (!context_.state.has_intact_pair(*volume) && !is_bug_seeded("diverged_copy_is_not_kept")) {
+    if (!is_bug_seeded("diverged_copy_is_not_kept")) {
       waiting_copies_.emplace(id, disk.id);
       return;
     }

@@ -5,7 +5,8 @@
 // The volume then reuses sequences that the partner may have committed. So the partner's copy is
 // unused until its server has compared it with the end of the restarted member's log. If it has
 // applied a later entry, the copy has diverged: it loses its record, the volume is reported, and
-// the server keeps the blocks until both members are complete.
+// the server keeps the blocks until an operator confirms the volume. Later entries that are only in
+// its tail may have been acknowledged too, so they are saved and reported before the copy rejoins.
 //
 // A copy that was absent when a restore confirmed its volume is unused too, because it may have
 // been released or reconfigured since the view that lists it. It keeps its record only if its

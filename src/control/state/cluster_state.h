@@ -188,6 +188,8 @@ struct ClusterState {
   std::set<std::pair<VolumeId, VolumeId>> clones;
   // Those that have lost committed writes to an old disk, until an operator confirms that.
   std::set<VolumeId> diverged_volumes;
+  // Those that continued without tail entries that were acknowledged only if a vouch was false.
+  std::set<VolumeId> volumes_with_saved_tail;
 
   IndexedMap<DiskId, Disk> disks;
   std::vector<const Disk*> disks_by_index;

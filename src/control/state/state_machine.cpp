@@ -128,6 +128,7 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kDeleteVolume:
       delete_volume(VolumeId{entry.delete_volume()});
       state_.diverged_volumes.erase(VolumeId{entry.delete_volume()});
+      state_.volumes_with_saved_tail.erase(VolumeId{entry.delete_volume()});
       break;
     case Entry::kPutDisk:
       put_disk(entry.put_disk());
@@ -148,7 +149,13 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       state_.diverged_volumes.insert(VolumeId{entry.record_divergence().volume()});
       return apply_copy_change(Entry::kReleaseCopy, entry.record_divergence());
     case Entry::kClearDivergence:
-      state_.diverged_volumes.erase(VolumeId{entry.clear_divergence()});
+      clear_divergence(VolumeId{entry.clear_divergence()});
+      break;
+    case Entry::kRecordSavedTail:
+      state_.volumes_with_saved_tail.insert(VolumeId{entry.record_saved_tail()});
+      break;
+    case Entry::kClearSavedTails:
+      state_.volumes_with_saved_tail.clear();
       break;
     case Entry::kConfirmRestore:
       state_.is_restore_unconfirmed = false;
@@ -475,6 +482,20 @@ void StateMachine::put_history(const proto::HistoryEntry& entry) {
   }
   state_.recent_requests.assign(entry.recent_requests().begin(), entry.recent_requests().end());
   state_.expired_ticket_number = entry.expired_ticket_number();
+}
+
+// CopyVerifier gives each diverged copy the limit 0.
+void StateMachine::clear_divergence(VolumeId id) {
+  state_.diverged_volumes.erase(id);
+  const Volume* volume = begin_change(id, false);
+  if (volume == nullptr) return;
+  for (auto& [disk_id, disk] : state_.disks) {
+    const auto limit = disk.watermark_limits.find(id);
+    if (limit != disk.watermark_limits.end() && limit->second == 0 &&
+        volume->find_copy(disk_id) == nullptr) {
+      limit->second = kMaxSequence;
+    }
+  }
 }
 
 void StateMachine::clear_cluster() {

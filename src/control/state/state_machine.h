@@ -69,6 +69,7 @@ class StateMachine {
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
   void put_history(const proto::HistoryEntry& entry);
+  void clear_divergence(VolumeId id);
   void clear_cluster();
 
   // Returns the volume, or null, after notifying the observer and listing it in changes_.

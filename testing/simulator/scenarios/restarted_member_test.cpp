@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "checkers/sector_content.h"
+#include "rpc/peer_messages.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -214,26 +216,58 @@ TEST_F(RestartedMemberTest, VouchOutlastsTheLeaderButNotTheProcess) {
   }
 }
 
-TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilBothMembersAreComplete) {
+TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilTheVolumeIsConfirmed) {
   vouch_for_old_disk();
   old_primary->start();
   ASSERT_TRUE(wait_for_fill_bytes(kPrefilledBytes / 4));
   EXPECT_THAT(get_finding("volumes_diverged"), HasSubstr(cluster->get_volume(volume).name));
   EXPECT_FALSE(confirm_volume());
   cluster->find_leader()->lose_power();
-  ASSERT_TRUE(cluster->run_until([&] { return get_stored_bytes(*old_primary) == 0; }));
-  EXPECT_TRUE(cluster->is_synchronized(volume));
-  expect_convergence();
+  ASSERT_TRUE(wait_until_synchronized());
+  cluster->run_for(2min);
+  EXPECT_GE(get_stored_bytes(*old_primary), kPrefilledBytes);
   EXPECT_NE(get_finding("volumes_diverged"), "");
   EXPECT_TRUE(confirm_volume());
+  expect_convergence();
   EXPECT_EQ(get_finding("volumes_diverged"), "");
+}
+
+// The power fails before the watermark of the committed write is durable.
+TEST_F(RestartedMemberTest, LostWriteThatIsOnlyInTheTailIsReportedAndSaved) {
+  start_cluster();
+  cluster->set_sample_probabilities(0, 0);
+  cluster->run_for(2s);
+  const Epoch epoch = get_epoch();
+  const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
+  restart_alone(*old_buddy, &snapshot);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  expect_convergence();
+  cluster->find_leader()->lose_power();
+  EXPECT_THAT(get_finding("writes_possibly_lost"), HasSubstr(cluster->get_volume(volume).name));
+
+  const auto file =
+      old_primary->get_host().open_file(fmt::format("store-0.tail-{}-{}", volume, epoch));
+  const Buffer content = Buffer::allocate_aligned(kBlockBytes);
+  file.value()->read(0, content, [](const Result<>&) {});
+  cluster->run_for(1s);
+  const ByteSpan sector = content.span().subspan(sizeof(EntryHeader), kSectorBytes);
+  EXPECT_NE(identify_sector(sector, 3 * kSectorsPerBlock).value_or(WriteId{}), WriteId{});
+
+  proto::AdminRequest request;
+  request.mutable_clear_saved_tails();
+  ASSERT_TRUE(cluster->execute_request(request));
+  EXPECT_EQ(get_finding("writes_possibly_lost"), "");
 }
 
 TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterTheVolumeWasRebuilt) {
   vouch_for_old_disk(kShortWaitSeconds);
   ASSERT_TRUE(wait_until_synchronized());
-  expect_convergence();
+  old_primary->start();
+  cluster->run_for(10s);
   EXPECT_NE(get_finding("volumes_diverged"), "");
+  EXPECT_TRUE(confirm_volume());
+  expect_convergence();
 }
 
 TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterAPrepareLoweredItsWatermark) {
@@ -271,9 +305,11 @@ TEST_F(RestartedMemberTest, RestoredControlPlaneChecksTheReplacedCopy) {
     *request.mutable_restore_backup() = backup;
     ASSERT_TRUE(cluster->execute_request(request));
     cluster->run_for(6s);
+    ASSERT_TRUE(wait_until_synchronized());
+    EXPECT_NE(get_finding("volumes_diverged").empty(), is_disk_old);
+    EXPECT_TRUE(!is_disk_old || confirm_volume());
     expect_convergence();
     EXPECT_EQ(cluster->get_fill_bytes() > kPrefilledBytes / 2, is_disk_old);
-    EXPECT_NE(get_finding("volumes_diverged").empty(), is_disk_old);
   }
 }
 
@@ -295,6 +331,7 @@ TEST_F(RestartedMemberTest, DivergedCopyStaysUnusableUntilItsDeletionIsDurable) 
   ASSERT_TRUE(wait_until_synchronized());
   const DiskId disk = old_primary->list_stores().front()->get_disk_id();
   set_disk_conditions(*old_primary, {.minimum_latency = 300ms, .maximum_latency = 300ms});
+  ASSERT_TRUE(confirm_volume());
   ASSERT_TRUE(cluster->run_until([&] { return get_stored_bytes(*old_primary) == 0; }));
   cluster->run_for(200ms);
   EXPECT_TRUE(cluster->get_state().disks.find(disk)->is_unverified(cluster->get_volume(volume)));

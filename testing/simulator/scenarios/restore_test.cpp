@@ -323,8 +323,14 @@ class SkippedConfigurationTest : public RestoreScenarioTest {
 
     request_new_copy();
     skipped.start();
-    cluster->run_for(20s);
-    EXPECT_EQ(cluster->get_state().diverged_volumes.contains(volume), has_view);
+    EXPECT_EQ(cluster->run_until(
+                  [&] { return cluster->get_state().diverged_volumes.contains(volume); }, 20s),
+              has_view);
+    // The server takes no new copy until the operator has given up the diverged one.
+    if (has_view) {
+      confirm_volume(false);
+      cluster->run_for(16s);
+    }
     EXPECT_TRUE(is_member(skipped));
     expect_convergence();
   }
