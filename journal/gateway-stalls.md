@@ -15,8 +15,24 @@ because the client library still assumed that those requests come first and last
   moves to the end of the queue. Sending both at once was rejected, because a late reply to the claim would replace the
   owner number with an older one.
 
-## Open: an old complaint
+## Three more stalls
 
-Seed 1400041061 at `50aaaa3` exceeds the stall bound. The primary's links are slow, and its buddy drops large packets.
-The stalled client complains about the primary, and reports the age of its link's health (6.6 s) instead of the age of
-the complaint. The controller therefore grants the buddy two attempts, and the primary gets its grant 2 s later.
+All three seeds failed at `3d41e50`, and were checked on that base, because later commits change their schedules.
+
+**1500072815, held.** A partial write waited for an absent copy of a damaged block. Its guest reconnected, and the detach between
+the connections waited for that write, with everything else behind it. The writes of a lost connection now fail at their next
+refusal. Deferring the detach was rejected, because another guest's attach would still have waited.
+
+**1400041061.** The primary's links were slow, and its buddy dropped large packets. The first guess, that the client reports too
+high an age for its complaint, was not the cause: a younger complaint would have won 0.5 s later. There were two causes.
+
+| change | stall |
+| --- | --- |
+| A complaint about a reachable primary does not count while that primary reports a silent buddy and has had no attempt | Above 5 s, on another volume |
+| Also: a report that changed while a request was in flight is sent without the refusal's delay of 1 s | 3.7 s |
+
+**1500054489, held.** Every link of the only complete member carried 115 KB/s, and its tail had 233 KB. The incomplete member got a
+grant 0.2 s before the slow prepare finished, which cost two more transfers of the tail. It now waits 3 s instead of 2 s. The seed
+still failed, because each retried write needs 2 s on any of those links. That violates the bound's condition of 400 ms under load,
+but the checker judged the idle links without any load. It now adds the tail's transfer time. Keeping a new pair until its first
+commit would have passed this seed, but not one with 64 KB/s, and would delay the escape from a single slow link.

@@ -213,3 +213,27 @@ second run had the same median, and its link samples show the zone links saturat
   of that reserve. A reverse rate in each lease could recover some of it, up to the 89.1%.
 - One opposing flow, however slow, costs a link the whole reserve of 2.3 points. With fills mostly in one direction, that is
   waste, and 90% is reachable. It does not apply to this drill.
+
+## Frozen sources
+
+A source that is frozen with its clock resumes with a valid lease. The leader kept room for one window, in memory only, and the
+promise excused a change of the leader and a frozen target. `FrozenFlowTest` shows 100.4% of a zone budget in that case.
+
+| option | outcome |
+| --- | --- |
+| Shorter leases, so that a whole lease fits the slack | 1% of a window is 100 ms, below a round trip of 400 ms. |
+| Charge every silent source its whole lease | A dead source would cost up to 21% of its links instead of 1.5%. |
+| A new leader assumes the worst of each absent server | A zone outage would cost a fifth of every budget, even if no fill had been running. |
+| Record a ceiling per flow in the log, and charge the whole lease only while the target is silent too | Taken. |
+
+A rebooted target was a third hole. Its clock restarts below the lease's end, so a resumed source sent 145 KB where a window is 20 KB.
+
+No protocol can recall a frame from a host that froze between its last check and its send, and a budget of 0 has no room for it. So the
+3 s of a lowered budget count on the sender's clock.
+
+| fleet simulator, one run each, without -> with ceilings | heal | log bytes | controller CPU |
+| --- | --- | --- | --- |
+| `comparison.toml` | 78 -> 78 s | 432 -> 606 KiB | 1.2 -> 1.5 s |
+| `zone_outage.toml --outage 1m --run-time 3m` | 37 -> 37 s | 6.7 -> 13.2 MiB | 27.9 -> 31.0 s |
+
+The machine was busy, so the CPU times are noisy. Ceilings are rounded up to a power of two, so a later leader can charge twice the lease.

@@ -100,5 +100,17 @@ A false vouch has every hole of the proof, and loses acknowledged writes besides
 Still open after a false vouch: the three counterexamples in the list above. No command turns a retained diverged copy
 back into a volume.
 
+At first, lost writes were reported only if the partner had applied them, and its copy was deleted once the pair was complete. A
+watermark becomes durable up to a second after its acknowledgement, so a power loss hid the most recent writes.
+
+| option for tail entries beyond the vouched log | outcome |
+| --- | --- |
+| Sync the watermark before each acknowledgement | Exact only if both members do it, which costs every write a second round trip and sync. |
+| Treat the copy as diverged | After a true vouch under load, busy volumes would need full copies, and lose an intact copy meanwhile. |
+| Leave the copy unused until the operator confirms | A true vouch would no longer heal by itself. |
+| Save the tail in a file, warn, and rejoin | Taken. A true vouch under load can raise the warning too. |
+
+A diverged copy now stays until `volume confirm`. Its server takes no new copy of that volume until then, even as the only spare.
+
 Random schedules with true vouches found one more defect, in 2 of the first 1,000. Views omitted an unchecked copy, so a
 restore of the control plane forgot it and left one copy of the history. Views now carry it with its limit.
