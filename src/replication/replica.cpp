@@ -208,21 +208,12 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
     abandon_grant(epoch);
     return requester_.finish_attempt(kHeartbeatInterval);
   }
-  // The controller may know less about the candidate than the link does.
-  const bool is_serving =
-      (!report.is_primary_incomplete && report.client_health <= Health::kDegraded) ||
-      is_bug_seeded("unavailable_pair_declines_lagging_candidate");
-  const bool is_optional = is_serving && !report.is_stalled() &&
-                           report.partner_health <= Health::kDegraded &&
-                           !grant.message.is_other_member();
-  const bool is_no_gain =
-      is_optional && (grant.link->is_lagging() || (partner_link_->is_lagging() &&
-                                                   !is_worth_moving(partner_link_->get_round_trip(),
-                                                                    grant.link->get_round_trip())));
-  if ((grant.link->get_health() == Health::kUnreachable || is_no_gain) &&
+  // The link may be newer than the report.
+  const bool is_too_slow = grant.message.requires_timely_link() && grant.link->is_lagging();
+  if ((grant.link->get_health() == Health::kUnreachable || is_too_slow) &&
       !is_bug_seeded("faulty_candidate_is_prepared")) {
     abandon_grant(epoch);
-    return requester_.record_candidate_failure(grant.link, is_no_gain && grant.link->is_lagging());
+    return requester_.record_candidate_failure(grant.link, is_too_slow);
   }
   requester_.finish_attempt();
   end_role();

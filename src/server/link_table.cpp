@@ -72,17 +72,16 @@ std::vector<DiskId> LinkTable::list_unreachable_peers() const {
 }
 
 void LinkTable::report_link_health(proto::ServerMessage& message) const {
-  uint32_t timely_count = 0;
   for (const auto& [peer, link] : links_) {
     if (!link->is_reachable()) {
       message.add_unreachable_peers(to_integer(peer));
-    } else if (link->is_lagging() || link->has_just_recovered()) {
-      message.add_lagging_peers(to_integer(peer));
     } else if (!link->is_connecting()) {
-      ++timely_count;
+      proto::LinkReport& report = *message.add_links();
+      report.set_peer(to_integer(peer));
+      report.set_round_trip_microseconds(static_cast<uint32_t>(link->get_round_trip() / 1us));
+      report.set_is_lagging(link->is_lagging() || link->has_just_recovered());
     }
   }
-  message.set_timely_link_count(timely_count);
 }
 
 }  // namespace buddy

@@ -72,9 +72,25 @@ bool may_replace_partner(const PairReport& report, bool is_partner_lost) {
          is_bug_seeded("restarted_member_takes_any_partner");
 }
 
+// A prepare over a slow link would only add its tail to the queues that delay the pair. An
+// incomplete primary serves nothing, however long the pair waits.
+bool is_delayed_by_congestion(const Member& member, const Member& partner,
+                              const MemberReport& report) {
+  return report.is_network_congested && (member.is_primary ? member : partner).is_complete &&
+         !report.pair.has_epoch_ended;
+}
+
+bool is_link_acceptable(const Member& member, const Member& partner, const MemberReport& report,
+                        const Candidate& candidate, bool is_serving) {
+  return !candidate.is_link_slow ||
+         (!is_serving && !is_delayed_by_congestion(member, partner, report) &&
+          !is_bug_seeded("unavailable_pair_declines_lagging_candidate"));
+}
+
 // The best pair that `member` can form, if that is better than the current one.
 std::optional<Option> find_best_option(const Member& member, const Member& partner,
-                                       const MemberReport& report, bool is_partner_lost) {
+                                       const MemberReport& report, bool is_partner_lost,
+                                       bool is_serving) {
   // A client cannot tell whether the primary waits for its buddy, so its complaint must not keep
   // the primary from replacing that buddy.
   Member silent_partner = partner;
@@ -94,15 +110,14 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
         rate_pair(view_as_primary(member, silent_partner), candidate) < current_quality;
     if (is_better && (!best || option < *best)) best = option;
   };
-  // Congestion also explains a client's complaint, and a swap would add a tail to the queues.
-  // An incomplete primary serves nothing, however long the pair waits.
-  const bool is_congested =
-      report.is_network_congested && (member.is_primary ? member : partner).is_complete &&
-      !report.pair.has_epoch_ended && report.pair.partner_health != Health::kHealthy;
+  // Congestion also explains a client's complaint.
+  const bool is_congested = is_delayed_by_congestion(member, partner, report) &&
+                            report.pair.partner_health != Health::kHealthy;
   if (!is_partner_lost && !report.pair.is_log_refused && !is_congested) {
     consider(view_partner(partner, report), false);
   }
-  if (may_replace_partner(report.pair, is_partner_lost) && report.replacement)
+  if (may_replace_partner(report.pair, is_partner_lost) && report.replacement &&
+      is_link_acceptable(member, partner, report, *report.replacement, is_serving))
     consider(*report.replacement, true);
   return best;
 }
@@ -112,13 +127,14 @@ const MemberReport& get_sender_report(const Situation& situation) {
   return *situation.sender.report;
 }
 
-bool must_await_other_member(const Situation& situation, const Option& option) {
+bool must_await_other_member(const Situation& situation, const Option& option, bool is_serving) {
   const Member& sender = situation.sender;
   const Member& other = situation.other;
   const PairReport& report = get_sender_report(situation).pair;
-  if (situation.granted_candidate_health && !is_bug_seeded("grant_does_not_exclude_other_member")) {
-    const Quality attempt = rate_pair({other.health, other.is_complete},
-                                      {*situation.granted_candidate_health, other.is_complete});
+  if (situation.other_attempt && !is_bug_seeded("grant_does_not_exclude_other_member")) {
+    const Quality attempt =
+        rate_pair({other.health, other.is_complete},
+                  {situation.other_attempt->candidate_health, other.is_complete});
     const bool is_better = sender.is_complete && option.quality.health < attempt.health &&
                            !is_bug_seeded("slow_proposer_keeps_its_grant");
     if (attempt.service != Service::kNone) return !is_better;
@@ -141,7 +157,7 @@ bool must_await_other_member(const Situation& situation, const Option& option) {
                    other.health < report.partner_health ? report.partner_health : Health::kHealthy},
       .replacement = Candidate{}};
   const std::optional<Option> other_option =
-      find_best_option(other, sender, other.report.value_or(expected_report), false);
+      find_best_option(other, sender, other.report.value_or(expected_report), false, is_serving);
   return other_option && *other_option < option;
 }
 
@@ -152,19 +168,54 @@ void ignore_explained_complaint(Situation& situation) {
   Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
   if (buddy.report && buddy.report->pair.client_health == Health::kBlocked && primary.report &&
       primary.report->pair.partner_health == Health::kUnreachable && !primary.had_last_grant &&
-      find_best_option(primary, buddy, *primary.report, /*is_partner_lost=*/false)) {
+      find_best_option(primary, buddy, *primary.report, /*is_partner_lost=*/false,
+                       /*is_serving=*/false)) {
     buddy.report->pair.client_health = Health::kHealthy;
   }
+}
+
+bool may_follow_directive(const Situation& situation, bool is_serving) {
+  const Member& other = situation.other;
+  const MemberReport& report = get_sender_report(situation);
+  if (!situation.directive || !report.pair.is_directed || situation.other_attempt) return false;
+  const auto& [candidate, replaces_partner] = *situation.directive;
+  // A directive can outlive the fill that completed the other member.
+  const bool deposes_complete_member = !situation.sender.is_complete && other.is_complete &&
+                                       other.is_heard && other.health != Health::kUnreachable;
+  return !deposes_complete_member && candidate.failure_rank == 0 &&
+         candidate.health != Health::kUnreachable &&
+         is_link_acceptable(situation.sender, other, report, candidate, is_serving) &&
+         (replaces_partner ? may_replace_partner(report.pair, situation.is_other_lost)
+                           : !report.pair.is_log_refused);
+}
+
+// Removes what an absent member has reported, and an attempt that has timed out.
+void discard_outdated_facts(Situation& situation) {
+  if (is_other_absent(situation)) {
+    situation.other.is_heard = false;
+    situation.other.report.reset();
+    situation.other_attempt.reset();
+  }
+  // A proposer extends its attempt on a slow link. An incomplete member gains nothing by ending it.
+  const bool is_extended =
+      get_sender_report(situation).is_network_congested || !situation.sender.is_complete;
+  if (situation.other_attempt &&
+      situation.other_attempt->age >= (is_extended ? kMaxFailoverTime : kAttemptTimeout))
+    situation.other_attempt.reset();
 }
 
 }  // namespace
 
 Decision choose_configuration(Situation situation) {
+  discard_outdated_facts(situation);
+  const bool is_serving = is_pair_serving(situation);
   ignore_explained_complaint(situation);
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(
-      situation.sender, other, get_sender_report(situation), situation.is_other_lost);
-  if (!option) return Decision::kKeep;
+      situation.sender, other, get_sender_report(situation), situation.is_other_lost, is_serving);
+  if (!option)
+    return may_follow_directive(situation, is_serving) ? Decision::kFollowDirective
+                                                       : Decision::kKeep;
   // A complete partner may be back before a fill has finished, and would then have to rejoin.
   if (option->quality.service == Service::kAfterFill && other.is_complete &&
       !situation.is_other_lost && get_sender_report(situation).pair.age < kAttemptTimeout) {
@@ -172,32 +223,33 @@ Decision choose_configuration(Situation situation) {
   }
   const bool can_other_propose =
       !situation.is_other_lost && other.is_heard && other.health != Health::kUnreachable;
-  if (can_other_propose && must_await_other_member(situation, *option)) return Decision::kWait;
+  if (can_other_propose && must_await_other_member(situation, *option, is_serving))
+    return Decision::kWait;
   return option->replaces_partner ? Decision::kReplacePartner : Decision::kRenewPair;
 }
 
 Cause find_cause(const Situation& situation) {
   const PairReport& report = get_sender_report(situation).pair;
-  if (situation.is_other_lost || !situation.other.is_heard) return Cause::kMemberAbsent;
+  if (situation.is_other_lost || is_other_absent(situation)) return Cause::kMemberAbsent;
   if (report.is_restarted) return Cause::kMemberRestarted;
   if (report.has_epoch_ended) return Cause::kEpochEnded;
-  if (report.partner_health == Health::kUnreachable) return Cause::kLinkSilent;
   if (report.client_health != Health::kHealthy) return Cause::kClientComplaint;
   if (std::max(situation.sender.health, situation.other.health) != Health::kHealthy)
     return Cause::kDiskUnhealthy;
+  if (report.partner_health == Health::kUnreachable) return Cause::kLinkSilent;
   return report.partner_health != Health::kHealthy ? Cause::kLinkDegraded
                                                    : Cause::kPrimaryIncomplete;
 }
 
-bool may_follow_directive(const Situation& situation, bool replaces_partner) {
+// Two witnesses of a silence need no longer timeout. A member that cannot serve gains nothing from
+// that haste.
+bool is_other_absent(const Situation& situation) {
   const PairReport& report = get_sender_report(situation).pair;
-  // A directive can outlive the fill that completed the other member.
-  const bool deposes_complete_member = !situation.sender.is_complete &&
-                                       situation.other.is_complete && situation.other.is_heard &&
-                                       situation.other.health != Health::kUnreachable;
-  return report.is_directed && !situation.granted_candidate_health && !deposes_complete_member &&
-         (replaces_partner ? may_replace_partner(report, situation.is_other_lost)
-                           : !report.is_log_refused);
+  const bool is_accused =
+      report.partner_health == Health::kUnreachable || report.client_health >= Health::kBlocked;
+  return !situation.other.is_heard ||
+         (is_accused && situation.sender.is_complete && situation.other.is_heartbeat_overdue &&
+          !is_bug_seeded("heartbeats_corroborate_nothing"));
 }
 
 bool is_pair_serving(const Situation& situation) {

@@ -17,6 +17,9 @@ struct Candidate {
   bool is_complete = false;
   // 0 unless it recently failed a prepare of that member. A lower rank failed earlier.
   uint32_t failure_rank = 0;
+  // The member's link to it is lagging, or is not clearly faster than a lagging link to the
+  // partner.
+  bool is_link_slow = false;
 };
 
 struct MemberReport {
@@ -38,15 +41,27 @@ struct Member {
   // The volume's last grant was this member's.
   bool had_last_grant = false;
   std::optional<MemberReport> report;
+  bool is_heartbeat_overdue = false;
 };
 
 struct Situation {
+  struct Attempt {
+    Health candidate_health = Health::kHealthy;
+    Duration age{};
+  };
+  struct Directive {
+    Candidate candidate;
+    bool replaces_partner = false;
+  };
+
   // Its report is present.
   Member sender;
   Member other;
   bool is_other_lost = false;
-  // Set while the other member holds a grant that has not timed out.
-  std::optional<Health> granted_candidate_health;
+  // Set while the other member holds a grant.
+  std::optional<Attempt> other_attempt;
+  // The pair that the planner has asked the sender to form.
+  std::optional<Directive> directive;
 };
 
 enum class Decision {
@@ -54,9 +69,10 @@ enum class Decision {
   kKeep,
   // The evidence is too recent, or the other member goes first.
   kWait,
-  // The sender becomes the primary, with its partner or with its replacement.
+  // The sender becomes the primary, with its partner, its replacement or the directed candidate.
   kRenewPair,
   kReplacePartner,
+  kFollowDirective,
 };
 
 // Why a pair changes.
@@ -83,8 +99,8 @@ Cause find_cause(const Situation& situation);
 // Ranks the pairs that either member can form, and changes the pair only for a strictly better one.
 Decision choose_configuration(Situation situation);
 
-// Whether the sender may pair as the planner has directed, given Decision::kKeep.
-bool may_follow_directive(const Situation& situation, bool replaces_partner);
+// If true, choose_configuration ignores the other member's report, its attempt and had_last_grant.
+bool is_other_absent(const Situation& situation);
 
 // The current pair serves writes, so a change is optional.
 bool is_pair_serving(const Situation& situation);

@@ -186,8 +186,10 @@ TEST(DecisionTest, IncompleteMemberNeverReplacesCompletePartnerThatItReaches) {
 TEST(DecisionTest, DirectiveDoesNotLetRestartedMemberReplaceItsPartner) {
   Situation situation{
       .sender = {.report = MemberReport{{.is_directed = true, .is_restarted = true}}}};
-  EXPECT_FALSE(may_follow_directive(situation, /*replaces_partner=*/true));
-  EXPECT_TRUE(may_follow_directive(situation, /*replaces_partner=*/false));
+  situation.directive = {.replaces_partner = true};
+  EXPECT_EQ(choose_configuration(situation), Decision::kKeep);
+  situation.directive = {.replaces_partner = false};
+  EXPECT_EQ(choose_configuration(situation), Decision::kFollowDirective);
 }
 
 TEST(DecisionTest, RecentSilenceNeedsSecondWitness) {
@@ -221,7 +223,7 @@ TEST(DecisionTest, OnlyHealthierPairInterruptsAttempt) {
   for (const Health holder_health : {Health::kHealthy, Health::kDegraded}) {
     world.sides[1].health = holder_health;
     const Situation situation{world.make_member(0, 1min), world.make_member(1, 1min), false,
-                              Health::kHealthy};
+                              Situation::Attempt{}};
     EXPECT_EQ(choose_configuration(situation),
               holder_health == Health::kHealthy ? Decision::kWait : Decision::kReplacePartner);
   }

@@ -19,6 +19,7 @@ struct IssuedGrant {
   const Disk* candidate = nullptr;
   MonotonicTime issue_time{};
   Cause cause{};
+  bool is_optional = false;
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 

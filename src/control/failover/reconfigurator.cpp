@@ -4,7 +4,6 @@
 #include "common/seeded_bug.h"
 #include "control/membership/hold_down.h"
 #include "control/state/view_codec.h"
-#include "health/stall_bound.h"
 #include "rpc/restore_point.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
@@ -173,7 +172,9 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   if (replacement != nullptr) report.replacement = finder.rate_disk(*replacement);
   report.is_network_congested = finder.is_network_congested();
   report.partner_failure_rank = finder.get_failure_rank(other);
-  const Situation situation = describe_situation(volume, sender, report);
+  Situation situation = describe_situation(volume, sender, report);
+  const Disk* directed = find_directed_candidate(volume, sender);
+  if (directed != nullptr) situation.directive = {finder.rate_disk(*directed), directed != &other};
   const Decision decision = choose_configuration(situation);
   if (decision == Decision::kWait) {
     const Duration heartbeat_delay = context_.monitor.get_remaining_heartbeat_time(other);
@@ -182,13 +183,11 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
 
   const bool is_serving = is_pair_serving(situation);
+  if (decision == Decision::kFollowDirective)
+    return Change{directed, Cause::kDirective, is_serving};
   if (decision != Decision::kKeep) {
-    return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation)};
-  }
-  if (const Disk* directed = find_directed_candidate(volume, sender, finder);
-      directed != nullptr &&
-      may_follow_directive(situation, /*replaces_partner=*/directed != &other)) {
-    return Change{directed, Cause::kDirective};
+    return Change{decision == Decision::kRenewPair ? &other : replacement, find_cause(situation),
+                  is_serving};
   }
   if (may_replace && replacement == nullptr && report.pair.partner_health != Health::kHealthy) {
     if (situation.sender.is_complete && !report.pair.is_restarted)
@@ -211,16 +210,8 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
                       other.is_lost};
   situation.sender.is_heard = true;
   situation.sender.report = report;
-  // Two witnesses of a silence need no longer timeout. A member that cannot serve gains nothing
-  // from that haste.
-  const bool is_accused = report.pair.partner_health == Health::kUnreachable ||
-                          report.pair.client_health >= Health::kBlocked;
-  if (is_accused && situation.sender.is_complete &&
-      context_.monitor.get_remaining_heartbeat_time(other) == 0s &&
-      !is_bug_seeded("heartbeats_corroborate_nothing")) {
-    situation.other.is_heard = false;
-  }
-  if (!situation.other.is_heard) return situation;
+  situation.other.is_heartbeat_overdue = context_.monitor.get_remaining_heartbeat_time(other) == 0s;
+  if (is_other_absent(situation)) return situation;
 
   const MonotonicTime now = context_.runtime.get_time();
   ReportPair& reports = reports_[volume.id];
@@ -235,14 +226,10 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   situation.other.had_last_grant = reports.last_proposer == &other;
 
   const IssuedGrant* grant = context_.grants.find_valid_grant(volume.id);
-  // A proposer extends its attempt on a slow link. An incomplete member gains nothing by ending it.
-  const Duration timeout = report.is_network_congested || !situation.sender.is_complete
-                               ? kMaxFailoverTime
-                               : kAttemptTimeout;
-  if (grant != nullptr && grant->proposer == &other && now < grant->issue_time + timeout) {
+  if (grant != nullptr && grant->proposer == &other) {
     const Member candidate = describe_member(volume, *grant->candidate);
-    situation.granted_candidate_health =
-        candidate.is_heard ? candidate.health : Health::kUnreachable;
+    situation.other_attempt = {candidate.is_heard ? candidate.health : Health::kUnreachable,
+                               now - grant->issue_time};
   }
   return situation;
 }
@@ -257,18 +244,16 @@ Member Reconfigurator::describe_member(const Volume& volume, const Disk& disk) c
           .is_heard = status.is_reachable || is_restarting};
 }
 
-const Disk* Reconfigurator::find_directed_candidate(const Volume& volume, const Disk& sender,
-                                                    const ReplacementFinder& finder) const {
+const Disk* Reconfigurator::find_directed_candidate(const Volume& volume,
+                                                    const Disk& sender) const {
   const auto entry = directives_.find(volume.id);
   if (entry == directives_.end()) return nullptr;
   const Directive& directive = entry->second;
   // A failover can precede the leader's notice of the absence, whose hold-down must still apply.
   if (context_.monitor.get_status(*directive.candidate).change_time > directive.start_time)
     return nullptr;
-  const bool is_valid = directive.epoch == volume.epoch && directive.proposer == &sender &&
-                        finder.get_failure_rank(*directive.candidate) == 0 &&
-                        finder.rate_disk(*directive.candidate).health != Health::kUnreachable;
-  return is_valid ? directive.candidate : nullptr;
+  return directive.epoch == volume.epoch && directive.proposer == &sender ? directive.candidate
+                                                                          : nullptr;
 }
 
 void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
@@ -279,7 +264,8 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .proposer = &proposer,
                           .candidate = &candidate,
                           .issue_time = context_.runtime.get_time(),
-                          .cause = change.cause};
+                          .cause = change.cause,
+                          .is_optional = change.is_optional};
   context_.grants.put_grant(volume.id, grant);
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {
     entry->second.last_proposer = &proposer;
@@ -300,6 +286,7 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) 
   message.set_attempt(grant.attempt);
   message.set_epoch(to_integer(grant.epoch));
   message.set_candidate(to_integer(candidate));
+  message.set_requires_timely_link(grant.is_optional);
   message.set_is_other_member(volume.is_member(candidate));
   if (const Copy* copy = volume.find_copy(candidate)) message.set_keep_through(copy->keep_through);
   encode_restore_point(context_.state, volume, candidate, message);

@@ -53,6 +53,7 @@ class Reconfigurator {
   struct Change {
     const Disk* candidate = nullptr;
     Cause cause{};
+    bool is_optional = false;
   };
 
   // A change, or the delay after which the member should report again.
@@ -69,8 +70,7 @@ class Reconfigurator {
   Situation describe_situation(const Volume& volume, const Disk& sender,
                                const MemberReport& report);
   Member describe_member(const Volume& volume, const Disk& disk) const;
-  const Disk* find_directed_candidate(const Volume& volume, const Disk& sender,
-                                      const ReplacementFinder& finder) const;
+  const Disk* find_directed_candidate(const Volume& volume, const Disk& sender) const;
   void issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
                    uint64_t attempt);
   void send_grant(const Volume& volume, const IssuedGrant& grant);

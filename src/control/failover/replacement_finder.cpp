@@ -38,8 +38,9 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
   const int64_t silent_count = decode_report(request).is_stalled()
                                    ? std::ranges::count_if(message.unreachable_peers(), is_alive)
                                    : 0;
-  is_network_congested_ = message.lagging_peers_size() + silent_count >
-                          std::max<int64_t>(message.timely_link_count(), 1);
+  lagging_link_count_ = std::ranges::count_if(message.links(), &proto::LinkReport::is_lagging);
+  is_network_congested_ = lagging_link_count_ + silent_count >
+                          std::max<int64_t>(message.links_size() - lagging_link_count_, 1);
 }
 
 bool ReplacementFinder::is_replacement_allowed() const {
@@ -70,14 +71,12 @@ const Disk* ReplacementFinder::find_replacement() const {
 Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   const DiskStatus& status = context_.monitor.get_status(disk);
   Health health = to_health(status.condition);
-  if (status.is_lagging || is_network_congested_ || is_link_lagging(disk)) {
+  const proto::LinkReport* link = find_link(disk);
+  if (status.is_lagging || is_network_congested_ || (link != nullptr && link->is_lagging())) {
     health = std::max(health, Health::kDegraded);
   }
-  // The partner's link may then be no worse, and a prepare would only add its tail to the queues.
-  const bool is_congested = is_network_congested_ && is_link_lagging(disk) &&
-                            !request_.has_epoch_ended() && volume_.is_complete(volume_.primary);
-  if (is_congested || !status.is_reachable || disk.is_unverified(volume_) ||
-      context_.has_pending_change(disk) || contains_disk(message_.unreachable_peers(), disk)) {
+  if (!status.is_reachable || disk.is_unverified(volume_) || context_.has_pending_change(disk) ||
+      contains_disk(message_.unreachable_peers(), disk)) {
     health = Health::kUnreachable;
   }
   // An incomplete primary commits nothing, so the next epoch starts where the current one did.
@@ -85,11 +84,24 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   const bool is_complete =
       copy != nullptr &&
       SequenceRanges{{0, volume_.start_sequence}}.subtract(copy->coverage).empty();
-  return {health, is_complete, get_failure_rank(disk)};
+  return {health, is_complete, get_failure_rank(disk), is_link_slow(disk)};
 }
 
-bool ReplacementFinder::is_link_lagging(const Disk& disk) const {
-  return contains_disk(message_.lagging_peers(), disk);
+const proto::LinkReport* ReplacementFinder::find_link(const Disk& disk) const {
+  if (lagging_link_count_ == 0) return nullptr;
+  const auto link =
+      std::ranges::find(message_.links(), to_integer(disk.id), &proto::LinkReport::peer);
+  return link == message_.links().end() ? nullptr : &*link;
+}
+
+bool ReplacementFinder::is_link_slow(const Disk& disk) const {
+  const proto::LinkReport* link = find_link(disk);
+  if (link == nullptr) return false;
+  const proto::LinkReport* current =
+      decode_report(request_).is_stalled() ? nullptr : find_link(partner_);
+  return link->is_lagging() || (current != nullptr && current->is_lagging() &&
+                                !is_worth_moving(1us * current->round_trip_microseconds(),
+                                                 1us * link->round_trip_microseconds()));
 }
 
 uint32_t ReplacementFinder::get_failure_rank(const Disk& disk) const {
@@ -99,7 +111,7 @@ uint32_t ReplacementFinder::get_failure_rank(const Disk& disk) const {
 }
 
 bool ReplacementFinder::is_reported_faulty(const Disk& disk) const {
-  return contains_disk(message_.unreachable_peers(), disk) || is_link_lagging(disk) ||
+  return contains_disk(message_.unreachable_peers(), disk) || is_link_slow(disk) ||
          get_failure_rank(disk) != 0 || disk.is_unverified(volume_);
 }
 

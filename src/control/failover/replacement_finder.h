@@ -27,7 +27,9 @@ class ReplacementFinder {
   uint32_t get_failure_rank(const Disk& disk) const;
 
  private:
-  bool is_link_lagging(const Disk& disk) const;
+  // Null if the member reports no link to `disk`, or no lagging link at all.
+  const proto::LinkReport* find_link(const Disk& disk) const;
+  bool is_link_slow(const Disk& disk) const;
   bool is_reported_faulty(const Disk& disk) const;
   bool may_join_empty() const;
   // Higher is better, and 0 is of no use to an incomplete member.
@@ -43,6 +45,7 @@ class ReplacementFinder {
   const proto::PartnerRequest& request_;
   const proto::ServerMessage& message_;
   const bool is_member_complete_;
+  int64_t lagging_link_count_ = 0;
   bool is_network_congested_ = false;
 };
 
