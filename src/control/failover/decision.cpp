@@ -213,7 +213,10 @@ Decision choose_configuration(Situation situation) {
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(
       situation.sender, other, get_sender_report(situation), situation.is_other_lost, is_serving);
-  if (!option)
+  const bool is_postponed = is_serving && situation.is_cluster_overloaded &&
+                            get_sender_report(situation).pair.age < kOverloadWindow &&
+                            !is_bug_seeded("overload_is_ignored");
+  if (!option || is_postponed)
     return may_follow_directive(situation, is_serving) ? Decision::kFollowDirective
                                                        : Decision::kKeep;
   // A complete partner may be back before a fill has finished, and would then have to rejoin.

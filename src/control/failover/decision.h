@@ -5,10 +5,15 @@
 #include <array>
 #include <optional>
 
+#include "health/health_estimator.h"
 #include "rpc/pair_report.h"
 #include "rpc/timing.h"
 
 namespace buddy {
+
+// A slow server counts towards an overload for this long, which also limits how long an overload
+// postpones a change.
+inline constexpr Duration kOverloadWindow = HealthEstimator::kDelayWindow;
 
 // A disk as the next buddy of one member.
 struct Candidate {
@@ -62,6 +67,8 @@ struct Situation {
   std::optional<Attempt> other_attempt;
   // The pair that the planner has asked the sender to form.
   std::optional<Directive> directive;
+  // See OverloadDetector.
+  bool is_cluster_overloaded = false;
 };
 
 enum class Decision {

@@ -214,6 +214,11 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   if (is_other_absent(situation)) return situation;
 
   const MonotonicTime now = context_.runtime.get_time();
+  if (std::max(report.pair.partner_health, report.pair.client_health) == Health::kDegraded) {
+    overload_detector_.record_slow_server(
+        (report.is_network_congested ? sender : other).server->index, now);
+  }
+  situation.is_cluster_overloaded = overload_detector_.is_overloaded(context_.state.servers.size());
   ReportPair& reports = reports_[volume.id];
   if (reports.epoch != volume.epoch) reports = {.epoch = volume.epoch};
   const bool is_primary = situation.sender.is_primary;
@@ -337,6 +342,7 @@ void Reconfigurator::handle_timer() {
   erase_if(reports_, [now](const auto& entry) {
     return std::max(entry.second.primary.expiry, entry.second.buddy.expiry) < now - kAttemptTimeout;
   });
+  overload_detector_.expire_reports(now);
   for (auto entry = directives_.begin(); entry != directives_.end();) {
     const auto& [id, directive] = *entry;
     const Volume* volume = context_.state.volumes.find(id);
@@ -348,7 +354,7 @@ void Reconfigurator::handle_timer() {
     if (age >= kReportRepeatInterval / 2) transmit_directive(id, directive);
     ++entry;
   }
-  if (!directives_.empty() || !reports_.empty()) start_timer();
+  if (!directives_.empty() || !reports_.empty() || overload_detector_.has_reports()) start_timer();
 }
 
 }  // namespace buddy

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 
+#include "control/failover/overload_detector.h"
 #include "control/failover/replacement_finder.h"
 #include "control/membership/copy_verifier.h"
 #include "control/membership/server_sessions.h"
@@ -86,6 +87,7 @@ class Reconfigurator {
   CopyVerifier& verifier_;
   std::map<VolumeId, Directive> directives_;
   boost::unordered_flat_map<VolumeId, ReportPair> reports_;
+  OverloadDetector overload_detector_;
   std::unique_ptr<Timer> timer_;
 };
 
