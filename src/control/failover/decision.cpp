@@ -161,17 +161,22 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   return other_option && *other_option < option;
 }
 
-// A primary that waits for a silent buddy blocks its clients, so their complaint is no evidence
-// against it until it has had an attempt.
+// A slow pair blocks its clients whichever member is the primary. So does a primary that waits for
+// a silent buddy, until it has had an attempt. Their complaint is then no evidence against it.
 void ignore_explained_complaint(Situation& situation) {
   const Member& primary = situation.sender.is_primary ? situation.sender : situation.other;
   Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
-  if (buddy.report && buddy.report->pair.client_health == Health::kBlocked && primary.report &&
-      primary.report->pair.partner_health == Health::kUnreachable && !primary.had_last_grant &&
-      find_best_option(primary, buddy, *primary.report, /*is_partner_lost=*/false,
-                       /*is_serving=*/false)) {
-    buddy.report->pair.client_health = Health::kHealthy;
-  }
+  if (!buddy.report || buddy.report->pair.client_health != Health::kBlocked || !primary.is_heard)
+    return;
+  const bool is_pair_slow =
+      std::max(buddy.health, view_partner(primary, *buddy.report).health) == Health::kDegraded &&
+      !is_bug_seeded("slow_pair_swaps_roles");
+  const bool is_buddy_silent = primary.report &&
+                               primary.report->pair.partner_health == Health::kUnreachable &&
+                               !primary.had_last_grant &&
+                               find_best_option(primary, buddy, *primary.report,
+                                                /*is_partner_lost=*/false, /*is_serving=*/false);
+  if (is_pair_slow || is_buddy_silent) buddy.report->pair.client_health = Health::kHealthy;
 }
 
 bool may_follow_directive(const Situation& situation, bool is_serving) {
