@@ -9,6 +9,8 @@ namespace {
 
 // A disk that hangs for this long releases even the roles that no complete copy can take.
 constexpr Duration kFailedIoAge = 10s;
+// The age and `now` come from separate reads of the clock.
+constexpr Duration kClockTolerance = 10ms;
 
 }  // namespace
 
@@ -23,7 +25,13 @@ proto::ServerCondition DiskMonitor::observe(const Sample& sample, MonotonicTime 
   estimator_.record_latency(std::max(io_age, ignores_refusals ? 0s : sample.write_refusal_age),
                             now);
 
-  const Health health = estimator_.get_health(io_age);
+  // A disk that keeps finishing its oldest operation has a backlog, and is not hung.
+  const MonotonicTime previous_time = std::exchange(observation_time_, now);
+  if (io_age + kClockTolerance < previous_io_age + (now - previous_time) &&
+      !is_bug_seeded("backlog_counts_as_hang"))
+    progress_time_ = previous_time;
+
+  const Health health = estimator_.get_health(std::min(io_age, now - progress_time_));
   if (has_failed_ || io_age > kFailedIoAge) return proto::CONDITION_FAILED_DISK;
   if (health == Health::kUnreachable && !is_bug_seeded("hung_disk_is_only_slow"))
     return proto::CONDITION_HUNG_DISK;

@@ -31,6 +31,8 @@ class DiskMonitor {
   HealthEstimator estimator_{
       {.min_timeout = 1s, .max_timeout = kMaxHungIoAge, .max_latency = kMaxDiskLatency}};
   Duration previous_io_age_{};
+  MonotonicTime observation_time_{};
+  MonotonicTime progress_time_{};
 };
 
 }  // namespace buddy

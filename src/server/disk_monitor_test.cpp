@@ -58,6 +58,14 @@ TEST_F(DiskMonitorTest, EscalatesAHungDisk) {
   EXPECT_EQ(observe_for(kHeartbeatInterval, 11s), proto::CONDITION_FAILED_DISK);
 }
 
+TEST_F(DiskMonitorTest, BacklogIsAHangOnlyWithoutProgress) {
+  Duration age{};
+  for (; age < 4s; age += kHeartbeatInterval / 2)
+    ASSERT_NE(observe_for(kHeartbeatInterval, age), proto::CONDITION_HUNG_DISK);
+  for (; age < 5300ms; age += kHeartbeatInterval) observe_for(kHeartbeatInterval, age);
+  EXPECT_EQ(observe_for(kHeartbeatInterval, age), proto::CONDITION_HUNG_DISK);
+}
+
 TEST_F(DiskMonitorTest, TimeoutFollowsFinishedOperations) {
   EXPECT_EQ(observe_for(kHeartbeatInterval, 1200ms), proto::CONDITION_HUNG_DISK);
   observe_for(2s, 0s);
