@@ -161,8 +161,9 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   return other_option && *other_option < option;
 }
 
-// A slow pair blocks its clients whichever member is the primary. So does a primary that waits for
-// a silent buddy, until it has had an attempt. Their complaint is then no evidence against it.
+// A slow or incomplete pair blocks its clients whichever member is the primary. So does a primary
+// that waits for a silent buddy, until it has had an attempt. Their complaint is then no evidence
+// against it.
 void ignore_explained_complaint(Situation& situation) {
   const Member& primary = situation.sender.is_primary ? situation.sender : situation.other;
   Member& buddy = situation.sender.is_primary ? situation.other : situation.sender;
@@ -176,7 +177,8 @@ void ignore_explained_complaint(Situation& situation) {
                                !primary.had_last_grant &&
                                find_best_option(primary, buddy, *primary.report,
                                                 /*is_partner_lost=*/false, /*is_serving=*/false);
-  if (is_pair_slow || is_buddy_silent) buddy.report->pair.client_health = Health::kHealthy;
+  if (is_pair_slow || !primary.is_complete || is_buddy_silent)
+    buddy.report->pair.client_health = Health::kHealthy;
 }
 
 bool may_follow_directive(const Situation& situation, bool is_serving) {
