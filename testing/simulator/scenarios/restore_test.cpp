@@ -550,6 +550,7 @@ TEST_F(RestoreScenarioTest, RetainedCopyThatIsAbsentAtTheConfirmationIsUsedLater
     stop_clients();
     restore_backup(old_buddy);
     ASSERT_TRUE(is_confirmed());
+    EXPECT_EQ(cluster->get_volume(volume).lost_copies.size(), is_removed ? 1U : 0U);
     start_last_server(*old_buddy);
     cluster->mark_disks_damaged(*old_primary);
     old_primary->destroy_host();
