@@ -186,11 +186,28 @@ class ControlPlaneRestore {
     return {};
   }
 
+  // The rolled-back store is refused if the backup has its disk at a duplicate's address.
+  Result<> delete_refused_store() {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const auto reply = cluster_.execute_request(request);
+    RETURN_IF_ERROR(reply);
+    for (const std::string& warning : reply->status().warnings()) {
+      if (warning.find(old_server_->get_name() + "' is refused") == std::string::npos ||
+          warning.find("delete it") == std::string::npos)
+        continue;
+      cluster_.wipe_server(*old_server_);
+      old_server_->start();
+    }
+    return {};
+  }
+
   Result<> confirm_restore() {
     proto::AdminRequest request;
     request.mutable_confirm_restore();
     // A disk that replaces a quarantined one may have only just registered.
     if (!cluster_.execute_request(request)) {
+      RETURN_IF_ERROR(delete_refused_store());
       cluster_.run_for(kReportDelay);
       RETURN_IF_ERROR(cluster_.execute_request(request));
     }
