@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/state/snapshot.h"
+#include "control/state/view_codec.h"
 #include "control/testing/fake_cluster.h"
 
 namespace buddy::control_testing {
@@ -287,6 +288,30 @@ TEST_F(RestoreTest, OldMemberThatKeptRunningNeedsNoRestart) {
   EXPECT_TRUE(get_volume().is_unconfirmed);
   EXPECT_EQ(call("confirm_restore <>").error_message(), "");
   EXPECT_EQ(confirm_volume(false), "");
+}
+
+TEST_F(RestoreTest, PrepareBeyondARestoredLimitShowsThatTheCopyWasChecked) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  proto::VolumeView& view = primary.views.at(1);
+  view.clear_retained();
+  add_irregular_copy({buddy.get_disk(), {{0, 900}}, 900}, view).set_watermark_limit(910);
+  const auto is_unverified_after_report = [&](Sequence skipped_through) {
+    send(buddy,
+         "copy_reports <volume: 1 promise: {} last_sequence: 950 "
+         "missing_ranges <after: 900 through: {}>>",
+         epoch, skipped_through);
+    return get_state().disks.find(buddy.get_disk())->is_unverified(get_volume());
+  };
+  report_copy(primary, 1, epoch, true);
+  report_copy(new_buddy, 1, epoch, false);
+  EXPECT_TRUE(is_unverified_after_report(910));
+  ASSERT_FALSE(get_volume().is_unconfirmed);
+  EXPECT_TRUE(is_unverified_after_report(910));
+  EXPECT_FALSE(is_unverified_after_report(911));
+  EXPECT_NE(get_volume().find_copy(buddy.get_disk()), nullptr);
 }
 
 class RetainedCopyRestoreTest : public RestoreTest {

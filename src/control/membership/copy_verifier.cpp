@@ -6,6 +6,7 @@
 #include "common/seeded_bug.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/reported_volume.h"
+#include "rpc/range_codec.h"
 #include "rpc/restore_point.h"
 
 namespace buddy {
@@ -22,6 +23,16 @@ proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optiona
 
 bool is_restored(const Volume* volume) {
   return volume != nullptr && !volume->is_unconfirmed && volume->confirmed_epoch != Epoch{};
+}
+
+// A backup or a view can predate a copy's check. Only a checked copy gets a fill or a prepare that
+// goes beyond its limit.
+bool is_limit_outdated(const Copy* record, const proto::CopyReport& report, Sequence limit) {
+  if (record == nullptr || limit == kMaxSequence) return false;
+  SequenceRanges ranges =
+      decode_ranges(report.missing_ranges()).intersect({{0, report.last_sequence()}});
+  ranges.add(decode_ranges(report.filled_ranges()));
+  return ranges.contains(limit + 1) && !is_bug_seeded("restore_keeps_outdated_limit");
 }
 
 }  // namespace
@@ -102,7 +113,9 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
     if (disk.watermark_limits.at(id) == kMaxSequence) set_limit(id, disk, std::nullopt);
     check_copy_when_applied(disk, id);
   } else if (has_limit) {
-    send_check(disk, id);
+    is_limit_outdated(volume->find_copy(disk.id), report, disk.watermark_limits.at(id))
+        ? set_limit(id, disk, std::nullopt)
+        : send_check(disk, id);
   }
 }
 
