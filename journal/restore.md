@@ -144,3 +144,14 @@ Unconfirmed volumes now keep their lost copies, and each member that reports has
 
 **An old member need not have restarted.** In seed 1500046202, a duplicate of its store had been the member. The
 confirmation then asked for the restart of a disk that it had already quarantined.
+
+10,000 further schedules with `--restore` (at 513c274) had three failures:
+
+- **Held seed 20444 lost acknowledged writes before its restore.** A duplicate store had been admitted, and the original had
+  not yet received its fence. The link flapped between them, so both accepted one prepare. The original stored the writes,
+  and the duplicate, as a confirmed member, then replaced the primary. Grants and prepares now name the candidate's
+  incarnation. Never repeating a prepare on a new connection would also work, but would blame a candidate for each reset.
+- Seed 42106 reported a false divergence. An old view had the copy's watermark limit, and a prepare after the check had
+  raised the watermark. A skipped or filled range beyond the limit now shows that the check had passed. An unfinished
+  fill leaves no such evidence, so it can still cause that report and a full copy.
+- In held seed 21142, the simulated operator ignored the advice to delete a rolled-back store.

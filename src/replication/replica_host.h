@@ -29,6 +29,8 @@ struct PendingRequest {
 class ReplicaHost : public ControlSender {
  public:
   virtual Store& get_store() = 0;
+  // Identifies this process among those that have opened the store or a copy of it.
+  virtual uint64_t get_incarnation() const = 0;
   virtual DiskScheduler& get_disk_scheduler() = 0;
   // For the parents of clones.
   virtual SnapshotClient& get_snapshot_client() = 0;

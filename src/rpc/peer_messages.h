@@ -111,6 +111,8 @@ struct Prepare {
   uint32_t is_other_member = 0;
   uint32_t is_proposer_restarted = 0;
   RestorePoint restore_point;  // From the grant.
+  // From the grant. Only this process accepts, so no two copies of a store join one epoch.
+  uint64_t candidate_incarnation = 0;
 };
 
 enum class PrepareOutcome : uint64_t {

@@ -33,6 +33,7 @@ class ControlSession {
 
   // Until a controller has checked that the disk is not old, the store must not change.
   bool is_accepted() const { return is_accepted_; }
+  uint64_t get_incarnation() const { return incarnation_; }
   // 0 without a session, or before the first acceptance.
   uint64_t get_session() const;
 

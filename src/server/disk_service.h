@@ -51,6 +51,7 @@ class DiskService final : private ReplicaHost {
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
+  uint64_t get_incarnation() const override { return control_.get_incarnation(); }
   uint64_t get_control_session() const override { return control_.get_session(); }
   void notify_when_durable(VolumeId volume) override { replicas_.notify_when_durable(volume); }
   void notify_when_writable(VolumeId volume) override { replicas_.notify_when_writable(volume); }

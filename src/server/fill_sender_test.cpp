@@ -9,6 +9,7 @@ namespace {
 
 class MockHost : public ReplicaHost {
  public:
+  MOCK_METHOD(uint64_t, get_incarnation, (), (const, override));
   MOCK_METHOD(SnapshotClient&, get_snapshot_client, (), (override));
   MOCK_METHOD(Runtime&, get_runtime, (), (override));
   MOCK_METHOD(Store&, get_store, (), (override));

@@ -292,6 +292,7 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) 
   message.set_epoch(to_integer(grant.epoch));
   message.set_candidate(to_integer(candidate));
   message.set_requires_timely_link(grant.is_optional);
+  message.set_candidate_incarnation(grant.candidate->incarnation);
   message.set_is_other_member(volume.is_member(candidate));
   if (const Copy* copy = volume.find_copy(candidate)) message.set_keep_through(copy->keep_through);
   encode_restore_point(context_.state, volume, candidate, message);

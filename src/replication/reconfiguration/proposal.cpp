@@ -95,7 +95,8 @@ void Proposal::send_prepare() {
                           is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment,
                       .is_other_member = grant_.is_other_member() ? 1U : 0U,
                       .is_proposer_restarted = is_restarted_ ? 1U : 0U,
-                      .restore_point = decode_restore_point(grant_)},
+                      .restore_point = decode_restore_point(grant_),
+                      .candidate_incarnation = grant_.candidate_incarnation()},
               encode_tail(log.tail));
 }
 

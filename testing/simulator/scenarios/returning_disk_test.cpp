@@ -143,6 +143,27 @@ TEST_F(ReturningDiskTest, OriginalThatKeptItsConnectionLearnsThatADuplicateRepla
   expect_convergence();
 }
 
+// If both accepted one prepare, the duplicate could continue without the original's writes.
+TEST_F(ReturningDiskTest, OriginalAcceptsNoPrepareForItsDuplicate) {
+  start_cluster(make_options(900, 2));
+  SimulatedServer& original = cluster->add_server();
+  cluster->run_for(5s);
+  isolate_from_controllers(original);
+  cluster->run_for(2s);
+  const SimulatedServer& duplicate = cluster->duplicate_server(original);
+  partition_processes(duplicate, *old_primary);
+  cluster->run_for(3s);
+  const auto prepare_count = std::make_shared<int>();
+  cluster->get_frame_monitor().add_observer([&original, prepare_count](const ObservedFrame& frame) {
+    if (frame.type == FrameType::kPrepare && &frame.stream.destination == &original.get_host())
+      ++*prepare_count;
+  });
+  cluster->crash_server(*old_buddy);
+  cluster->run_for(5s);
+  EXPECT_GT(*prepare_count, 0);
+  EXPECT_EQ(original.list_stores().front()->find_copy(volume), nullptr);
+}
+
 TEST_F(ReturningDiskTest, DuplicateOnAnotherServerIsRefused) {
   start_cluster();
   const auto return_disk =
