@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <google/protobuf/unknown_field_set.h>
 #include <openssl/evp.h>
 
 namespace buddy {
@@ -62,6 +63,20 @@ std::vector<ListedMember> parse_members(Json& response) {
   return members;
 }
 
+// Throws if the response is malformed.
+MemberStatus parse_status(const Json& response) {
+  const auto parse_integer = [](const Json& object, const char* key) {
+    return std::stoull(object.value(key, "0"));
+  };
+  return {.version = response.at("version"),
+          .errors = response.value("errors", std::vector<std::string>()),
+          .cluster_identifier = parse_integer(response.at("header"), "cluster_id"),
+          .identifier = parse_integer(response.at("header"), "member_id"),
+          .leader = parse_integer(response, "leader"),
+          .term = parse_integer(response, "raftTerm"),
+          .commit_index = parse_integer(response, "raftIndex")};
+}
+
 // `parse` may throw.
 template <typename Parse>
 Result<std::invoke_result_t<Parse, Json&>> parse_response(Result<Json> response, Parse parse) {
@@ -117,10 +132,31 @@ Result<TransactionResult> run_transaction(HttpsClient& client, const Json& trans
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing) {
   return parse_response(call_etcd(client, "maintenance/status", Json::object(), timing),
-                        [](const Json& response) {
-                          return MemberStatus{response.at("version"),
-                                              response.value("errors", std::vector<std::string>())};
-                        });
+                        parse_status);
+}
+
+Result<> start_election(HttpsClient& peer_client, const MemberStatus& leader, uint64_t candidate,
+                        CallTiming timing) {
+  constexpr uint64_t kTimeoutNowType = 14;
+  constexpr unsigned kStatusNoContent = 204;
+  // The first fields of raftpb.Message are the type, the recipient, the sender and the term.
+  google::protobuf::UnknownFieldSet message;
+  for (const uint64_t value : {kTimeoutNowType, candidate, leader.identifier, leader.term}) {
+    message.AddVarint(message.field_count() + 1, value);
+  }
+  HttpRequest request{
+      .target = "/raft",
+      .timeout = timing.timeout,
+      .hedge_interval = timing.hedge_interval,
+      .requires_status_ok = false,
+      .headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", leader.cluster_identifier)},
+                  {"X-Server-Version", leader.version}}};
+  message.SerializeToString(&request.body);
+  const Result<HttpsResponse> response = peer_client.send_request(request);
+  RETURN_IF_ERROR(response);
+  if (response->status == kStatusNoContent) return {};
+  return make_error(ErrorCode::kProtocolViolation, "etcd answers a Raft message with status {}",
+                    response->status);
 }
 
 std::string make_member_url(const std::string& address) {

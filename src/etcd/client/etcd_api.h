@@ -53,9 +53,20 @@ Result<TransactionResult> run_transaction(HttpsClient& client, const Json& trans
 struct MemberStatus {
   std::string version;
   std::vector<std::string> errors;  // Alarms, and the lack of a leader.
+  uint64_t cluster_identifier = 0;
+  uint64_t identifier = 0;
+  uint64_t leader = 0;  // The leader's identifier, or 0.
+  uint64_t term = 0;
+  uint64_t commit_index = 0;
 };
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing);
+
+// Sends `candidate` the Raft message with which `leader` would transfer its leadership, so that it
+// campaigns at once. A member in a later term ignores it. `peer_client` connects to the candidate's
+// peer port, because the client API can transfer leadership only through a working leader.
+Result<> start_election(HttpsClient& peer_client, const MemberStatus& leader, uint64_t candidate,
+                        CallTiming timing);
 
 struct ListedMember {
   uint64_t identifier = 0;

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "etcd/client/leader_watchdog.h"
 #include "etcd/client/log_operations.h"
 
 namespace buddy {
@@ -23,7 +24,7 @@ constexpr Duration kFailureLogInterval = 5s;
 constexpr size_t kTargetPageBytes = 512 * kKiB;
 constexpr size_t kMaxPageRecordCount = 256;
 
-// A thread with its own connections, so that one kind of operation never waits for another.
+// A thread with its own connections, so that a record never waits for a snapshot.
 struct Worker {
   Worker(const char* name, std::unique_ptr<HttpsClient> client)
       : name(name), client(std::move(client)) {}
@@ -60,16 +61,23 @@ size_t adapt_page_record_count(size_t record_count, const Result<LogPage>& page)
 
 class EtcdLog final : public DurableLog {
  public:
-  using Clients = std::array<std::unique_ptr<HttpsClient>, 3>;
+  using Clients = std::array<std::unique_ptr<HttpsClient>, 2>;
 
   EtcdLog(EventLoop& loop, Clients clients)
       : loop_(loop),
-        reader_("read", std::move(clients[0])),
-        appender_("append", std::move(clients[1])),
-        snapshotter_("snapshot", std::move(clients[2])) {}
+        record_worker_("record", std::move(clients[0])),
+        snapshot_worker_("snapshot", std::move(clients[1])) {}
+
+  Result<> start_watchdog(const EtcdLogOptions& options) {
+    auto watchdog = LeaderWatchdog::create(
+        options, [this](size_t index) { record_worker_.client->redirect_requests(index); });
+    RETURN_IF_ERROR(watchdog);
+    watchdog_ = std::move(*watchdog);
+    return {};
+  }
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
-    run_on_worker(reader_, std::move(callback),
+    run_on_worker(record_worker_, std::move(callback),
                   [this, first_index, deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
                     auto page = read_log_page(client, first_index, page_record_count_,
                                               deadline - Clock::now());
@@ -82,7 +90,7 @@ class EtcdLog final : public DurableLog {
               Callback<bool> callback) override {
     CHECK_LE(record.size(), kMaxLogRecordBytes);
     AppendRequest request{expected, term, std::move(record), loop_.generate_random()};
-    run_on_worker(appender_, std::move(callback),
+    run_on_worker(record_worker_, std::move(callback),
                   [request = std::move(request),
                    deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
                     return append_log_record(client, request, deadline - Clock::now());
@@ -90,13 +98,13 @@ class EtcdLog final : public DurableLog {
   }
 
   void write_snapshot(LogSnapshot snapshot, Callback<void> callback) override {
-    run_on_worker(snapshotter_, std::move(callback),
+    run_on_worker(snapshot_worker_, std::move(callback),
                   [snapshot = std::move(snapshot), nonce = loop_.generate_random()](
                       HttpsClient& client) { return write_log_snapshot(client, snapshot, nonce); });
   }
 
   void read_snapshot(Callback<LogSnapshot> callback) override {
-    run_on_worker(snapshotter_, std::move(callback), read_log_snapshot);
+    run_on_worker(snapshot_worker_, std::move(callback), read_log_snapshot);
   }
 
  private:
@@ -118,10 +126,11 @@ class EtcdLog final : public DurableLog {
 
   EventLoop& loop_;
   const std::shared_ptr<int> lifetime_ = std::make_shared<int>();
-  size_t page_record_count_ = 1;  // Used on the reader's thread only.
-  Worker reader_;
-  Worker appender_;
-  Worker snapshotter_;
+  size_t page_record_count_ = 1;  // Used on record_worker_'s thread only.
+  // A standby's reads keep the connection open that its takeover needs.
+  Worker record_worker_;
+  Worker snapshot_worker_;
+  std::unique_ptr<LeaderWatchdog> watchdog_;
 };
 
 }  // namespace
@@ -134,7 +143,9 @@ Result<std::unique_ptr<DurableLog>> create_etcd_log(EventLoop& loop,
     if (!created) return tl::unexpected(created.error());
     client = std::move(*created);
   }
-  return std::make_unique<EtcdLog>(loop, std::move(clients));
+  auto log = std::make_unique<EtcdLog>(loop, std::move(clients));
+  RETURN_IF_ERROR(log->start_watchdog(options));
+  return log;
 }
 
 }  // namespace buddy

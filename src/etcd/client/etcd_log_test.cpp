@@ -29,6 +29,7 @@ class StaleReadClient final : public HttpsClient {
     return responses_[request.body] = client_->send_request(request);
   }
   void switch_address() override {}
+  void redirect_requests(size_t) override {}
   void cancel() override {}
 
  private:

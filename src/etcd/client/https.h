@@ -4,6 +4,7 @@
 // authority, whatever host it names.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ struct HttpRequest {
   Duration hedge_interval{};
   // Treats every other status as a failed attempt.
   bool requires_status_ok = true;
+  std::map<std::string, std::string> headers;
 };
 
 struct HttpsResponse {
@@ -42,6 +44,9 @@ class HttpsClient {
   virtual Result<HttpsResponse> send_request(const HttpRequest& request) = 0;
   // Prefers the next address for a while.
   virtual void switch_address() = 0;
+  // Thread-safe. Prefers the address at `index` for a while, and repeats the current or the next
+  // request there at once.
+  virtual void redirect_requests(size_t index) = 0;
   // Thread-safe. Fails the current request and all later ones.
   virtual void cancel() = 0;
 };

@@ -115,6 +115,12 @@ class HedgingClient final : public HttpsClient {
   }
 
   void switch_address() override { set_preferred_index((preferred_index_ + 1) % servers_.size()); }
+  void redirect_requests(size_t index) override {
+    asio::post(*io_, [this, index] {
+      set_preferred_index(index);
+      is_redirected_ = true;
+    });
+  }
   void cancel() override { io_->stop(); }
 
  private:
@@ -125,6 +131,7 @@ class HedgingClient final : public HttpsClient {
     bool has_refusal = false;
     Error error{ErrorCode::kTimeout, "no answer before the timeout"};
     while (Clock::now() < deadline && !io_->stopped()) {
+      if (std::exchange(is_redirected_, false)) start_attempt(request, preferred_index_);
       if (Clock::now() >= hedge_time) {
         start_attempt(request, (preferred_index_ + attempt_count++) % servers_.size());
         hedge_time = Clock::now() + request.hedge_interval;
@@ -157,6 +164,7 @@ class HedgingClient final : public HttpsClient {
     attempt.request = {request.body.empty() ? http::verb::get : http::verb::post, request.target,
                        /*version=*/11, request.body};
     attempt.request.set(http::field::host, server.address);
+    for (const auto& [name, value] : request.headers) attempt.request.set(name, value);
     attempt.request.prepare_payload();
     attempt.is_connection_reused = server.idle_connection != nullptr;
     if (attempt.is_connection_reused) {
@@ -205,6 +213,7 @@ class HedgingClient final : public HttpsClient {
   std::vector<std::shared_ptr<Attempt>> attempts_;
   size_t preferred_index_ = 0;
   Clock::time_point failback_time_;
+  bool is_redirected_ = false;
 };
 
 }  // namespace

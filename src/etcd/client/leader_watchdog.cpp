@@ -1,0 +1,121 @@
+#include "etcd/client/leader_watchdog.h"
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "common/log.h"
+#include "etcd/client/etcd_api.h"
+
+namespace buddy {
+namespace {
+
+// Also a probe's timeout. The leader is lost after two consecutive failures.
+constexpr Duration kProbeInterval = 50ms;
+// A leader must first answer this many probes. So a slow network, or controllers that reach
+// different members, cannot cause one election after another.
+constexpr uint64_t kMinAnswerCount = 40;
+// Of calls that may need a new connection.
+constexpr CallTiming kCallTiming{.timeout = 300ms, .hedge_interval = 100ms};
+constexpr Duration kElectionPollInterval = 3ms;
+
+class ProbingWatchdog final : public LeaderWatchdog {
+ public:
+  ProbingWatchdog(TlsFiles tls, std::vector<std::unique_ptr<HttpsClient>> clients,
+                  std::function<void(size_t)> on_replaced)
+      : tls_(std::move(tls)),
+        clients_(std::move(clients)),
+        on_replaced_(std::move(on_replaced)),
+        thread_([this](const std::stop_token& token) {
+          for (size_t index = 0; !token.stop_requested(); index = (index + 1) % clients_.size()) {
+            watch_member(index);
+            std::this_thread::sleep_for(kProbeInterval);
+          }
+        }) {}
+
+  ~ProbingWatchdog() override {
+    thread_.request_stop();
+    for (const auto& client : clients_) client->cancel();
+  }
+
+ private:
+  // Returns when the member does not lead.
+  void watch_member(size_t index) {
+    const Result<MemberStatus> leader = fetch_member_status(*clients_[index], kCallTiming);
+    if (!leader || leader->leader != leader->identifier) return;
+    fetch_followers(index);  // Opens the connections that an election needs.
+    for (uint64_t answer_count = 0;; ++answer_count) {
+      std::this_thread::sleep_for(kProbeInterval);
+      auto status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
+      if (!status) status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
+      if (!status && answer_count >= kMinAnswerCount) replace_leader(index, *leader);
+      if (!status || status->term != leader->term || status->leader != leader->leader) return;
+    }
+  }
+
+  // By endpoint index.
+  std::map<size_t, MemberStatus> fetch_followers(size_t leader_index) {
+    std::map<size_t, MemberStatus> followers;
+    for (size_t index = 0; index < clients_.size(); ++index) {
+      if (index == leader_index) continue;
+      if (auto status = fetch_member_status(*clients_[index], kCallTiming)) {
+        followers.emplace(index, std::move(*status));
+      }
+    }
+    return followers;
+  }
+
+  void replace_leader(size_t leader_index, const MemberStatus& leader) {
+    const std::map<size_t, MemberStatus> followers = fetch_followers(leader_index);
+    if (followers.empty()) return;
+    // Every controller selects the same candidate, so the vote is not split.
+    const auto& [index, candidate] =
+        *std::ranges::max_element(followers, {}, [](const auto& entry) {
+          return std::pair(entry.second.commit_index, entry.second.identifier);
+        });
+    const auto members = call_membership(*clients_[index], "list", Json::object(), kCallTiming);
+    // A candidate in a minority would keep its higher term, and depose the leader after the heal.
+    if (!members || 2 * followers.size() <= members->size()) return;
+    const auto member =
+        std::ranges::find(*members, candidate.identifier, &ListedMember::identifier);
+    if (member == members->end()) return;
+    const Result<> result =
+        HttpsClient::create(tls_, member->peer_addresses).and_then([&](const auto& peer_client) {
+          return start_election(*peer_client, leader, member->identifier, kCallTiming);
+        });
+    log_event(LogLevel::kWarning, "etcd_election_requested", "candidate={} term={} error=\"{}\"",
+              member->name, leader.term + 1, result ? "" : result.error().message);
+    if (wait_for_leader(*clients_[index], leader.term)) on_replaced_(index);
+  }
+
+  static bool wait_for_leader(HttpsClient& client, uint64_t old_term) {
+    const auto deadline = std::chrono::steady_clock::now() + kCallTiming.timeout;
+    while (std::chrono::steady_clock::now() < deadline) {
+      const Result<MemberStatus> status = fetch_member_status(client, kCallTiming);
+      if (!status) return false;
+      if (status->term > old_term && status->leader != 0) return true;
+      std::this_thread::sleep_for(kElectionPollInterval);
+    }
+    return false;
+  }
+
+  const TlsFiles tls_;
+  const std::vector<std::unique_ptr<HttpsClient>> clients_;  // By endpoint index.
+  const std::function<void(size_t)> on_replaced_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LeaderWatchdog>> LeaderWatchdog::create(
+    const EtcdLogOptions& options, std::function<void(size_t)> on_replaced) {
+  std::vector<std::unique_ptr<HttpsClient>> clients;
+  for (const std::string& address : options.endpoints) {
+    auto client = HttpsClient::create(options.tls, {address});
+    RETURN_IF_ERROR(client);
+    clients.push_back(std::move(*client));
+  }
+  return std::make_unique<ProbingWatchdog>(options.tls, std::move(clients), std::move(on_replaced));
+}
+
+}  // namespace buddy

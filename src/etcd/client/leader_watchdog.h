@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "etcd/client/etcd_log.h"
+
+namespace buddy {
+
+// Probes etcd's leader on a thread of its own, and starts an election as soon as it stops
+// answering.
+//
+// etcd sends heartbeats and votes only between syncs, so its election timeout must exceed the
+// slowest sync. A probe does not wait for the disk, so its timeout can be much shorter. Raft is
+// safe whenever an election starts, and etcd's own timeout remains the fallback.
+class LeaderWatchdog {
+ public:
+  // `on_replaced` runs on the watchdog's thread, with the index of an endpoint that follows the new
+  // leader or is that leader.
+  static Result<std::unique_ptr<LeaderWatchdog>> create(const EtcdLogOptions& options,
+                                                        std::function<void(size_t)> on_replaced);
+  virtual ~LeaderWatchdog() = default;
+};
+
+}  // namespace buddy
