@@ -22,7 +22,8 @@ class ControllerProcess final : public Controller {
              {.on_leadership_changed = [this] { handle_leadership_change(); },
               .on_state_changed = std::bind_front(&ControllerProcess::handle_state_change, this),
               .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); },
-              .get_leaderless_disk_count = [this] { return monitor_.get_leaderless_count(); }}),
+              .is_leader_needed = [this] { return monitor_.is_leader_needed(); },
+              .send_heartbeat = [this] { processes_.send_leader_heartbeat(); }}),
         monitor_(
             runtime, log_.get_state(), connections_,
             [this](DiskId disk) {
@@ -98,6 +99,7 @@ class ControllerProcess final : public Controller {
     proto::RouteRequest route_request;
     proto::AdminRequest admin_request;
     proto::ProcessReport report;
+    proto::Leadership leadership;
     if (frame.type == FrameType::kServerMessage && has_cluster_key &&
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
@@ -108,6 +110,9 @@ class ControllerProcess final : public Controller {
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
       processes_.handle_route_request(connection);
       if (leader_) leader_->handle_route_request(connection, route_request);
+    } else if (frame.type == FrameType::kLeadership && has_cluster_key &&
+               frame.decode_message(leadership)) {
+      log_.record_leader_heartbeat(leadership.term());
     } else if (frame.type == FrameType::kProcessReport && frame.decode_message(report)) {
       processes_.handle_report(connection, access, std::move(*report.mutable_process()));
     } else if (frame.type == FrameType::kAdminRequest && frame.decode_message(admin_request)) {

@@ -14,9 +14,8 @@ struct ControllerOptions {
   std::string name;
   // The position among the controllers, from 0. The first creates the cluster.
   uint32_t index = 0;
-  // For `buddy status`: every controller's address by index, and this one's dashboard. Optional.
-  std::vector<std::string> controller_addresses;
-  std::string dashboard_address;
+  std::vector<std::string> controller_addresses;  // By index.
+  std::string dashboard_address;                  // For `buddy status`. Optional.
   // For servers, clients and administrators.
   std::string listen_address;
   Credential credential;

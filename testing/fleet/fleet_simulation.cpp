@@ -93,6 +93,7 @@ class FleetSimulation {
     auto process = start_controller(runtime,
                                     {.name = runtime.get_host().get_name(),
                                      .index = index,
+                                     .controller_addresses = addresses_,
                                      .listen_address = addresses_[index],
                                      .position_path = "position",
                                      .initial_settings = scenario_.settings},

@@ -27,6 +27,7 @@ ReplicatedLog::ReplicatedLog(Runtime& runtime, const ControllerOptions& options,
       }),
       takeover_policy_(runtime.get_time()),
       timer_(runtime.create_timer([this] { handle_timer(); })),
+      heartbeat_timer_(runtime.create_timer([this] { send_heartbeat(); })),
       step_down_timer_(
           runtime.create_timer([this] { step_down("a server saw a later position"); })),
       snapshot_timer_(runtime.create_timer([this] { write_snapshot_slice(); })),
@@ -76,6 +77,10 @@ DurableLog::Callback<Value> ReplicatedLog::bind_callback(
 
 // ---- Standby ----
 
+void ReplicatedLog::record_leader_heartbeat(uint64_t term) {
+  if (term == get_state().term) takeover_policy_.record_heartbeat(runtime_.get_time());
+}
+
 void ReplicatedLog::read_records() {
   log_->read(get_state().log_index + 1,
              bind_callback<LogPage>([this, start_time = runtime_.get_time()](const auto& page) {
@@ -112,7 +117,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
     return timer_->start(page.records.empty() ? kRetryInterval : 0s);
   }
   if (should_take_over(start_time)) return take_over();
-  timer_->start(takeover_policy_.get_poll_interval());
+  timer_->start(takeover_policy_.get_poll_interval(runtime_.get_time()));
 }
 
 void ReplicatedLog::read_snapshot() {
@@ -170,10 +175,10 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
   return has_no_other_leader ||
-         takeover_policy_.should_take_over(
-             read_start_time, {.leader_disk_count = leader_disk_count_,
-                               .own_disk_count = handlers_.get_reachable_disk_count(),
-                               .is_server_waiting = handlers_.get_leaderless_disk_count() > 0});
+         takeover_policy_.should_take_over(read_start_time,
+                                           {.leader_disk_count = leader_disk_count_,
+                                            .own_disk_count = handlers_.get_reachable_disk_count(),
+                                            .is_leader_needed = handlers_.is_leader_needed()});
 }
 
 bool ReplicatedLog::contains_seen_position() const {
@@ -202,6 +207,11 @@ void ReplicatedLog::take_over() {
 }
 
 // ---- Leader ----
+
+void ReplicatedLog::send_heartbeat() {
+  heartbeat_timer_->start(kLogPollInterval);
+  handlers_.send_heartbeat();
+}
 
 void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term) {
   const ClusterState& state = get_state();
@@ -253,6 +263,7 @@ void ReplicatedLog::finish_append() {
 
   if (!std::exchange(is_leader_, true)) {
     queue_.reset(state.log_index + 1);
+    heartbeat_timer_->start(kLogPollInterval);
     log_event(LogLevel::kInfo, "leadership_acquired", "term={} index={} volumes={}", state.term,
               state.log_index, state.volumes.size());
     handlers_.on_leadership_changed();
@@ -274,6 +285,7 @@ void ReplicatedLog::step_down(std::string_view reason) {
   snapshot_writer_.reset();
   snapshot_callbacks_.clear();
   snapshot_timer_->stop();
+  heartbeat_timer_->stop();
   step_down_timer_->stop();
   takeover_policy_.restart_timeout(runtime_.get_time());
   timer_->start(0s);

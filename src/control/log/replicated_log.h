@@ -28,7 +28,9 @@ class ReplicatedLog {
     // After each record. Null after the whole state was replaced, which only a standby does.
     std::function<void(const StateChanges*)> on_state_changed;
     std::function<uint32_t()> get_reachable_disk_count;
-    std::function<uint32_t()> get_leaderless_disk_count;
+    std::function<bool()> is_leader_needed;
+    // To the standbys, which call record_leader_heartbeat.
+    std::function<void()> send_heartbeat;
   };
 
   ReplicatedLog(Runtime& runtime, const ControllerOptions& options, std::unique_ptr<DurableLog> log,
@@ -42,6 +44,8 @@ class ReplicatedLog {
   bool is_rolled_back() const { return is_rolled_back_; }
   uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
   uint64_t get_append_count() const { return append_count_; }
+
+  void record_leader_heartbeat(uint64_t term);
 
   // For the leader.
   RecordQueue& get_queue() { return queue_; }
@@ -73,6 +77,7 @@ class ReplicatedLog {
   bool contains_seen_position() const;
   void take_over();
 
+  void send_heartbeat();
   void begin_append(RecordQueue::QueuedRecord queued, uint64_t term);
   void send_append();
   void read_back_append();
@@ -88,6 +93,7 @@ class ReplicatedLog {
   RecordQueue queue_;
   TakeoverPolicy takeover_policy_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> heartbeat_timer_;
   std::unique_ptr<Timer> step_down_timer_;
   std::unique_ptr<Timer> snapshot_timer_;
   PositionFile position_file_;

@@ -9,32 +9,45 @@
 namespace buddy {
 namespace {
 
-// A takeover interrupts the fills, so it is worth haste only while a server waits for the leader.
-constexpr Duration kUrgentTimeout = 300ms;
+// The stall bound holds up to this latency of the log.
+constexpr Duration kMaxLogLatency = 300ms;
+constexpr Duration kMaxReadInterval = kMaxLogLatency + kLogPollInterval;
+constexpr Duration kMaxRecordInterval = 2 * kMaxLogLatency + kLivenessInterval;
+// Exceeds the interval at which a standby sees the records of an idle leader on a fast log.
+constexpr Duration kMinSilenceTimeout = kLivenessInterval + kLogPollInterval * 3 / 2;
+// A takeover interrupts the fills, so the shorter timeouts apply only while the leader is needed.
 constexpr Duration kIdleTimeout = 1500ms;
-// The leader's work in an outage delays its appends in proportion to the volumes. Each takeover
-// multiplies this allowance by kBackoffFactor, until a leader appends steadily for kSteadyPeriod.
+// The leader's work in an outage delays it in proportion to the volumes. Each takeover multiplies
+// this allowance by kBackoffFactor, until a leader appends steadily for kSteadyPeriod.
 constexpr Duration kAllowancePerVolume = 1us;
 constexpr double kBackoffFactor = 3;
 constexpr Duration kMaxAllowance = 15s;
 constexpr Duration kSteadyPeriod = 5s;
-// After the timeout, this many quick reads must find no record. A log that is slow, or has just
-// elected its own leader, thus has time for the leader's append.
-constexpr uint32_t kConfirmationReadCount = 7;
-// The stall bound holds up to this latency of the log, where that many reads would take too long.
-// Consecutive reads within it suffice once they span the longest gap between two records.
-constexpr Duration kMaxLogLatency = 300ms;
-constexpr Duration kMaxConfirmationTime = 2 * kMaxLogLatency + kLivenessInterval;
 
 }  // namespace
+
+TakeoverPolicy::TakeoverPolicy(MonotonicTime now)
+    : progress_time_(now),
+      read_time_(now),
+      heartbeat_estimator_({.min_timeout = kMinSilenceTimeout, .max_timeout = kMaxRecordInterval}) {
+}
+
+void TakeoverPolicy::record_heartbeat(MonotonicTime now) {
+  // The estimator sees hundreds of intervals, so half of its usual margin suffices.
+  if (heartbeat_time_) heartbeat_estimator_.record_delay((now - *heartbeat_time_) / 2, now);
+  heartbeat_time_ = progress_time_ = now;
+}
 
 // The record may have been stored long before an election in the log made it readable. Dating it
 // from the previous read lets that election and the timeout overlap.
 void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t volume_count) {
-  progress_time_ = read_time_;
-  late_read_count_ = 0;
+  progress_time_ = std::max(progress_time_, read_time_);
+  if (heartbeat_time_ && progress_time_ - *heartbeat_time_ > heartbeat_estimator_.get_timeout()) {
+    heartbeat_time_.reset();
+  }
+  log_silence_ = {};
   volume_count_ = volume_count;
-  if (now - std::exchange(append_time_, now) >= kUrgentTimeout) series_start_time_ = now;
+  if (now - std::exchange(append_time_, now) > kMaxReadInterval) series_start_time_ = now;
   if (is_takeover) {
     ++takeover_count_;
     series_start_time_ = now;
@@ -47,21 +60,21 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
 
 void TakeoverPolicy::restart_timeout(MonotonicTime now) {
   progress_time_ = read_time_ = now;
-  late_read_count_ = 0;
+  log_silence_ = {};
+  heartbeat_time_.reset();
   isolation_start_time_.reset();
 }
 
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
-  const bool is_log_slow = read_start_time - read_time_ > kMaxLogLatency + kLogPollInterval;
-  // The confirmation overlaps the time until a server reports that it waits.
-  const bool was_silent = get_silence() >= get_timeout(/*is_server_waiting=*/true);
+  // A log that delays reads also delays the leader's append, so a slow read counts as a fast one.
+  const Duration interval = std::max(read_start_time - std::max(read_time_, append_time_), 0ns);
+  log_silence_ += interval <= kMaxReadInterval ? interval : kLogPollInterval;
   read_time_ = std::max(read_time_, read_start_time);
-  const bool is_late = get_silence() >= get_timeout(heartbeats.is_server_waiting);
-  late_read_count_ = is_late ? late_read_count_ + 1 : 0;
-  if (!was_silent || is_log_slow) confirmation_start_time_ = read_time_;
-  if (late_read_count_ >= kConfirmationReadCount ||
-      (is_late && read_time_ >= confirmation_start_time_ + kMaxConfirmationTime)) {
+  const bool is_needed = heartbeats.is_leader_needed;
+  if (log_silence_ >= get_timeout(kMaxRecordInterval, is_needed) ||
+      (heartbeat_time_ &&
+       get_silence() >= get_timeout(heartbeat_estimator_.get_timeout(), is_needed))) {
     return true;
   }
 
@@ -70,18 +83,20 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
     return false;
   }
   if (!isolation_start_time_) isolation_start_time_ = read_time_;
-  return read_time_ - *isolation_start_time_ >= get_timeout(/*is_server_waiting=*/false);
+  return read_time_ - *isolation_start_time_ >= get_timeout(kIdleTimeout, is_needed);
 }
 
-Duration TakeoverPolicy::get_poll_interval() const {
-  return late_read_count_ > 0 ? kLogPollInterval / kConfirmationReadCount : kLogPollInterval;
+Duration TakeoverPolicy::get_poll_interval(MonotonicTime now) const {
+  const bool is_heartbeat_overdue =
+      heartbeat_time_ && now - *heartbeat_time_ > 2 * kLogPollInterval;
+  return is_heartbeat_overdue ? kLogPollInterval / 5 : kLogPollInterval;
 }
 
-Duration TakeoverPolicy::get_timeout(bool is_server_waiting) const {
+Duration TakeoverPolicy::get_timeout(Duration urgent_timeout, bool is_leader_needed) const {
   const double allowance_seconds = to_seconds(kAllowancePerVolume * (volume_count_ + 1)) *
                                    std::pow(kBackoffFactor, takeover_count_);
-  if (is_bug_seeded("waiting_server_does_not_hasten_takeover")) is_server_waiting = false;
-  return (is_server_waiting ? kUrgentTimeout : kIdleTimeout) +
+  if (is_bug_seeded("waiting_server_does_not_hasten_takeover")) is_leader_needed = false;
+  return (is_leader_needed ? urgent_timeout : kIdleTimeout) +
          from_seconds(std::min(allowance_seconds, to_seconds(kMaxAllowance)));
 }
 

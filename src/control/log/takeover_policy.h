@@ -5,12 +5,13 @@
 #include <optional>
 
 #include "common/units.h"
+#include "health/health_estimator.h"
 
 namespace buddy {
 
-// An idle leader appends an empty record this often, which proves that it is alive.
+// An idle leader appends an empty record this often, which proves that it reaches the log.
 inline constexpr Duration kLivenessInterval = 100ms;
-// The pause between a standby's reads.
+// Between a standby's reads, and between the leader's heartbeats to the standbys.
 inline constexpr Duration kLogPollInterval = 50ms;
 // A deposed leader sends no rate lease later than this after its successor's planner has started.
 inline constexpr Duration kLeadershipTimeout = 1s;
@@ -20,16 +21,22 @@ struct HeartbeatSummary {
   // The reachable disks, according to the leader's last record and to this standby.
   uint32_t leader_disk_count = 0;
   uint32_t own_disk_count = 0;
-  // Some server has no session with the leader, or an unanswered request.
-  bool is_server_waiting = false;
+  bool is_leader_needed = false;  // See HeartbeatMonitor::is_leader_needed.
 };
 
-// Decides when a standby replaces the leader. Safety does not depend on it: the log's
-// compare-and-swap fences the old leader.
+// Decides when a standby replaces the leader, which is when:
+//
+// - its heartbeats and its records have stopped together;
+// - its records have stopped for longer than a slow log explains; or
+// - it hears far fewer disks than this standby.
+//
+// Safety does not depend on it: the log's compare-and-swap fences the old leader.
 class TakeoverPolicy {
  public:
-  explicit TakeoverPolicy(MonotonicTime now) : progress_time_(now), read_time_(now) {}
+  explicit TakeoverPolicy(MonotonicTime now);
 
+  // The leader of the current term has sent a heartbeat.
+  void record_heartbeat(MonotonicTime now);
   // A record has been applied, as a standby or as the leader. `is_takeover` if it began a term.
   void record_append(MonotonicTime now, bool is_takeover, size_t volume_count);
   // Gives the leader a whole timeout from `now`.
@@ -38,21 +45,23 @@ class TakeoverPolicy {
   // A read that began at `read_start_time` has reached the head of the log.
   bool should_take_over(MonotonicTime read_start_time, const HeartbeatSummary& heartbeats);
   // Until the next read.
-  Duration get_poll_interval() const;
-  // As of the last call of should_take_over.
+  Duration get_poll_interval(MonotonicTime now) const;
+  // The time without a heartbeat or a record, as of the last call of should_take_over.
   Duration get_silence() const { return read_time_ - progress_time_; }
 
  private:
-  Duration get_timeout(bool is_server_waiting) const;
+  Duration get_timeout(Duration urgent_timeout, bool is_leader_needed) const;
 
-  // The leader is known to have appended after this time.
+  // The leader is known to have been alive after this time.
   MonotonicTime progress_time_;
   // When the last read that reached the head began.
   MonotonicTime read_time_;
-  // The reads since the timeout expired.
-  uint32_t late_read_count_ = 0;
-  // Since when timely reads have found the leader silent for longer than the shortest timeout.
-  MonotonicTime confirmation_start_time_{};
+  // The part of the time since the last record in which the log has answered.
+  Duration log_silence_{};
+  // Unset unless the leader's heartbeats reach this standby, because their absence then means
+  // nothing.
+  std::optional<MonotonicTime> heartbeat_time_;
+  HealthEstimator heartbeat_estimator_;
   // Since when the leader has heard far fewer disks than this standby.
   std::optional<MonotonicTime> isolation_start_time_;
 

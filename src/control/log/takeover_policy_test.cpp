@@ -6,7 +6,7 @@ namespace buddy {
 namespace {
 
 constexpr HeartbeatSummary kIdleFleet{.leader_disk_count = 9, .own_disk_count = 9};
-constexpr HeartbeatSummary kWaitingFleet{9, 6, /*is_server_waiting=*/true};
+constexpr HeartbeatSummary kWaitingFleet{9, 6, /*is_leader_needed=*/true};
 
 class TakeoverPolicyTest : public testing::Test {
  protected:
@@ -14,7 +14,7 @@ class TakeoverPolicyTest : public testing::Test {
   double poll_until_takeover(const HeartbeatSummary& heartbeats, Duration read_latency = 0s) {
     const MonotonicTime start_time = now_;
     while (!policy_.should_take_over(now_, heartbeats)) {
-      now_ += read_latency + policy_.get_poll_interval();
+      now_ += read_latency + policy_.get_poll_interval(now_);
     }
     return to_seconds(now_ - start_time) * 1000;
   }

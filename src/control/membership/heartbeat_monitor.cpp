@@ -85,7 +85,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (std::exchange(entry.status.condition, heartbeat.condition()) != heartbeat.condition()) {
     on_changed_(disk->id);
   }
-  set_lacks_leader(entry, heartbeat.lacks_leader());
+  entry.lacks_leader = heartbeat.lacks_leader();
   set_reachable(entry, true);
 }
 
@@ -96,6 +96,17 @@ void HeartbeatMonitor::handle_closed_connection(ConnectionId connection) {
   if (entry.connection == connection) set_reachable(entry, false);
 }
 
+bool HeartbeatMonitor::is_leader_needed() const {
+  const MonotonicTime now = get_observed_time();
+  size_t overdue_count = 0;
+  for (const Entry& entry : entries_) {
+    if (!entry.status.is_reachable) continue;
+    if (entry.lacks_leader) return true;
+    if (now >= get_overdue_time(entry)) ++overdue_count;
+  }
+  return overdue_count * 10 > reachable_count_;
+}
+
 bool HeartbeatMonitor::is_alive(const Disk& disk) const {
   const DiskStatus& status = get_status(disk);
   return status.is_reachable && status.condition != proto::CONDITION_FAILED_DISK;
@@ -104,9 +115,12 @@ bool HeartbeatMonitor::is_alive(const Disk& disk) const {
 Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const {
   const Entry& entry = entries_[disk.index];
   if (!entry.status.is_reachable) return Duration::zero();
-  // A pause of this process that check_timeouts has not yet discounted is no silence.
-  const MonotonicTime now = std::min(runtime_.get_time(), check_time_ + kCheckInterval);
-  return std::max(get_overdue_time(entry) - now, 0ns);
+  return std::max(get_overdue_time(entry) - get_observed_time(), 0ns);
+}
+
+// A pause of this process that check_timeouts has not yet discounted is no silence.
+MonotonicTime HeartbeatMonitor::get_observed_time() const {
+  return std::min(runtime_.get_time(), check_time_ + kCheckInterval);
 }
 
 void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
@@ -115,7 +129,6 @@ void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
   const MonotonicTime now = runtime_.get_time();
   const Duration previous_duration = now - std::exchange(status.change_time, now);
   reachable_count_ += is_reachable ? 1 : -1;
-  if (!is_reachable) set_lacks_leader(entry, false);
   // A heal delivers the old connection's last heartbeats and then its close, which is no new loss.
   if (!is_reachable && (status.loss_times.empty() || previous_duration >= kHeartbeatInterval)) {
     if (status.loss_times.size() == kMaxLossTimeCount) {
@@ -124,11 +137,6 @@ void HeartbeatMonitor::set_reachable(Entry& entry, bool is_reachable) {
     status.loss_times.push_back(status.change_time);
   }
   on_changed_(entry.id);
-}
-
-void HeartbeatMonitor::set_lacks_leader(Entry& entry, bool lacks_leader) {
-  if (std::exchange(entry.lacks_leader, lacks_leader) == lacks_leader) return;
-  leaderless_count_ += lacks_leader ? 1 : -1;
 }
 
 void HeartbeatMonitor::check_timeouts() {

@@ -48,8 +48,9 @@ class HeartbeatMonitor {
   Entry& get_entry(const Disk& disk) { return entries_[disk.index]; }
   const DiskStatus& get_status(const Disk& disk) const { return entries_[disk.index].status; }
   uint32_t get_reachable_count() const { return reachable_count_; }
-  // The reachable disks that report no session with a leader.
-  uint32_t get_leaderless_count() const { return leaderless_count_; }
+  // Whether a server waits for the leader, or soon will because a tenth of the heartbeats are
+  // overdue.
+  bool is_leader_needed() const;
 
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
@@ -58,9 +59,9 @@ class HeartbeatMonitor {
   Duration get_remaining_heartbeat_time(const Disk& disk) const;
 
  private:
+  MonotonicTime get_observed_time() const;
   void update_entry(const Disk& disk);
   void set_reachable(Entry& entry, bool is_reachable);
-  void set_lacks_leader(Entry& entry, bool lacks_leader);
   void check_timeouts();
   void expire_current_losses();
 
@@ -72,7 +73,6 @@ class HeartbeatMonitor {
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
   uint32_t reachable_count_ = 0;
-  uint32_t leaderless_count_ = 0;
   bool is_leader_ = false;
   MonotonicTime check_time_;
   std::unique_ptr<Timer> timer_;

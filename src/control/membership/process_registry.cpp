@@ -23,7 +23,6 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
                                  const ReplicatedLog& log, ConnectionTable& connections)
     : runtime_(runtime), options_(options), log_(log), connections_(connections) {
   std::vector<std::string> peer_addresses = options.controller_addresses;
-  if (peer_addresses.empty()) return;
   proto::ProcessStatus& self = *own_report_.mutable_process();
   self.set_role("controller");
   self.set_name(options.name);
@@ -44,6 +43,18 @@ ProcessRegistry::ProcessRegistry(Runtime& runtime, const ControllerOptions& opti
   timer_->start(0s);
 }
 
+void ProcessRegistry::send_to_peers(FrameType type, const google::protobuf::MessageLite& message) {
+  peers_->send_to_leader(type, message);
+  peers_->send_to_standbys(type, message);
+}
+
+void ProcessRegistry::send_leader_heartbeat() {
+  proto::Leadership leadership;
+  leadership.set_is_leader(true);
+  leadership.set_term(log_.get_state().term);
+  send_to_peers(FrameType::kLeadership, leadership);
+}
+
 void ProcessRegistry::send_report() {
   timer_->start(kReportInterval);
   proto::ProcessStatus& self = *own_report_.mutable_process();
@@ -51,8 +62,7 @@ void ProcessRegistry::send_report() {
   self.set_error(log_.is_rolled_back()
                      ? "the control log lacks records that were seen earlier: restore a backup"
                      : "");
-  peers_->send_to_leader(FrameType::kProcessReport, own_report_);
-  peers_->send_to_standbys(FrameType::kProcessReport, own_report_);
+  send_to_peers(FrameType::kProcessReport, own_report_);
 
   proto::ClusterStatus status;
   describe_control_plane(status);

@@ -21,6 +21,8 @@ class ProcessRegistry {
   // The connection belongs to a gateway or to a program that uses the client library.
   void handle_route_request(ConnectionId connection) { client_connections_.insert(connection); }
   void handle_closed_connection(ConnectionId connection);
+  // Uses the connections that carry this controller's reports to the others.
+  void send_leader_heartbeat();
 
   void describe_processes(proto::ClusterStatus& status) const;
   bool has_library_client() const;
@@ -35,6 +37,7 @@ class ProcessRegistry {
   proto::ProcessStatus describe_entry(const Entry& entry) const;
   void describe_control_plane(proto::ClusterStatus& status) const;
   void send_report();
+  void send_to_peers(FrameType type, const google::protobuf::MessageLite& message);
 
   Runtime& runtime_;
   const ControllerOptions& options_;

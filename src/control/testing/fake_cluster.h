@@ -28,8 +28,8 @@ class FakeCluster {
     for (uint32_t index = 0; index < controllers.size(); ++index) {
       controller_hosts[index] = &world.add_host(fmt::format("controller-{}", index));
       addresses.push_back(controller_hosts[index]->get_name() + ":1");
-      start_controller_at(index);
     }
+    for (uint32_t index = 0; index < controllers.size(); ++index) start_controller_at(index);
     admin.emplace(world.add_host("admin"), addresses, Credential{});
     for (size_t index = 0; index < server_count; ++index) {
       add_server(fmt::format("zone-{}", index % zone_count));
@@ -42,6 +42,7 @@ class FakeCluster {
     controllers[index].reset();
     options.name = controller_hosts[index]->get_name();
     options.index = index;
+    options.controller_addresses = addresses;
     options.listen_address = addresses[index];
     controllers[index] = start_controller(*controller_hosts[index], options,
                                           log.create_client(*controller_hosts[index]))

@@ -53,13 +53,15 @@ Deployment::Deployment(ClusterOptions options)
   log_.set_append_observer([this](const std::string& record) { apply_record(record); });
   std::vector<const SimulatedHost*> member_hosts;
   for (uint32_t index = 0; index < kControllerCount; ++index) {
-    const std::string name = fmt::format("controller-{}", index);
-    controller_addresses_.push_back(name + ":7000");
+    controller_addresses_.push_back(fmt::format("controller-{}:7000", index));
+  }
+  for (uint32_t index = 0; index < kControllerCount; ++index) {
     controllers_.emplace_back(
         world_, log_,
-        ControllerOptions{.name = name,
+        ControllerOptions{.name = fmt::format("controller-{}", index),
                           .index = index,
-                          .listen_address = controller_addresses_.back(),
+                          .controller_addresses = controller_addresses_,
+                          .listen_address = controller_addresses_[index],
                           .credential = kClusterCredential,
                           .position_path = "position",
                           .initial_settings = options_.settings,
