@@ -146,6 +146,12 @@ void Leader::handle_session_change(const Disk& disk) {
   sent_settings_[disk.index].clear();
   send_settings(disk);
   planner_.on_disk_changed(disk.id);
+  if (!sessions_.has_session(disk)) return;
+  // After a takeover, no leader has reported these yet.
+  for (const DiskId partner : placement_.get_partners(disk)) {
+    if (context_.monitor.get_entry(context_.get_disk(partner)).is_overdue)
+      sessions_.get_outbox(disk).add_overdue_disks(to_integer(partner));
+  }
 }
 
 void Leader::schedule_settings_update() {

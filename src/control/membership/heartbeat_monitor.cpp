@@ -8,7 +8,8 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kCheckInterval = 100ms;
+// It adds to the failover of a volume whose link is idle.
+constexpr Duration kCheckInterval = 25ms;
 
 constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
