@@ -37,7 +37,7 @@ struct LogSnapshot {
 // The controllers' shared, linearizable log. Production uses etcd and the simulator a model.
 //
 // Callbacks run on the event loop, never inside the call and never after destruction. Every call
-// finishes: `append` and `read` within about 300 ms while the log is unreachable. After an error, a
+// finishes: `append` and `read` within 1.5 s while the log is unreachable. After an error, a
 // write may or may not have been applied, and may still be applied later.
 class DurableLog {
  public:

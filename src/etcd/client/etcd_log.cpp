@@ -16,8 +16,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Of `read` and `append`, from the call.
-constexpr Duration kCallTimeout = 320ms;
+// Of `read` and `append`, from the call. Repetitions within the call cover a lost member, so a
+// shorter timeout would only discard the answers of a slow one.
+constexpr Duration kCallTimeout = 1500ms;
 // Keeps a caller that retries at once from spinning while every member refuses connections.
 constexpr Duration kFailureDelay = 20ms;
 constexpr Duration kFailureLogInterval = 5s;
