@@ -16,6 +16,8 @@ struct ControllerOptions {
   uint32_t index = 0;
   std::vector<std::string> controller_addresses;  // By index.
   std::string dashboard_address;                  // For `buddy status`. Optional.
+  // Whether `buddy status` expects to hear from etcd members and gateways.
+  bool are_processes_known = false;
   // For servers, clients and administrators.
   std::string listen_address;
   Credential credential;

@@ -18,6 +18,7 @@ Result<> run_controller(const ControllerConfig& config) {
   RETURN_IF_ERROR(monitor);
   ControllerOptions options = config.options;
   options.get_log_members = [&] { return (*monitor)->get_members(); };
+  options.are_processes_known = true;
   options.vouch_for_log_member = std::bind_front(&EtcdMonitor::vouch_for_member, monitor->get());
   auto controller = start_controller(**loop, std::move(options), std::move(*log));
   RETURN_IF_ERROR(controller);

@@ -51,7 +51,8 @@ class EtcdClusterFixture : public EventLoopFixture {
     return {.name = members_[index].name,
             .members = members_,
             .data_directory = get_data_path(index),
-            .tls = get_tls_files(get_path("tls"))};
+            .tls = get_tls_files(get_path("tls")),
+            .etcd_program = etcd_program_};
   }
 
   void start_member(size_t index) { start_member(index, get_options(index)); }
@@ -160,6 +161,7 @@ class EtcdClusterFixture : public EventLoopFixture {
     for (size_t index = 0; index < 3; ++index) expect_all_records(*create_log({index}));
   }
 
+  std::string etcd_program_ = "etcd";
   std::vector<EtcdMember> members_;
   std::unique_ptr<DurableLog> log_;
   std::vector<std::string> records_;

@@ -8,8 +8,10 @@
 namespace buddy {
 namespace {
 
+// Shorter than EtcdLog's, so that more appends have an unknown outcome.
 constexpr Duration kCallTimeout = 300ms;
-constexpr Duration kMinElectionDuration = 200ms;
+// From LeaderWatchdog's detection of a killed member to twice etcd's election timeout.
+constexpr Duration kMinElectionDuration = 50ms;
 constexpr Duration kMaxElectionDuration = 600ms;
 constexpr uint64_t kMaxPageRecords = 64;
 

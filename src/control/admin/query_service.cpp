@@ -356,7 +356,7 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
   processes_.describe_processes(status);
   HealthEvidence evidence = volume_evidence_;
   evidence.is_starting = presence_.is_starting();
-  evidence.are_processes_known = !status.processes().empty();
+  evidence.are_processes_known = processes_.are_processes_known();
   evidence.has_library_client = processes_.has_library_client();
   evidence.version_refusal = connections_.get_version_refusal();
   return evidence;

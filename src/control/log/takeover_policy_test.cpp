@@ -10,12 +10,20 @@ constexpr HeartbeatSummary kWaitingFleet{9, 6, /*is_leader_needed=*/true};
 
 class TakeoverPolicyTest : public testing::Test {
  protected:
+  void advance_time(Duration duration, bool has_heartbeats) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      now_ = std::min(now_ + kLogPollInterval, end_time);
+      if (has_heartbeats) policy_.record_heartbeat(now_);
+    }
+  }
+
   // Polls an unchanged head until the takeover. Returns the time taken, in milliseconds.
   double poll_until_takeover(const HeartbeatSummary& heartbeats, Duration read_latency = 0s) {
     const MonotonicTime start_time = now_;
     while (!policy_.should_take_over(now_, heartbeats)) {
-      now_ += read_latency + policy_.get_poll_interval(now_);
+      advance_time(read_latency + policy_.get_poll_interval(now_), is_leader_cut_from_log_);
     }
+    policy_.restart_timeout(now_);
     return to_seconds(now_ - start_time) * 1000;
   }
 
@@ -24,7 +32,7 @@ class TakeoverPolicyTest : public testing::Test {
                       const HeartbeatSummary& heartbeats = kIdleFleet) {
     bool has_taken_over = false;
     for (; record_count > 0; --record_count) {
-      now_ += interval;
+      advance_time(interval, has_heartbeats_);
       policy_.record_append(now_, /*is_takeover=*/false, volume_count_);
       has_taken_over |= policy_.should_take_over(now_, heartbeats);
     }
@@ -35,39 +43,66 @@ class TakeoverPolicyTest : public testing::Test {
     for (; takeover_count > 0; --takeover_count) {
       policy_.record_append(now_, /*is_takeover=*/true, volume_count_);
     }
+    policy_.record_heartbeat(now_);
   }
 
+  bool has_heartbeats_ = true;
+  bool is_leader_cut_from_log_ = false;
   size_t volume_count_ = 1;
   MonotonicTime now_{1h};
   TakeoverPolicy policy_{now_};
 };
 
-TEST_F(TakeoverPolicyTest, HurriesOnlyWhileAServerWaits) {
-  EXPECT_NEAR(poll_until_takeover(kIdleFleet), 1570, 30);
-  policy_.restart_timeout(now_);
-  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 370, 30);
+TEST_F(TakeoverPolicyTest, UsesTheShortTimeoutOnlyWhileTheLeaderIsNeeded) {
+  append_records(1, kLivenessInterval);
+  EXPECT_NEAR(poll_until_takeover(kIdleFleet), 1500, 10);
+  append_records(1, kLivenessInterval);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 175, 10);
+}
+
+TEST_F(TakeoverPolicyTest, ToleratesSlowAppendsOfALeaderThatSendsHeartbeats) {
+  is_leader_cut_from_log_ = true;
+  append_records(1, kLivenessInterval);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 725, 30);
+}
+
+TEST_F(TakeoverPolicyTest, IgnoresHeartbeatsThatStoppedBeforeTheRecords) {
+  append_records(1, kLivenessInterval);
+  has_heartbeats_ = false;
+  EXPECT_FALSE(append_records(5, kLivenessInterval, kWaitingFleet));
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 725, 30);
+}
+
+TEST_F(TakeoverPolicyTest, AdaptsTheTimeoutToLateHeartbeats) {
+  append_records(1, kLivenessInterval);
+  now_ += 150ms;
+  append_records(1, kLivenessInterval);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 400, 10);
 }
 
 TEST_F(TakeoverPolicyTest, OverlapsTheTimeoutWithAnElectionInTheLog) {
+  append_records(1, kLivenessInterval);
+  has_heartbeats_ = false;
   append_records(1, 500ms);
   EXPECT_LT(poll_until_takeover(kWaitingFleet), 50);
 }
 
 TEST_F(TakeoverPolicyTest, KeepsALeaderThatAppendsWheneverTheLogAnswers) {
   EXPECT_FALSE(append_records(100, 2s, kWaitingFleet));
+  is_leader_cut_from_log_ = true;
   EXPECT_GT(poll_until_takeover(kWaitingFleet, /*read_latency=*/500ms), 2500);
 }
 
 TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
   record_takeovers(10);
-  EXPECT_LT(poll_until_takeover(kWaitingFleet), 550);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
   record_takeovers(1000);
-  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 15'370, 30);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 15'175, 30);
 
   volume_count_ = 150'000;
   append_records(52, kLivenessInterval);
   record_takeovers(3);
-  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 4420, 30);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 4225, 30);
 }
 
 TEST_F(TakeoverPolicyTest, KeepsTheBackoffUntilALeaderAppendsSteadily) {
@@ -76,7 +111,7 @@ TEST_F(TakeoverPolicyTest, KeepsTheBackoffUntilALeaderAppendsSteadily) {
   append_records(300, 500ms);
   EXPECT_GT(poll_until_takeover(kWaitingFleet), 3500);
   append_records(52, kLivenessInterval);
-  EXPECT_LT(poll_until_takeover(kWaitingFleet), 450);
+  EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
 }
 
 TEST_F(TakeoverPolicyTest, ReplacesALeaderThatHearsFarFewerDisks) {

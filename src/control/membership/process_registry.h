@@ -25,6 +25,7 @@ class ProcessRegistry {
   void send_leader_heartbeat();
 
   void describe_processes(proto::ClusterStatus& status) const;
+  bool are_processes_known() const { return options_.are_processes_known; }
   bool has_library_client() const;
 
  private:

@@ -1,6 +1,8 @@
 #include "etcd/client/etcd_log.h"
 
+#include <filesystem>
 #include <random>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -146,17 +148,52 @@ TEST_F(EtcdLogTest, EtcdRefusesAnotherAuthoritysCertificate) {
   EXPECT_FALSE(read_log_page(*create_client("other"), 1, 1, 30s));
 }
 
-// With --gtest_repeat, this is the failover measurement of docs/etcd.md.
 TEST_F(EtcdLogTest, SurvivesASilentLeader) {
   const size_t leader = find_leader();
   log_ = create_log({leader, (leader + 1) % 3, (leader + 2) % 3});
   append_record("before");
   signal_member(leader, SIGSTOP);
-  const MonotonicTime pause_time = loop_->get_time();
   append_record("during");
-  std::cout << "failover_milliseconds=" << (loop_->get_time() - pause_time) / 1ms << "\n";
   signal_member(leader, SIGCONT);
   wait_until_all_serve();
+}
+
+class LeaderWatchdogTest : public EtcdClusterFixture {
+ protected:
+  // Makes member 0 the leader, and gives the others an election timeout longer than any wait here.
+  void SetUp() override {
+    const std::string program = get_path("etcd");
+    std::ofstream(program) << R"(#!/bin/sh
+case $1 in --name=[bc]) set -- "$@" --election-timeout=50000 --initial-election-tick-advance=false; esac
+exec etcd "$@"
+)";
+    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+    etcd_program_ = program;
+    EtcdClusterFixture::SetUp();
+    std::this_thread::sleep_for(4s);  // The watchdog needs 2 s of answers.
+  }
+
+  std::string get_term(size_t index) {
+    return call_member(index, "maintenance/status").value()["raftTerm"];
+  }
+};
+
+TEST_F(LeaderWatchdogTest, ReplacesASilentLeaderBeforeTheElectionTimeout) {
+  const size_t leader = find_leader();
+  const std::string term = get_term(leader);
+  signal_member(leader, SIGSTOP);
+  ASSERT_TRUE(run_until([&] { return get_term((leader + 1) % 3) != term; }, 20s));
+  append_record("during");
+  expect_all_records(*log_);
+}
+
+TEST_F(LeaderWatchdogTest, StartsNoElectionInAMinority) {
+  const size_t leader = find_leader();
+  const std::string term = get_term(leader);
+  kill_member((leader + 1) % 3);
+  kill_member(leader);
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(get_term((leader + 2) % 3), term);
 }
 
 TEST_F(EtcdLogTest, DestructionCancelsCallbacks) {

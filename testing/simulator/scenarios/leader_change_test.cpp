@@ -42,6 +42,23 @@ class LeaderChangeTest : public ScenarioTest {
   }
 };
 
+// The heartbeat is overdue after at most 250 ms, and an idle link then has its own timeout.
+TEST_F(LeaderChangeTest, PauseOfLeaderDoesNotLengthenAFailover) {
+  ClusterOptions options = make_options();
+  for (options.seed = 1; options.seed <= 16; ++options.seed) {
+    start_cluster(options);
+    // The delays of the start no longer affect the timeouts.
+    cluster->run_for(61s + 41ms * options.seed);
+    cluster->find_leader()->get_host().pause();
+    cluster->isolate_process(*old_primary);
+    if (options.seed % 2 == 0) {
+      EXPECT_LT(measure_write(3) / 1ms, 250);
+    } else {
+      EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, 420ms));
+    }
+  }
+}
+
 TEST_F(LeaderChangeTest, KillOfRecentlySlowLeaderStallsAReconfigurationBriefly) {
   start_cluster();
   replace_buddy();
