@@ -196,9 +196,13 @@ TEST_F(RecoveryLoadTest, StatusWarnsIfTwoZonesCouldNotCarryTheLoad) {
     SCOPED_TRACE(resource);
     start_cluster({.server_count = 3});
     cluster->set_sample_probabilities(0, 0);
+    // Two primaries per server, so that none is saturated before the mean reaches the threshold.
     std::vector volumes = {volume};
+    std::map<DiskId, int> primary_counts = {{cluster->get_volume(volume).primary, 1}};
     while (volumes.size() < 6) {
-      ASSERT_TRUE(cluster->write_blocks(volumes.emplace_back(cluster->create_volume()), 0));
+      const VolumeId id = cluster->create_volume();
+      ASSERT_TRUE(cluster->write_blocks(id, 0));
+      if (++primary_counts[cluster->get_volume(id).primary] <= 2) volumes.push_back(id);
     }
     for (SimulatedServer& server : cluster->get_servers()) {
       if (resource == "disks") {
