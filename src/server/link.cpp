@@ -87,8 +87,8 @@ void Link::connect_if_due() {
   monitor_.record_ping();
 }
 
-void Link::probe_peer() {
-  if (monitor_.is_sample_older_than(ChannelMonitor::kLimits.min_timeout)) send_ping();
+void Link::probe_peer(Duration max_sample_age) {
+  if (monitor_.is_sample_older_than(max_sample_age)) send_ping();
 }
 
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {

@@ -61,8 +61,8 @@ class Link final : public PeerLink,
   void adopt_connection(std::unique_ptr<Connection> connection);
   // Call every kHeartbeatInterval. Connects to `address` if the link is needed and closed.
   void update_connection(const std::string& address, bool is_needed);
-  // Sends a ping unless the link has just been measured.
-  void probe_peer();
+  // Sends a ping unless the link has been measured within `max_sample_age`.
+  void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
   // Tells the peer this disk's condition.
   void send_heartbeat(PeerHeartbeat heartbeat = {}, Buffer padding = {});
 

@@ -31,8 +31,9 @@ void LinkTable::set_condition(proto::ServerCondition condition) {
   for (const auto& [peer, link] : links_) link->send_heartbeat();
 }
 
+// A heartbeat can be overdue 25 ms after a fault, so even a recent echo may precede that fault.
 void LinkTable::probe_peer(DiskId peer) {
-  if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer();
+  if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer(0s);
 }
 
 void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
