@@ -11,6 +11,8 @@ namespace buddy {
 namespace {
 
 constexpr uint64_t kTicksPerSecond = 1s / kHeartbeatInterval;
+// The tick after a probe reports a lagging disk, before a member's hung disk can cause a failover.
+constexpr uint64_t kTicksPerProbe = kTicksPerSecond - 1;
 
 bool has_cluster_access(const Connection& connection) {
   return connection.get_channel().get_peer_access() == AccessLevel::kCluster;
@@ -222,7 +224,8 @@ void DiskService::run_periodic_work() {
   if (control_.is_accepted()) damage_.check_damage_if_due();
   const bool is_second_tick = ++tick_count_ % kTicksPerSecond == 0;
   // Otherwise a failover would discover each faulty idle disk by a prepare that times out.
-  if ((is_second_tick || disk_monitor_.is_lagging()) && !is_bug_seeded("idle_disk_is_not_probed")) {
+  if ((tick_count_ % kTicksPerProbe == 0 || disk_monitor_.is_lagging()) &&
+      !is_bug_seeded("idle_disk_is_not_probed")) {
     store_.probe_device();
   }
   if (!is_second_tick) return;

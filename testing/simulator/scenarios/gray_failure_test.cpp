@@ -147,8 +147,8 @@ TEST_F(GrayFailureTest, ScrubStaysWithinItsRate) {
   const SimulatedDisk::Counters& counters = old_buddy->get_host().get_disk().get_counters();
   const uint64_t initial_bytes = counters.read_bytes;
   cluster->run_for(200s);
-  // The probe of the idle disk reads one block per second.
-  EXPECT_NEAR(counters.read_bytes - initial_bytes, 200 * (kScrubRate + kBlockBytes),
+  // The probe of the idle disk reads one block per 0.8 s.
+  EXPECT_NEAR(counters.read_bytes - initial_bytes, 200 * kScrubRate + 250 * kBlockBytes,
               kScrubChunkBytes);
 }
 

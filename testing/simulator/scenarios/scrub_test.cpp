@@ -15,13 +15,13 @@ class ScrubTest : public ScenarioTest {
     start_cluster(options);
   }
 
-  // The probe of an idle disk reads one block per second and event loop.
+  // The probe of an idle disk reads one block per 0.8 s and event loop.
   uint64_t measure_scrubbed_bytes(std::chrono::seconds duration) {
     const SimulatedDisk::Counters& counters = old_buddy->get_host().get_disk().get_counters();
     const uint64_t initial_bytes = counters.read_bytes;
     cluster->run_for(duration);
     return counters.read_bytes - initial_bytes -
-           duration.count() * cluster->get_options().loop_count * kBlockBytes;
+           duration / 800ms * cluster->get_options().loop_count * kBlockBytes;
   }
 };
 
