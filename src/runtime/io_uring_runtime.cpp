@@ -14,7 +14,6 @@
 #include "runtime/file_system.h"
 #include "runtime/host_cache.h"
 #include "runtime/loop_context.h"
-#include "runtime/polling_policy.h"
 #include "runtime/resolver.h"
 #include "runtime/socket_listener.h"
 #include "runtime/socket_stream.h"
@@ -159,14 +158,12 @@ class IoUringLoop final : public EventLoop {
         context_.timers.get_next_deadline().value_or(MonotonicTime::max());
     if (deadline <= start_time) return ring.submit();
 
-    const Duration polling_duration = polling_policy_.get_polling_duration();
-    if (polling_duration == Duration::zero()) {
+    if (!context_.polling_policy.should_poll()) {
       block_until(deadline, start_time);
-    } else if (!poll_until(std::min(deadline, start_time + polling_duration))) {
+    } else if (!poll_until(std::min(deadline, start_time + PollingPolicy::kPollingDuration))) {
       block_until(deadline, read_clock());
     }
-    polling_policy_.record_wait(read_clock() - start_time,
-                                std::exchange(context_.transferred_bytes, 0));
+    context_.polling_policy.record_wait(read_clock() - start_time);
   }
 
   void block_until(MonotonicTime deadline, MonotonicTime now) {
@@ -231,7 +228,6 @@ class IoUringLoop final : public EventLoop {
   std::function<void()> on_termination_;
   Resolver resolver_;
   std::mt19937_64 random_;
-  PollingPolicy polling_policy_;
   Duration polling_time_{};
   MonotonicTime iteration_time_;
   std::optional<MonotonicTime> timer_hold_deadline_;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "runtime/polling_policy.h"
 #include "runtime/ring.h"
 #include "runtime/timer_queue.h"
 
@@ -12,8 +13,7 @@ struct LoopContext {
   TimerQueue timers;
   // Its timers run after all others of an iteration, so that each stream sends once.
   TimerQueue send_timers;
-  // Received and sent on sockets, in total.
-  uint64_t transferred_bytes = 0;
+  PollingPolicy polling_policy;
   // Declared last, because it keeps closed streams and their timers until it is destroyed.
   std::unique_ptr<Ring> ring;
 };

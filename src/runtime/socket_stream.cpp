@@ -201,7 +201,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // the end again.
     if (result == 0 && is_receive_paused_) return;
     if (result > 0) {
-      context_.transferred_bytes += result;
+      context_.polling_policy.record_receive(this, result);
       if (direct_receive) {
         deliver_direct_bytes(*direct_receive, result);
       } else {
@@ -256,7 +256,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void finish_sending(int result) {
     if (state_ == State::kClosed) return;
     if (result < 0) return fail_transfer(-result);
-    context_.transferred_bytes += result;
+    context_.polling_policy.record_send(this, result);
     send_queue_.consume(result);
     if (get_unsent_bytes() > 0) {
       prepare_send();
