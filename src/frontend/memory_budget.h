@@ -41,6 +41,7 @@ class MemoryBudget {
                std::atomic<uint64_t>* shared_bytes = nullptr);
 
   uint64_t get_used_bytes() const { return used_bytes_; }
+  bool has_waiting_accounts() const { return !waiting_accounts_.empty(); }
 
  private:
   void notify_waiting_accounts();

@@ -31,12 +31,14 @@ struct Endpoint {
         {.on_data =
              [this](ByteSpan data) { received.insert(received.end(), data.begin(), data.end()); },
          .on_drained = [this] { ++drained_count; },
-         .on_closed = [this](const Error& reason) { error = reason; }});
+         .on_closed = [this](const Error& reason) { error = reason; },
+         .may_defer_drained = [this] { return may_defer_drained; }});
   }
 
   std::unique_ptr<Stream> stream;
   std::vector<std::byte> received;
   int drained_count = 0;
+  bool may_defer_drained = false;
   std::optional<Error> error;
 };
 
@@ -177,6 +179,26 @@ TEST_F(EventLoopTest, PausedReceiverAppliesBackPressure) {
   EXPECT_GT(client.stream->get_unsent_bytes(), 0U);
   accepted_[0].stream->set_receive_paused(false);
   EXPECT_TRUE(run_until([&] { return accepted_[0].received.size() == 64 * kMiB; }));
+}
+
+TEST_F(EventLoopTest, SmallSendsWithDeferredDrainSurviveAFullSocket) {
+  for (const std::string& address : {address_, "unix:" + get_path("test.sock")}) {
+    listen(address);
+    accepted_.clear();
+    Endpoint client(loop_->connect(address));
+    client.may_defer_drained = true;
+    ASSERT_TRUE(run_until([&] { return !accepted_.empty(); }));
+    accepted_[0].stream->set_receive_paused(true);
+    std::vector<std::byte> expected;
+    do {
+      const Buffer buffer = make_pattern(30'001, expected.size());
+      expected.insert(expected.end(), buffer.data(), buffer.data() + buffer.size());
+      client.stream->send(buffer);
+    } while (run_until([&] { return client.stream->get_unsent_bytes() == 0; }, 100ms));
+    accepted_[0].stream->set_receive_paused(false);
+    ASSERT_TRUE(run_until([&] { return accepted_[0].received.size() >= expected.size(); }));
+    EXPECT_TRUE(accepted_[0].received == expected);
+  }
 }
 
 TEST_F(EventLoopTest, ReadsAllSocketsBeforeTimersAfterAPause) {

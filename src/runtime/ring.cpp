@@ -1,5 +1,7 @@
 #include "runtime/ring.h"
 
+#include <utility>
+
 #include "common/check.h"
 #include "runtime/file_descriptor.h"
 
@@ -88,6 +90,22 @@ void Ring::start_receiving(RingOperation& operation, std::shared_ptr<void> owner
   });
 }
 
+// The send always completes during its submission, so the wait asks for one more completion. The
+// linked request supplies that one only if the send fails or is short, which cancels it.
+void Ring::start_nonblocking_send(RingOperation& operation, std::shared_ptr<void> owner, int socket,
+                                  const msghdr& message) {
+  reserve_entries(2);
+  start(operation, std::move(owner), [&](io_uring_sqe* entry) {
+    io_uring_prep_sendmsg(entry, socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
+    entry->flags |= IOSQE_IO_LINK;
+  });
+  io_uring_sqe* entry = get_entry();
+  io_uring_prep_nop(entry);
+  io_uring_sqe_set_data(entry, nullptr);
+  entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
+  ++nonblocking_send_count_;
+}
+
 void Ring::cancel(RingOperation& operation) {
   if (!operation.is_in_flight()) return;
   io_uring_sqe* entry = get_entry();
@@ -96,6 +114,7 @@ void Ring::cancel(RingOperation& operation) {
 }
 
 void Ring::submit() {
+  nonblocking_send_count_ = 0;
   check_enter_result(io_uring_submit_and_get_events(&ring_));
 }
 
@@ -108,7 +127,8 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
   // io_uring_submit_and_wait_timeout, which cannot pass kEnterNoIoWait in liburing 2.3.
   ring_.sq.sqe_head = ring_.sq.sqe_tail;
   io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-  check_enter_result(io_uring_enter2(ring_.ring_fd, io_uring_sq_ready(&ring_), /*min_complete=*/1,
+  const unsigned completion_count = 1 + std::exchange(nonblocking_send_count_, 0);
+  check_enter_result(io_uring_enter2(ring_.ring_fd, io_uring_sq_ready(&ring_), completion_count,
                                      flags, reinterpret_cast<sigset_t*>(&arguments),
                                      sizeof(arguments)));
 }
@@ -147,11 +167,16 @@ std::span<std::byte> Ring::get_spare_buffer() const {
   return get_buffer(kBufferCount);
 }
 
-io_uring_sqe* Ring::get_entry() {
-  while (true) {
-    if (io_uring_sqe* entry = io_uring_get_sqe(&ring_)) return entry;
+void Ring::reserve_entries(unsigned count) {
+  while (io_uring_sq_space_left(&ring_) < count) {
+    nonblocking_send_count_ = 0;
     check_enter_result(io_uring_submit(&ring_));
   }
+}
+
+io_uring_sqe* Ring::get_entry() {
+  reserve_entries(1);
+  return io_uring_get_sqe(&ring_);
 }
 
 void Ring::attach_operation(io_uring_sqe* entry, RingOperation& operation,

@@ -56,6 +56,10 @@ class Ring {
   // ENOBUFS if the pool is exhausted.
   void start_receiving(RingOperation& operation, std::shared_ptr<void> owner, int socket,
                        bool is_multishot);
+  // Sends what the socket accepts at once; the error is EAGAIN if that is nothing. The completion
+  // of a whole message does not end submit_and_wait.
+  void start_nonblocking_send(RingOperation& operation, std::shared_ptr<void> owner, int socket,
+                              const msghdr& message);
   // The handler still gets a last completion. Does nothing unless the operation is in flight.
   void cancel(RingOperation& operation);
 
@@ -76,6 +80,7 @@ class Ring {
  private:
   Ring() = default;
 
+  void reserve_entries(unsigned count);
   io_uring_sqe* get_entry();
   void attach_operation(io_uring_sqe* entry, RingOperation& operation, std::shared_ptr<void> owner);
   std::span<std::byte> get_buffer(unsigned index) const;
@@ -85,6 +90,7 @@ class Ring {
   Buffer buffer_ring_;
   Buffer buffer_memory_;
   size_t in_flight_count_ = 0;
+  unsigned nonblocking_send_count_ = 0;  // Since the last submission.
   bool is_closing_ = false;
 };
 

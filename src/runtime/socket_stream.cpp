@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <array>
+#include <climits>
 
 #include "runtime/process_identity.h"
 #include "runtime/send_queue.h"
@@ -25,6 +26,8 @@ constexpr size_t kMinDirectReceiveBytes = 64 * kKiB;
 constexpr int kSingleReceiveCount = 4;
 // Received with the end of a destination, so that the next message's header needs no extra receive.
 constexpr size_t kLookaheadBytes = 512;
+// Larger sends often exceed the socket's free space, and would then need a second request.
+constexpr size_t kMaxNonblockingSendBytes = 32 * kKiB;
 // DSCP 1, above the two bits of congestion notification.
 constexpr int kLowerEffortTrafficClass = 1 << 2;
 
@@ -160,7 +163,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_TCLASS, kLowerEffortTrafficClass);
     }
     start_receiving();
-    start_sending();
+    prepare_send();
   }
 
   bool is_receive_enabled() const {
@@ -248,6 +251,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    if (!has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
+        vectors.size() < IOV_MAX && handlers_.may_defer_drained && handlers_.may_defer_drained()) {
+      return context_.ring->start_nonblocking_send(send_, shared_from_this(), socket_.get(),
+                                                   message_);
+    }
     context_.ring->start(send_, shared_from_this(), [&](io_uring_sqe* entry) {
       io_uring_prep_sendmsg(entry, socket_.get(), &message_, MSG_NOSIGNAL);
     });
@@ -255,10 +263,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void finish_sending(int result) {
     if (state_ == State::kClosed) return;
+    if (result == -EAGAIN) result = 0;
     if (result < 0) return fail_transfer(-result);
     context_.polling_policy.record_send(this, result);
     send_queue_.consume(result);
-    if (get_unsent_bytes() > 0) {
+    has_send_backlog_ = get_unsent_bytes() > 0;
+    if (has_send_backlog_) {
       prepare_send();
     } else if (handlers_.on_drained) {
       handlers_.on_drained();
@@ -308,6 +318,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RingOperation receive_{[this](const Completion& done) { finish_receiving(done); }};
 
   SendQueue send_queue_;
+  bool has_send_backlog_ = false;  // The last send left bytes in send_queue_.
   MonotonicTime send_deadline_ = MonotonicTime::max();
   std::unique_ptr<Timer> send_timer_;
   msghdr message_{};

@@ -8,10 +8,12 @@ namespace buddy {
 
 NbdSocket::NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers)
     : stream_(std::move(stream)), handlers_(std::move(handlers)) {
-  stream_->set_handlers({.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
-                         .on_drained = [this] { handle_drained(); },
-                         .on_closed = [this](const Error& error) { handle_close(error); },
-                         .get_destination = [this] { return get_destination(); }});
+  stream_->set_handlers(
+      {.on_data = [this](ByteSpan bytes) { handle_data(bytes); },
+       .on_drained = [this] { handle_drained(); },
+       .on_closed = [this](const Error& error) { handle_close(error); },
+       .get_destination = [this] { return get_destination(); },
+       .may_defer_drained = [this] { return !is_closing_ && handlers_.may_defer_drained(); }});
 }
 
 void NbdSocket::send(Buffer buffer) {

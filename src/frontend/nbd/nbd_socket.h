@@ -20,8 +20,9 @@ class NbdSocket {
     std::function<void()> on_drained;
     // Runs once, also inside close(). Unconsumed input has been discarded.
     std::function<void()> on_closed;
-    // As in Stream::Handlers.
+    // Both as in Stream::Handlers.
     std::function<Buffer()> get_destination;
+    std::function<bool()> may_defer_drained;
   };
 
   NbdSocket(std::unique_ptr<Stream> stream, Handlers handlers);
