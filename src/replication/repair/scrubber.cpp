@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kChunkBytes = 128 * kKiB;
 // A pass is stretched to this duration, as long as the rate stays above kMinimumRate.
-constexpr Duration kMinimumPassDuration = 10min;
+constexpr Duration kMinimumPassDuration = 24h;
 constexpr uint64_t kMinimumRate = 32 * kKiB;
 constexpr Duration kIdleInterval = 10s;
 // A chunk cannot be interrupted, so a slow or busy disk gets fewer of them.
