@@ -17,6 +17,7 @@ from typing import Any
 MIB = 1 << 20
 GIB = 1 << 30
 COMMAND_TIMEOUT_SECONDS = 900
+KTHREADD_PID = 2
 DEFAULT_EXECUTABLE = Path(os.environ.get("BUDDY_EXECUTABLE")
                           or Path(__file__).resolve().parents[1] / "build/release/buddy")
 EXECUTABLE_HELP = "the executable (default: $BUDDY_EXECUTABLE, or the release build)"
@@ -138,7 +139,7 @@ def read_kernel_thread_cpu_seconds() -> dict[int, float]:
     seconds = {}
     for directory in Path("/proc").glob("[0-9]*"):
         try:
-            if not (directory / "cmdline").read_bytes():
+            if read_process_counter(int(directory.name), "status", "PPid") == KTHREADD_PID:
                 seconds[int(directory.name)] = read_process_cpu_seconds(int(directory.name))
         except OSError:
             continue
