@@ -14,35 +14,37 @@ class PollingPolicyTest : public testing::Test {
   int forward_requests(int count, Duration gap, int guest_count = 1, uint64_t size_bytes = 4096) {
     int polling_count = 0;
     for (int index = 0; index < count; ++index) {
-      const void* guest = &guests_.at(index % guest_count);
-      forward_message(gap, guest, &server_, size_bytes);
-      forward_message(300us, &server_, guest, 64);
+      StreamState& guest = guests_.at(index % guest_count);
+      forward_message(gap, guest, server_, size_bytes);
+      forward_message(300us, server_, guest, 64);
       polling_count += policy_.should_poll() ? 1 : 0;
     }
     return polling_count;
   }
 
  private:
-  void forward_message(Duration wait, const void* source, const void* target, uint64_t size_bytes) {
+  using StreamState = PollingPolicy::StreamState;
+
+  void forward_message(Duration wait, const StreamState& source, StreamState& target,
+                       uint64_t size_bytes) {
     policy_.record_wait(wait);
     policy_.record_receive(source, size_bytes);
-    policy_.record_wait(10us);
     policy_.record_send(target, size_bytes);
   }
 
   PollingPolicy policy_;
-  std::array<char, 8> guests_{};
-  char server_ = 0;
+  std::array<StreamState, 8> guests_{};
+  StreamState server_;
 };
 
 TEST_F(PollingPolicyTest, PollsForAChainUntilItsRequestsArePaced) {
   EXPECT_GT(forward_requests(1000, 50us), 900);
-  EXPECT_LT(forward_requests(1000, 1300us), 10);
+  EXPECT_LT(forward_requests(1000, 1300us), 20);
 }
 
 TEST_F(PollingPolicyTest, KeepsPollingAfterOneSlowRequest) {
   forward_requests(1000, 50us);
-  EXPECT_EQ(forward_requests(1, 3ms), 1);
+  EXPECT_EQ(forward_requests(1, 30ms), 1);
 }
 
 TEST_F(PollingPolicyTest, IgnoresAShortBurst) {

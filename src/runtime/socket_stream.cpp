@@ -204,7 +204,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // the end again.
     if (result == 0 && is_receive_paused_) return;
     if (result > 0) {
-      context_.polling_policy.record_receive(this, result);
+      context_.polling_policy.record_receive(polling_state_, result);
       if (direct_receive) {
         deliver_direct_bytes(*direct_receive, result);
       } else {
@@ -249,6 +249,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
       return fail({ErrorCode::kTimeout, fmt::format("send deadline passed for {}", peer_name_)});
     }
+    context_.polling_policy.record_send(polling_state_, get_unsent_bytes());
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     if (!has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
@@ -265,7 +266,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ == State::kClosed) return;
     if (result == -EAGAIN) result = 0;
     if (result < 0) return fail_transfer(-result);
-    context_.polling_policy.record_send(this, result);
     send_queue_.consume(result);
     has_send_backlog_ = get_unsent_bytes() > 0;
     if (has_send_backlog_) {
@@ -302,6 +302,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FileDescriptor socket_;
   Stream::Handlers handlers_;
   std::unique_ptr<Timer> failure_timer_;
+  PollingPolicy::StreamState polling_state_;
 
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
