@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace buddy {
+namespace {
+
+// Exceeds a retry delay and a round trip. In a longer gap, the writer may have had no primary.
+constexpr Duration kMaxRefusalInterval = 1s;
+
+}  // namespace
 
 AttachState::AttachState(const AttachOptions& options)
     : is_forced_(options.is_forced),
@@ -10,11 +16,24 @@ AttachState::AttachState(const AttachOptions& options)
       is_possibly_holder_(options.previous_generation.has_value()),
       generation_(options.previous_generation.value_or(0)) {}
 
-void AttachState::authorize_request(ClientRequest& request) const {
+void AttachState::authorize_request(ClientRequest& request, MonotonicTime submit_time) const {
   request.attach_generation = generation_;
   request.owner = standby_claim_ ? standby_claim_->owner : 0;
   request.flags |= (is_forced_ && request.operation == Operation::kAttach ? kForceFlag : 0) |
                    (is_reader_ ? kReaderFlag : 0) | (is_standby() ? kStandbyFlag : 0);
+  if (writer_wait_duration_ >= kWriterWaitTimeout && is_within_writer_wait(submit_time)) {
+    request.flags |= kWaitExpiredFlag;
+  }
+}
+
+void AttachState::record_writer_wait(MonotonicTime submit_time, MonotonicTime now) {
+  if (!is_within_writer_wait(submit_time)) writer_wait_duration_ = {};
+  if (is_within_writer_wait(now)) writer_wait_duration_ += now - last_wait_time_;
+  last_wait_time_ = now;
+}
+
+bool AttachState::is_within_writer_wait(MonotonicTime time) const {
+  return time <= last_wait_time_ + kMaxRefusalInterval;
 }
 
 void AttachState::record_owner(Operation operation, const ClientReply& reply) {

@@ -21,11 +21,13 @@ class AttachState {
   explicit AttachState(const AttachOptions& options = {});
 
   // Sets the request's generation, owner and flags.
-  void authorize_request(ClientRequest& request) const;
+  void authorize_request(ClientRequest& request, MonotonicTime submit_time) const;
 
   // The session has sent an attach whose entry may be in the log.
   void record_unknown_outcome() { is_possibly_holder_ = true; }
   void record_owner(Operation operation, const ClientReply& reply);
+  // A request of `submit_time` has been refused with kWaitingForWriter.
+  void record_writer_wait(MonotonicTime submit_time, MonotonicTime now);
   // These two return whether the request must be sent again at once.
   bool handle_attach_refusal(const ClientReply& reply);
   bool handle_detach_success(const ClientReply& reply);
@@ -45,6 +47,8 @@ class AttachState {
   uint64_t get_owner() const { return owner_; }
 
  private:
+  bool is_within_writer_wait(MonotonicTime time) const;
+
   bool is_forced_;
   bool is_reader_;
   bool is_holder_ = false;
@@ -55,6 +59,9 @@ class AttachState {
   uint64_t generation_;
   // The volume's latest known owner number.
   uint64_t owner_ = 0;
+  // See kWaitExpiredFlag.
+  Duration writer_wait_duration_{};
+  MonotonicTime last_wait_time_ = MonotonicTime::min();
 };
 
 }  // namespace buddy

@@ -293,7 +293,7 @@ void VolumeSession::send_part(RequestPart& part) {
                        .snapshots = part.request->snapshots,
                        .operation = part.operation,
                        .flags = part.request->flags};
-  attach_.authorize_request(header);
+  attach_.authorize_request(header, part.request->submit_time);
   primary->send_request(header, part.get_payload(), *this);
 }
 
@@ -351,6 +351,9 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   ++context_.counters.refusal_count;
   ++part.refusal_count;
   last_refusal_ = reply.status;
+  if (reply.status == ReplyStatus::kWaitingForWriter) {
+    attach_.record_writer_wait(part.request->submit_time, context_.runtime.get_time());
+  }
   if (part.operation == Operation::kAttach && attach_.handle_attach_refusal(reply)) {
     return send_part(part);
   }

@@ -392,6 +392,7 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
     may_be_alive |= presence == ClientPresence::kRecentlyConnected;
   }
+  may_be_alive &= !has_flag(request.header, kWaitExpiredFlag);
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 

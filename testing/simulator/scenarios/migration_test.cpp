@@ -116,6 +116,25 @@ TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
   EXPECT_EQ(new_guest.error().message, "read-only");
 }
 
+TEST_F(UnforcedGatewayTest, NewEpochDoesNotRestartTheWaitForAnAbsentWriter) {
+  const Handle guest = open_export(0).value();
+  allow_handover(1s);
+  cluster->run_for(2s);
+  fail_primary();
+  get_network().heal_partitions();
+  ASSERT_TRUE(wait_until_synchronized());
+  const Duration start_time = cluster->get_world().get_time();
+  const Epoch epoch = get_epoch();
+  EXPECT_TRUE(wait_for<void>([&](auto callback) {
+    guest->write(kSector * kSectorBytes, generate_sectors(WriteId{'a'}, kSector, 1), callback);
+    cluster->run_for(2500ms);
+    get_primary().shut_down();
+  }));
+  EXPECT_GT(get_epoch(), epoch);
+  EXPECT_GT(cluster->get_world().get_time() - start_time, kWriterWaitTimeout);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, kWriterWaitTimeout + 1s);
+}
+
 TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
   const Handle guest = open_export(1).value();
   restart_gateway(1);
