@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import os
+import resource
 import select
 import signal
 import socket
@@ -155,6 +156,29 @@ def test_write_that_a_proxy_delays_never_follows_the_reconnect_of_its_tag(cluste
             delayed.pwrite(b"o" * 512, 0)
         assert reconnected.pread(512, 0) == b"n" * 512
         assert not reconnected.can_multi_conn()
+
+
+def test_reader_with_a_guests_tag_does_not_make_the_guest_a_new_client(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        run_tool("qemu-img", "info", gateway.get_uri("disk+vm"))
+        check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+@pytest.mark.parametrize("transport", ["unix", "tcp"])
+def test_stale_guest_that_gets_the_gateways_last_descriptor_never_overwrites(cluster, transport):
+    with (Gateway(cluster, transport) as gateway, start_qemu(gateway) as guest,
+          contextlib.ExitStack() as stack):
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        stack.enter_context(connect_uri(gateway.get_uri("disk")))  # Keeps the server links open.
+        descriptors = set(map(int, os.listdir(f"/proc/{gateway.process.pid}/fd")))
+        limit = sorted(set(range(len(descriptors) + 2)) - descriptors)[1]
+        resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
+        check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
 
 
 def restart_in_pid_namespace(gateway):

@@ -1,5 +1,6 @@
 #include "runtime/process_identity.h"
 
+#include <fcntl.h>
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
@@ -42,6 +43,15 @@ std::string read_first_line(const std::string& path) {
   std::ifstream file(path);
   std::getline(file, line);
   return line;
+}
+
+// Reading /proc takes descriptors. Without them, a known process would look like another one.
+bool has_spare_descriptors() {
+  std::array<FileDescriptor, 4> descriptors;
+  return std::ranges::all_of(descriptors, [](FileDescriptor& descriptor) {
+    descriptor = FileDescriptor(open("/", O_PATH | O_CLOEXEC));
+    return descriptor.is_open();
+  });
 }
 
 // A field of /proc/PID/stat, counted from 1 after the command name. Empty if /proc hides it.
@@ -206,6 +216,7 @@ PeerIdentity identify_unix_sender(int socket) {
     }
   }
   const FileDescriptor pidfd(std::max(descriptor, -1));
+  if (!has_spare_descriptors()) return {};
   // A process outside this pid namespace has the pid 0.
   if (credentials.pid > 0) return identify_process(credentials.pid);
   const std::string user = fmt::format("user {}", credentials.uid);
@@ -217,6 +228,7 @@ PeerIdentity identify_unix_sender(int socket) {
 }
 
 PeerIdentity identify_tcp_peer(int socket) {
+  if (!has_spare_descriptors()) return {};
   const SocketAddress own = get_own_address(socket);
   const SocketAddress peer = get_peer_address(socket);
   const bool is_local = is_local_address(peer) || have_same_host(own, peer);
@@ -233,7 +245,8 @@ bool is_process_running(const std::string& id) {
   const pid_t pid = parse_pid(id);
   // Only a reboot is known to end a process of another pid namespace.
   if (pid == 0) return id.ends_with(get_boot_id());
-  return (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid).starts_with(id);
+  return (kill(pid, 0) == 0 || errno == EPERM) &&
+         (make_process_id(pid).starts_with(id) || !has_spare_descriptors());
 }
 
 std::string describe_own_process() {

@@ -1,6 +1,7 @@
 #pragma once
 
 // Identifies processes through the operating system. Deterministic code does not call this.
+// An identity is empty if this process lacks the descriptors to determine it.
 
 #include <string>
 

@@ -57,17 +57,15 @@ ClientMatcher::Match ClientMatcher::match_session(const Session& session) const 
   const SessionRecord& record = session.record;
   if (record.tag != client_.tag || is_bug_seeded("reconnect_starts_afresh")) return Match::kNone;
   if (!record.tag.empty()) return Match::kCertain;
-  const MultiConnectionPolicy policy = options_.multi_connection_policy;
-  if (record.peer_id == client_.peer_id &&
-      (policy == MultiConnectionPolicy::kAlways ||
-       (policy == MultiConnectionPolicy::kLocal && record.is_process))) {
-    return Match::kCertain;
-  }
   // A version 1 file has only the user of a process in another pid namespace.
   const bool is_member = client_.peer_id.starts_with(record.peer_id + '/');
-  if (!is_anonymous(options_, record) || !(is_anonymous(options_, client_) || is_member)) {
-    return Match::kNone;
+  const bool are_anonymous =
+      is_anonymous(options_, record) && (is_anonymous(options_, client_) || is_member);
+  if (record.peer_id == client_.peer_id &&
+      (!are_anonymous || options_.multi_connection_policy == MultiConnectionPolicy::kAlways)) {
+    return Match::kCertain;
   }
+  if (!are_anonymous) return Match::kNone;
   const bool is_one_client =
       is_shared_export(options_, record.volume_name) || is_bug_seeded("possible_match_is_certain");
   return is_one_client ? Match::kCertain : Match::kPossible;

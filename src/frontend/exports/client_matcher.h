@@ -10,8 +10,8 @@
 
 namespace buddy {
 
-// Whether a reconnect of the record's client can come from another peer: there is no known process,
-// or one that may serve a single connection, as the child of a forking proxy does.
+// Whether the peer does not identify the record's client: there is no known process, or a forked
+// child, which may serve any of a proxy's connections.
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record);
 // Whether the client's connections to one export stay open side by side.
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);

@@ -11,7 +11,8 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       session_(std::move(session)),
       export_(std::move(target)),
       socket_(socket),
-      is_unconfirmed_resume_(session_->is_broken) {
+      is_unconfirmed_resume_(session_->is_broken),
+      may_be_other_reader_(session_->is_broken && !session_->record.tag.empty()) {
   session_->sockets.push_back(&socket_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
@@ -21,6 +22,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
 }
 
 std::optional<Result<>> ExportHandle::check_write_access() {
+  may_be_other_reader_ = false;
   if (is_waiting_) return std::nullopt;
   if (!refusal_) return std::exchange(refusal_, {});
   const SessionRecord& record = session_->record;
@@ -48,6 +50,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   context_.arbiter.detach_if_unused(record.volume_name, export_, is_connection_lost);
   session_->is_broken |=
       is_connection_lost && !(is_bug_seeded("close_ends_session") && socket_.has_peer_closed());
+  session_->is_broken |= may_be_other_reader_;
   if (!session_->sockets.empty()) return;
   if (!session_->is_broken) return context_.sessions.remove_session(*session_);
 

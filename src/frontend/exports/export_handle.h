@@ -57,6 +57,9 @@ class ExportHandle {
   const std::shared_ptr<Export> export_;
   NbdSocket& socket_;
   bool is_unconfirmed_resume_;
+  // The connection has resumed a tag and not written. It may be a tool with a guest's export name,
+  // whose disconnect must not make that guest a new client.
+  bool may_be_other_reader_;
   bool is_waiting_ = false;
   Result<> refusal_;
   Lifetime lifetime_;

@@ -170,12 +170,11 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
     return !is_replaceable(client, socket->get_peer());
   };
   if (!client.tag.empty() && std::ranges::any_of(session->sockets, is_in_use) &&
-      context_.options.multi_connection_policy != MultiConnectionPolicy::kAlways &&
-      !is_shared_export(context_.options, client.volume_name)) {
+      context_.options.multi_connection_policy != MultiConnectionPolicy::kAlways) {
     return finish_opening(opening,
                           make_error(ErrorCode::kAttachedElsewhere,
                                      "export '{}' is already open with the tag {:?}; give each "
-                                     "client its own tag",
+                                     "connection its own tag",
                                      client.volume_name, client.tag));
   }
   // Another connection of this client is still recording the session.
@@ -200,6 +199,11 @@ void ExportOpener::start_session(Opening opening, const SessionList& candidates)
   record.role = may_write ? SessionRole::kClaimant : SessionRole::kReader;
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
+  }
+  if (!may_write && !candidates.empty() && opening->claim && opening->claim->is_granted()) {
+    log_event(LogLevel::kWarning, "export_needs_tag", "volume={} reason={:?}", record.volume_name,
+              "the export is read-only, because this client cannot be told from one that opened "
+              "it before the last write; disconnect that one, or open VOLUME+TAG");
   }
   // No client ends these sessions, and the first restricts later clients as much as all of them.
   for (const auto& redundant : candidates | std::views::filter([](const auto& candidate) {

@@ -194,6 +194,38 @@ TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
   EXPECT_THAT(expect_refusal("proxy>3"), HasSubstr("cannot be told from"));
 }
 
+// As with a worker of nginx, or the sshd child behind `ssh -L`.
+TEST_F(ExportOpenerTest, OneChildOfAProxyMayServeSeveralClients) {
+  NbdTestClient& first = start_writer("proxy>1");
+  EXPECT_EQ(write_text(open_as("proxy>1"), "a"), nbd::kNotPermitted);
+  close_client(first);
+  EXPECT_THAT(expect_refusal("proxy>1"), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, ReaderWithTheTagOfABrokenSessionDoesNotEndIt) {
+  close_client(start_writer("vm", "disk+vm"));
+  NbdTestClient& reader = open_as("reader", "disk+vm");
+  EXPECT_EQ(reader.read_range(0, 1), "w");
+  disconnect_client(reader);
+  attach_elsewhere();
+  expect_refusal("vm", nbd::kReplyPolicy, "disk+vm");
+}
+
+TEST_F(ExportOpenerTest, TagIsFreeAfterItsResumedWriterHasDisconnected) {
+  close_client(start_writer("vm", "disk+vm"));
+  disconnect_client(start_writer("vm", "disk+vm"));
+  attach_elsewhere();
+  start_writer("second", "disk+vm");
+}
+
+// A proxy on another host may still deliver a write on the older connection.
+TEST_F(ExportOpenerTest, TagHasOneConnectionToASharedExport) {
+  options.shared_exports = {"disk"};
+  start_writer(kRemote, "disk+vm");
+  EXPECT_THAT(expect_refusal(kRemote, nbd::kReplyPolicy, "disk+vm"), HasSubstr("already open"));
+  start_writer(kRemote, "disk+second");
+}
+
 TEST_F(ExportOpenerTest, ProxyThatHidesACloseDoesNotRenewAVoidClaim) {
   NbdTestClient& abandoned = open_as("proxy>1");
   disconnect_client(start_writer("other"));

@@ -68,6 +68,7 @@ void NbdSocket::close_with_error(std::string_view reason) {
 
 void NbdSocket::handle_data(ByteSpan bytes) {
   if (!std::exchange(has_received_, true)) peer_ = stream_->identify_peer();
+  if (peer_.id.empty()) return close_with_error("too many open files to identify the client");
   if (backlog_.empty() && !is_input_stopped_) handlers_.consume_input(bytes);
   if (bytes.empty() || is_input_stopped_) return;
   backlog_.insert(backlog_.end(), bytes.begin(), bytes.end());

@@ -23,6 +23,8 @@ constexpr int kMaxNotFoundCount = 32;
 constexpr uint64_t kMaxCommandBytes = UINT32_MAX;
 constexpr auto kReadOnlyMessage = "read-only";
 constexpr uint64_t kKeepaliveCookie = 0;
+// Small, so that one child sometimes serves several guests.
+constexpr uint64_t kProxyChildCount = 2;
 
 enum class Proxy { kNone, kForking, kSingleProcess };
 
@@ -149,7 +151,7 @@ class GuestVolume final : public AttachedVolume {
 
   void connect() {
     host_.set_process_id(proxy_ == Proxy::kForking
-                             ? fmt::format("proxy>{:x}", host_.generate_random())
+                             ? fmt::format("proxy>{}", host_.generate_random() % kProxyChildCount)
                              : process_id_);
     connection_ = std::make_unique<NbdClientConnection>(
         host_.connect(address_), export_name_,
