@@ -187,6 +187,7 @@ class GuestVolume final : public AttachedVolume {
       const auto blocks = [&](const Request& earlier) { return request->must_follow(earlier); };
       if (request->is_sent || std::any_of(requests_.begin(), request, blocks)) continue;
       request->is_sent = true;
+      has_sent_write_ |= request->header.command != nbd::kRead;
       connection_->send_command(request->header, request->data);
     }
   }
@@ -258,7 +259,8 @@ class GuestVolume final : public AttachedVolume {
         ((error.message == kReadOnlyMessage && !is_own_competitor) ||
          error.message.find("cannot resume") != std::string::npos) &&
         ++refusal_count_ == kMaxRefusalCount) {
-      const bool is_uncertain = !is_process_known_ && !is_tagged_;
+      const bool is_uncertain =
+          !is_process_known_ && !is_tagged_ && (has_sent_write_ || proxy_ == Proxy::kForking);
       return close(
           {ErrorCode::kFenced, error.message + (is_uncertain ? kUncertainGuestSuffix : "")});
     }
@@ -301,6 +303,7 @@ class GuestVolume final : public AttachedVolume {
   int not_found_count_ = 0;
   bool is_refused_ = false;
   bool is_path_lost_ = false;
+  bool has_sent_write_ = false;
   CompletionQueue<std::function<void()>> callbacks_;
   std::unique_ptr<NbdClientConnection> connection_;
   std::unique_ptr<Timer> reconnect_timer_;

@@ -11,7 +11,7 @@ namespace buddy {
 
 inline constexpr auto kNbdPort = "10809";
 // Ends the error of a guest that has neither a tag nor a known process, if its reconnect is
-// refused.
+// refused after its own write or behind a forking proxy.
 inline constexpr auto kUncertainGuestSuffix = " (after an uncertain reconnect)";
 
 struct GuestOptions {
