@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 from gateways import Gateway
-from harness import MIB, connect_uri
+from harness import MIB, connect_uri, wait_until
 from nbd_tools import run_tool, start_qemu, try_write
 
 
@@ -34,6 +34,17 @@ def test_first_write_of_destination_fences_source(cluster, gateway, is_same_gate
             assert cluster.get_volume("disk")["handover_seconds"] == 0
             assert not source.write(0x13)
             assert destination.pread(512, 0) == b"d" * 512
+
+
+def test_killed_destination_leaves_source_running_and_permit_in_force(cluster, gateway):
+    with start_qemu(gateway) as source, Gateway(cluster, name="third") as other_gateway:
+        assert source.write(0x10)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(other_gateway):
+            assert cluster.get_volume("disk")["standbys"]
+        wait_until(lambda: not cluster.get_volume("disk")["standbys"], "the standby has left")
+        assert source.write(0x11)
+        assert try_write(other_gateway.get_uri("disk"), 0x22)
 
 
 def test_revoked_permit_leaves_source_running(cluster, gateway):
