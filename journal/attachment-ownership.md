@@ -227,3 +227,23 @@ checker's record of that connection.
 A revocation was recorded as a jump of 128 permits in the owner numbers, so 128 real permits looked like one, and an
 earlier standby got `EPERM`. Any fixed jump has such a limit. The attachment now counts the permits since the last use or
 revocation, in the unused upper half of the stored timeout.
+
+### What its review found
+
+| a stale write succeeded | rule |
+| --- | --- |
+| One forked child served several guests, as `ssh -L` and nginx do, and counted as one client | Each connection of a forked child is anonymous. With children that repeat, the simulator found two writers in 1 of 400 schedules |
+| `qemu-img info` with an idle guest's tag ended that guest's broken session with `DISC` | A tag's resumed session ends only after a write |
+| A reconnect got the gateway's last descriptor, so `/proc` was unreadable and the process looked new | Without four spare descriptors, the connection closes. Another thread can still take them after the check |
+| A remote tag had two connections to a shared export, so a proxy could deliver an old write | One connection per tag, without exception |
+
+No structural fact marks a proxy that does not fork. A QEMU with a monitor also has a listening and an accepted socket,
+fio also has one thread, and `ssh -R` has neither a listener nor a socket per guest. Only the command name differs.
+
+### Waiting for an absent writer
+
+Each new primary gave a holder or a possible standby 3 s to connect, so a planned move during that wait stalled an attach
+for 5.1 s in a schedule, and for 5.55 s in a scenario. Logging the absence would not help, because the first primary has not
+yet established it. The waiting client is the only party that sees both epochs. It now adds up the time between its refusals,
+except gaps above 1 s, and after 3 s sets a flag with which only a connected writer refuses it. Fencing never depended on the
+wait. The scenario now takes under 4 s.

@@ -135,3 +135,10 @@ that the zeroing had taken effect, and rejected the correct read of the write th
 A read now stands for the earliest request that was possible during it and explains its result. That accepts only
 this additional order, which is linearizable. Zeroes that follow a read of the write still exclude that write.
 A standby may also no longer read a write that a fenced client submits during the read.
+
+## Guests as tags or processes
+
+The simulator excused every refused reconnect of an anonymous guest, although the documented cause is a write since it
+opened. The guest must now have sent one, be behind a forking proxy, or fall under the rule for a name that several guests
+opened. The migration scenario's destination had changed from a close to `DISC`, so a test with a killed QEMU replaces that
+case. The promise check's tags follow the documentation, and its fencing and competition phases remain untagged.
