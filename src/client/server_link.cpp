@@ -7,8 +7,8 @@
 namespace buddy {
 namespace {
 
-// Leaves slack for a late timer.
-constexpr Duration kIdlePingInterval = kClientKeepaliveInterval * 4 / 5;
+// A channel is idle after this time without a received byte.
+constexpr Duration kMinIdleTime = 1s;
 constexpr Duration kMaxReconnectDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
 
@@ -20,7 +20,8 @@ ServerLink::ServerLink(Runtime& runtime, const std::string& address, const Clien
       address_(address),
       options_(options),
       hello_(hello),
-      monitor_(runtime, *this, kIdlePingInterval),
+      probe_timer_(runtime.create_timer([this] { handle_probe_timeout(); })),
+      monitor_(runtime, *this, kClientKeepaliveInterval),
       last_use_time_(runtime.get_time()) {
   open_channel();
 }
@@ -34,6 +35,10 @@ void ServerLink::send_request(const ClientRequest& request, Buffer payload, User
 void ServerLink::cancel_request(uint64_t request_id) {
   unanswered_requests_.erase(request_id);
   monitor_.set_waiting(!unanswered_requests_.empty());
+}
+
+void ServerLink::probe_server() {
+  if (monitor_.is_sample_older_than(kMinIdleTime)) send_ping();
 }
 
 void ServerLink::handle_tick() {
@@ -79,6 +84,7 @@ void ServerLink::close_channel(const Error& error) {
   }
   last_error_ = error.message;
   channel_.reset();
+  probe_channel_.reset();
   unanswered_requests_.clear();
   monitor_.set_waiting(false);
   notify_users();
@@ -104,6 +110,7 @@ void ServerLink::handle_frame(Frame& frame) {
   if (ClientPing ping; frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
     return monitor_.record_echo(MonotonicTime(Duration(ping.time)));
   }
+  if (frame.type == PresenceProbe::kType) return send_ping();
   if (ReconnectNotice notice; frame.type == notice.kType && frame.decode_header(notice)) {
     const auto user = users_.find(notice.volume);
     if (user != users_.end()) user->second->handle_notice(notice);
@@ -128,6 +135,24 @@ void ServerLink::notify_users() {
   for (const auto& [volume, user] : users_) user->handle_link_change(*this);
 }
 
+void ServerLink::open_probe_channel() {
+  probe_channel_ =
+      connect_channel(runtime_, address_, options_.credential,
+                      {.on_ready =
+                           [this] {
+                             close_channel({ErrorCode::kTimeout, "only a new connection answers"});
+                           },
+                       .on_closed = [this](const Error& error) { close_channel(error); }});
+  probe_timer_->start(monitor_.get_detection_time() / 3);
+}
+
+void ServerLink::handle_probe_timeout() {
+  // The hello leaves once TCP has connected, which needs no time of a slow server process.
+  if (probe_channel_ == nullptr || probe_channel_->get_unsent_bytes() == 0) return;
+  is_path_cut_ = true;
+  for (const auto& [volume, user] : users_) user->handle_health_change();
+}
+
 MonotonicTime ServerLink::get_last_receive_time() const {
   return channel_ == nullptr ? MonotonicTime::min() : channel_->get_last_receive_time();
 }
@@ -138,6 +163,12 @@ void ServerLink::send_ping() {
 }
 
 void ServerLink::handle_health_change() {
+  is_path_cut_ = false;
+  probe_channel_.reset();
+  const MonotonicTime wait_start_time = runtime_.get_time() - monitor_.get_detection_time();
+  if (is_unreachable() && is_ready() && wait_start_time >= get_last_receive_time() + kMinIdleTime) {
+    open_probe_channel();
+  }
   for (const auto& [volume, user] : users_) user->handle_health_change();
 }
 

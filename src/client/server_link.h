@@ -12,8 +12,12 @@
 
 namespace buddy {
 
-// The client's channel to one server, shared by all volumes. It keeps the attachments there alive,
-// estimates the path's health, and reconnects.
+// The client's channel to one server, shared by all volumes. It estimates the path's health, and
+// reconnects.
+//
+// An idle channel is rarely pinged, so a fault that its next request finds may be old. The link
+// then tries a second connection at once. If that works, only the channel is broken and is
+// reopened. If not even the server's kernel answers, the path is cut.
 class ServerLink final : private ChannelMonitor::Owner {
  public:
   class User {
@@ -41,6 +45,8 @@ class ServerLink final : private ChannelMonitor::Owner {
   // Discards the reply. The server may still execute the request.
   void cancel_request(uint64_t request_id);
 
+  // Pings an idle channel, which the server may have lost.
+  void probe_server();
   // Call it every kClientTickInterval.
   void handle_tick();
 
@@ -50,6 +56,9 @@ class ServerLink final : private ChannelMonitor::Owner {
   Duration get_round_trip() const { return monitor_.get_round_trip(); }
   MonotonicTime get_health_change_time() const { return monitor_.get_change_time(); }
   bool is_unreachable() const { return get_health() == Health::kUnreachable; }
+  // It is unreachable, and a second connection has confirmed that.
+  bool is_path_cut() const { return is_path_cut_; }
+  MonotonicTime get_last_receive_time() const override;
   // It has had no user for some seconds.
   bool is_obsolete() const;
   // The address, and why it is not reachable, for error messages.
@@ -66,7 +75,8 @@ class ServerLink final : private ChannelMonitor::Owner {
   void handle_ready();
   void handle_frame(Frame& frame);
   void notify_users();
-  MonotonicTime get_last_receive_time() const override;
+  void open_probe_channel();
+  void handle_probe_timeout();
   void send_ping() override;
   void handle_health_change() override;
 
@@ -80,6 +90,9 @@ class ServerLink final : private ChannelMonitor::Owner {
   boost::unordered_flat_map<uint64_t, UnansweredRequest> unanswered_requests_;
   std::unique_ptr<Channel> channel_;
   std::string last_error_;
+  std::unique_ptr<Channel> probe_channel_;
+  std::unique_ptr<Timer> probe_timer_;
+  bool is_path_cut_ = false;
 
   ChannelMonitor monitor_;
   MonotonicTime last_use_time_;

@@ -1,5 +1,7 @@
 #include "client/volume_route.h"
 
+#include "rpc/timing.h"
+
 namespace buddy {
 namespace {
 
@@ -30,6 +32,8 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   epoch_ = epoch;
   next_handover_time_ = {};
   primary_ = acquire_link(primary);
+  // A primary without a channel from this client would let another one attach.
+  primary_->probe_server();
   buddy_ = buddy == DiskId{} || buddy == primary ? nullptr : acquire_link(buddy);
 }
 
@@ -40,7 +44,10 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
 
 void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
                                    uint64_t connection_number) {
-  if (buddy_ == nullptr || !buddy_->is_ready()) return;
+  if (buddy_ == nullptr || !buddy_->is_ready()) {
+    next_handover_time_ = {};  // The last request may have been lost with its channel.
+    return;
+  }
   const Health health =
       std::max(primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy);
   if (health <= buddy_->get_health()) return;
@@ -48,10 +55,17 @@ void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
       !is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()))
     return;
   const MonotonicTime now = context_.runtime.get_time();
-  if (now < next_handover_time_) return;
+  // The buddy's answer rules out this client's own network, and the second connection a lost
+  // packet.
+  const bool is_confirmed = primary_->is_path_cut() &&
+                            buddy_->get_health_change_time() < primary_->get_health_change_time() &&
+                            buddy_->get_last_receive_time() > primary_->get_health_change_time();
+  if (std::exchange(is_cut_reported_, is_confirmed) == is_confirmed && now < next_handover_time_)
+    return;
   // When this client's own network returns, the links recover in any order.
   const Duration age =
-      now - std::max(primary_->get_health_change_time(), buddy_->get_health_change_time());
+      now - std::max(primary_->get_health_change_time(), buddy_->get_health_change_time()) +
+      (is_confirmed ? kReportWindow : 0s);
   next_handover_time_ = now + kHandoverInterval;
   ++context_.counters.handover_request_count;
   buddy_->cancel_request(handover_request_id_);

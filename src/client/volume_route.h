@@ -43,6 +43,7 @@ class VolumeRoute {
   ServerLink* primary_ = nullptr;
   ServerLink* buddy_ = nullptr;
   uint64_t handover_request_id_ = 0;
+  bool is_cut_reported_ = false;
   MonotonicTime next_handover_time_{};
   MonotonicTime next_refresh_time_{};
 };

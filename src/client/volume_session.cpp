@@ -181,7 +181,7 @@ void VolumeSession::handle_health_change() {
 }
 
 void VolumeSession::handle_link_change(ServerLink& link) {
-  if (!route_ || &link != route_->get_primary()) return;
+  if (!route_ || &link != route_->get_primary()) return handle_health_change();
   if (link.is_ready()) {
     send_unsent_parts();
     return start_ready_parts();

@@ -6,8 +6,10 @@
 
 namespace buddy {
 
+// In descending order of evidence that the client is alive.
 enum class ClientPresence {
   kConnected,
+  kUnconfirmed,        // Its channel is idle, and a probe is not overdue yet.
   kRecentlyConnected,  // It may be reconnecting.
   kAbsent,
 };
@@ -15,7 +17,8 @@ enum class ClientPresence {
 // The clients that have a channel to this server.
 class ClientDirectory {
  public:
-  virtual ClientPresence get_presence(ClientId client) const = 0;
+  // Returns what is known, and asks the client for a frame, so kUnconfirmed never lasts.
+  virtual ClientPresence probe_client(ClientId client) = 0;
   // One line. A client without a channel is described by its identifier.
   virtual std::string describe_client(ClientId client) const = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;

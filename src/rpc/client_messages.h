@@ -18,8 +18,11 @@ inline constexpr size_t kMaxRequestsInFlight = 256;
 inline constexpr uint64_t kMaxBytesInFlight = 8 * kMiB;
 // A server refuses a request that it could not finish within this time.
 inline constexpr Duration kServerHoldTimeout = 3s;
-// A client sends a frame at least this often to the primary of each attached volume.
-inline constexpr Duration kClientKeepaliveInterval = 1s;
+// A client counts as alive for this long after a frame. It has as long to answer a PresenceProbe,
+// and to connect to a new primary.
+inline constexpr Duration kClientPresenceTimeout = 3s;
+// A client pings an idle channel at this interval. With a longer one, TCP's keepalives would start.
+inline constexpr Duration kClientKeepaliveInterval = 18s;
 
 // A client repeats Operation::kHandover at this interval.
 inline constexpr Duration kHandoverInterval = 200ms;
@@ -38,6 +41,12 @@ struct ClientHello {
 struct ClientPing {
   static constexpr FrameType kType = FrameType::kClientPing;
   int64_t time = 0;  // The client's monotonic clock, in nanoseconds.
+};
+
+// Asks a client for a ClientPing.
+struct PresenceProbe {
+  static constexpr FrameType kType = FrameType::kPresenceProbe;
+  uint64_t reserved = 0;
 };
 
 enum class Operation : uint32_t {

@@ -14,6 +14,7 @@ enum class FrameType : uint16_t {
   kClientRequest = 18,
   kClientReply = 19,
   kReconnectNotice = 20,
+  kPresenceProbe = 21,
 
   // Server and server: peer_messages.h.
   kPeerHello = 32,

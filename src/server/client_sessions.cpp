@@ -5,9 +5,8 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kPresenceTimeout = 3 * kClientKeepaliveInterval;
 // After its channel has closed, a live client reconnects within this time.
-constexpr Duration kClosedSessionGracePeriod = 2 * kClientKeepaliveInterval;
+constexpr Duration kClosedSessionGracePeriod = 2s;
 constexpr Duration kSilentSessionTimeout = 2min;
 constexpr size_t kMaxUnsentReplyBytes = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 5ms;
@@ -39,6 +38,19 @@ class ClientSessions::Session final : public Connection::Handler {
   ClientId get_client() const { return client_; }
   const std::string& get_description() const { return description_; }
   Channel& get_channel() const { return connection_->get_channel(); }
+
+  ClientPresence probe_client() {
+    const MonotonicTime now = owner_.runtime_.get_time();
+    const MonotonicTime receive_time = get_channel().get_last_receive_time();
+    if (!probe_time_ || *probe_time_ < receive_time) {
+      probe_time_ = now;
+      get_channel().send(PresenceProbe{}, {}, Priority::kUrgent);
+    }
+    if (now < receive_time + kClientPresenceTimeout) return ClientPresence::kConnected;
+    const MonotonicTime due_time = std::min(*probe_time_, receive_time + kClientKeepaliveInterval);
+    return now < due_time + kClientPresenceTimeout ? ClientPresence::kUnconfirmed
+                                                   : ClientPresence::kAbsent;
+  }
 
   // Returns whether receiving is paused.
   bool apply_back_pressure() {
@@ -75,6 +87,7 @@ class ClientSessions::Session final : public Connection::Handler {
   const std::string description_;
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
+  std::optional<MonotonicTime> probe_time_;
 };
 
 ClientSessions::ClientSessions(Runtime& runtime, DiskId disk,
@@ -104,16 +117,13 @@ void ClientSessions::send_reply(uint64_t session, const ClientReply& reply, Buff
   }
 }
 
-ClientPresence ClientSessions::get_presence(ClientId client) const {
-  const MonotonicTime threshold = runtime_.get_time() - kPresenceTimeout;
+ClientPresence ClientSessions::probe_client(ClientId client) {
+  ClientPresence presence =
+      close_times_.contains(client) ? ClientPresence::kRecentlyConnected : ClientPresence::kAbsent;
   for (const auto& [number, session] : sessions_) {
-    if (session->get_client() == client &&
-        session->get_channel().get_last_receive_time() > threshold) {
-      return ClientPresence::kConnected;
-    }
+    if (session->get_client() == client) presence = std::min(presence, session->probe_client());
   }
-  return close_times_.contains(client) ? ClientPresence::kRecentlyConnected
-                                       : ClientPresence::kAbsent;
+  return presence;
 }
 
 std::string ClientSessions::describe_client(ClientId client) const {

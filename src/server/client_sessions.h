@@ -18,7 +18,7 @@ class ClientSessions final : public ClientDirectory {
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Discards the reply if the session has ended.
   void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
-  ClientPresence get_presence(ClientId client) const override;
+  ClientPresence probe_client(ClientId client) override;
   std::string describe_client(ClientId client) const override;
   void send_notice(ClientId client, const ReconnectNotice& notice) override;
   size_t get_session_count() const { return sessions_.size(); }

@@ -7,8 +7,6 @@
 namespace buddy {
 namespace {
 
-// How long an attached client has to find a new primary before it counts as absent.
-constexpr Duration kPrimaryDiscoveryTimeout = 3 * kClientKeepaliveInterval;
 constexpr size_t kMaxRecordedClients = 64;
 constexpr uint64_t kPermitStride = 2 * kOwnerStride;
 
@@ -175,8 +173,7 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   std::string lines;
   if (attachment.client != ClientId{}) {
     report.has_holder = 1;
-    report.is_holder_connected =
-        clients_.get_presence(attachment.client) == ClientPresence::kConnected ? 1 : 0;
+    report.is_holder_connected = may_be_connected(attachment.client) ? 1 : 0;
     lines = clients_.describe_client(attachment.client) + '\n';
   }
   for (const auto& [client, user] : users_) {
@@ -221,17 +218,20 @@ void AttachFence::mark_disconnected_readers() {
                   [this](const auto& user) { return !is_user_present(user.first, user.second); });
   }
   for (auto& [client, user] : users_) {
-    user.may_have_ended =
-        user.owner == 0 && clients_.get_presence(client) != ClientPresence::kConnected;
+    user.may_have_ended = user.owner == 0 && !may_be_connected(client);
   }
 }
 
 bool AttachFence::is_user_present(ClientId client, const User& user) const {
-  return !user.may_have_ended || clients_.get_presence(client) == ClientPresence::kConnected;
+  return !user.may_have_ended || may_be_connected(client);
+}
+
+bool AttachFence::may_be_connected(ClientId client) const {
+  return clients_.probe_client(client) <= ClientPresence::kUnconfirmed;
 }
 
 bool AttachFence::is_discovering_clients() const {
-  return runtime_.get_time() < start_time_ + kPrimaryDiscoveryTimeout;
+  return runtime_.get_time() < start_time_ + kClientPresenceTimeout;
 }
 
 bool AttachFence::record_change(const PendingRequest& request) {
@@ -288,11 +288,15 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
 
 AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) {
   if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
-  const bool has_standby = std::ranges::any_of(users_, [&](const auto& user) {
-    return user.first != request.client && user.second.owner > newest_.last_owner &&
-           clients_.get_presence(user.first) != ClientPresence::kAbsent;
-  });
-  if (has_permit() && !has_standby) {
+  ClientPresence standby_presence = ClientPresence::kAbsent;
+  for (const auto& [client, user] : users_) {
+    if (client == request.client || user.owner <= newest_.last_owner) continue;
+    standby_presence = std::min(standby_presence, clients_.probe_client(client));
+  }
+  if (has_permit() && standby_presence == ClientPresence::kUnconfirmed) {
+    return ReplyStatus::kWaitingForWriter;
+  }
+  if (has_permit() && standby_presence == ClientPresence::kAbsent) {
     users_[request.client] = {generate_owner()};
     return ReplyStatus::kOk;
   }
@@ -388,9 +392,9 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   bool may_be_alive =
       is_discovering_clients() && (!writers.empty() || newest_.last_owner > newest_.owner);
   for (const ClientId writer : writers) {
-    const ClientPresence presence = clients_.get_presence(writer);
+    const ClientPresence presence = clients_.probe_client(writer);
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
-    may_be_alive |= presence == ClientPresence::kRecentlyConnected;
+    may_be_alive |= presence != ClientPresence::kAbsent;
   }
   may_be_alive &= !has_flag(request.header, kWaitExpiredFlag);
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;

@@ -82,6 +82,7 @@ class AttachFence {
   ReplyStatus admit_user(const PendingRequest& request);
   void mark_disconnected_readers();
   bool is_user_present(ClientId client, const User& user) const;
+  bool may_be_connected(ClientId client) const;
   bool is_discovering_clients() const;
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);

@@ -14,7 +14,7 @@ constexpr uint64_t kOwner = 7;
 
 class AttachFenceTest : public testing::Test, public ClientDirectory {
  protected:
-  ClientPresence get_presence(ClientId) const override { return presence; }
+  ClientPresence probe_client(ClientId) override { return presence; }
   std::string describe_client(ClientId client) const override { return fmt::to_string(client); }
   void send_notice(ClientId, const ReconnectNotice&) override {}
 

@@ -32,6 +32,12 @@ TEST_F(PacketCountTest, IdleLinkCarriesTwoExchangesPerSecond) {
   EXPECT_NEAR(count_packets(*old_primary, *old_buddy), 2 * 10 * 3, 3);
 }
 
+TEST_F(PacketCountTest, IdleClientPingsEachMemberAtMostFourTimesPerMinute) {
+  cluster->run_for(1min);
+  EXPECT_LE(count_packets(get_client(), *old_primary), 2 * 4);
+  EXPECT_LE(count_packets(get_client(), *old_buddy), 2 * 4);
+}
+
 TEST_F(PacketCountTest, WritesNeedNeitherPingsNorWatermarkPackets) {
   constexpr size_t kWriteCount = 40;
   for (size_t index = 0; index < kWriteCount; ++index) {

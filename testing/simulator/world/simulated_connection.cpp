@@ -227,7 +227,8 @@ void SimulatedConnection::handle_arrival(End& end) {
     return end.arrived_count < end.segments.size() &&
            end.segments[end.arrived_count].size_bytes > end.link.conditions.max_segment_bytes;
   };
-  if (end.link.block_count > 0 || !end.peer.host.is_powered() || is_next_segment_too_large()) {
+  if (is_blocked_ || end.link.block_count > 0 || !end.peer.host.is_powered() ||
+      is_next_segment_too_large()) {
     if (end.is_open || now - end.close_time < kOrphanTimeout) {
       end.arrival_event.start(back_off(end));
       return;

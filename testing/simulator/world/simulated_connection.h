@@ -25,6 +25,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   // See SimulatedNetwork::has_undelivered_close.
   bool has_undelivered_close(const SimulatedHost& client) const;
   void reset();
+  void block_packets() { is_blocked_ = true; }
   void drop_ends_on(const SimulatedHost& host);
 
  private:
@@ -93,6 +94,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   End client_;
   End server_;
   bool is_established_ = false;
+  bool is_blocked_ = false;
   EventQueue::Event handshake_event_;
   EventQueue::Event accept_event_;
 };

@@ -107,6 +107,12 @@ void SimulatedNetwork::reset_connections(const SimulatedHost& first, const Simul
   }
 }
 
+void SimulatedNetwork::block_connections(const SimulatedHost& first, const SimulatedHost& second) {
+  for (const auto& connection : list_connections()) {
+    if (connection->is_between(first, &second)) connection->block_packets();
+  }
+}
+
 size_t SimulatedNetwork::add_host(SimulatedHost& host) {
   CHECK(hosts_.emplace(host.get_name(), &host).second);
   return hosts_.size() - 1;

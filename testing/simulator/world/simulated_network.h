@@ -115,6 +115,8 @@ class SimulatedNetwork {
 
   // Both ends get on_closed, and bytes in flight are lost. A null `second` matches every host.
   void reset_connections(const SimulatedHost& first, const SimulatedHost* second = nullptr);
+  // The current connections lose all further packets, as behind a firewall that has lost its state.
+  void block_connections(const SimulatedHost& first, const SimulatedHost& second);
 
  private:
   friend class SimulatedConnection;
