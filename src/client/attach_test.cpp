@@ -114,6 +114,15 @@ TEST_F(ClientAttachTest, SendsKeepalivesWhileIdle) {
   }
 }
 
+TEST_F(ClientAttachTest, RunsNoTicksWhileIdle) {
+  attach_volume();
+  world.run_for(100ms);
+  const uint64_t event_count = world.get_event_count();
+  // The controller's next announcement is later.
+  world.run_for(800ms);
+  EXPECT_EQ(world.get_event_count(), event_count);
+}
+
 TEST_F(ClientAttachTest, SendsNoPingPerRequest) {
   attach_volume();
   primary.on_request = [](const ReceivedRequest& request) { request.reply(); };

@@ -119,11 +119,10 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
 
 class NativeClient final : public Client, public ReadSessionSource {
  public:
-  NativeClient(Runtime& runtime, ClientOptions options)
-      : context_(runtime, std::move(options)),
-        tick_timer_(runtime.create_timer([this] { handle_tick(); })) {
+  NativeClient(Runtime& runtime, ClientOptions options) : context_(runtime, std::move(options)) {
     context_.directory = create_route_source(runtime, context_.options);
-    tick_timer_->start(kClientTickInterval);
+    context_.link_timer = runtime.create_timer([this] { tick_links(); });
+    context_.session_timer = runtime.create_timer([this] { tick_sessions(); });
   }
 
   void attach_volume(const std::string& name, bool is_forced,
@@ -296,12 +295,13 @@ class NativeClient final : public Client, public ReadSessionSource {
                           fmt::format("volume '{}' has been deleted", entry->second->get_name())});
   }
 
-  // Visits the links and the sessions that have requests, never the idle sessions.
-  void handle_tick() {
-    tick_timer_->start(kClientTickInterval);
-    const MonotonicTime now = context_.runtime.get_time();
+  void tick_links() {
     std::erase_if(context_.links, [](const auto& link) { return link.second.is_obsolete(); });
     for (auto& [disk, link] : context_.links) link.handle_tick();
+  }
+
+  void tick_sessions() {
+    const MonotonicTime now = context_.runtime.get_time();
     for (auto next = active_sessions_.begin(); next != active_sessions_.end();) {
       VolumeSession& session = *next++;
       if (session.handle_tick(now)) continue;
@@ -310,6 +310,7 @@ class NativeClient final : public Client, public ReadSessionSource {
       open_volumes_.erase(session.get_info().id);
       sessions_.erase(session.get_info().id);
     }
+    if (!active_sessions_.empty()) schedule_tick(*context_.session_timer);
   }
 
   ClientContext context_;
@@ -317,7 +318,6 @@ class NativeClient final : public Client, public ReadSessionSource {
   boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   boost::unordered_flat_map<VolumeId, std::weak_ptr<VolumeHandle>> open_volumes_;
   std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
-  std::unique_ptr<Timer> tick_timer_;
 };
 
 }  // namespace

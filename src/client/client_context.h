@@ -27,7 +27,8 @@ struct ClientContext {
   // Creates the link if there is none.
   ServerLink& get_link(DiskId disk) {
     const ClientHello hello{.client = id, .server = disk};
-    return links.try_emplace(disk, runtime, addresses[disk], options, hello).first->second;
+    return links.try_emplace(disk, runtime, *link_timer, addresses[disk], options, hello)
+        .first->second;
   }
 
   // Request identifiers and connection numbers. One counter serves all attachments, so a new
@@ -38,6 +39,9 @@ struct ClientContext {
   const ClientOptions options;
   const ClientId id;
   std::unique_ptr<RouteSource> directory;
+  // They call handle_tick() of the links, and of the active sessions.
+  std::unique_ptr<Timer> link_timer;
+  std::unique_ptr<Timer> session_timer;
   // Entries are never removed, because links refer to them.
   std::map<DiskId, std::string> addresses;
   std::map<DiskId, ServerLink> links;

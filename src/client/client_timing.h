@@ -2,15 +2,19 @@
 
 #include <algorithm>
 
-#include "common/units.h"
+#include "runtime/runtime.h"
 
 namespace buddy {
 
-// The period of the timer that checks deadlines and reconnects.
+// The period of the timers that check deadlines and reconnect. They run only while there is work.
 inline constexpr Duration kClientTickInterval = 100ms;
 
 // Upper limit on the timeout of a lookup or an attach.
 inline constexpr Duration kMaxSetupTimeout = 30s;
+
+inline void schedule_tick(Timer& timer) {
+  if (!timer.is_started()) timer.start(kClientTickInterval);
+}
 
 // Deadlines are checked once per tick, so they are set early enough to fail within `timeout`.
 constexpr MonotonicTime compute_deadline(MonotonicTime now, Duration timeout) {

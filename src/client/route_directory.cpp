@@ -61,13 +61,13 @@ void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
   lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_);
   unsent_names_.insert(name);
   send_timer_->start(Duration::zero());
-  schedule_expiry();
+  schedule_tick(*expiry_timer_);
 }
 
 void RouteDirectory::list_names(ListCallback callback) {
   listings_.push_back({compute_deadline(runtime_.get_time(), timeout_), std::move(callback), {}});
   send_timer_->start(Duration::zero());
-  schedule_expiry();
+  schedule_tick(*expiry_timer_);
 }
 
 void RouteDirectory::subscribe(VolumeId volume) {
@@ -85,13 +85,9 @@ void RouteDirectory::collect_metrics(MetricList& metrics) const {
              "1 while a controller leads and is reachable.", has_session());
 }
 
-void RouteDirectory::schedule_expiry() {
-  if (!expiry_timer_->is_started()) expiry_timer_->start(kClientTickInterval);
-}
-
 void RouteDirectory::expire_lookups() {
   if (lookups_.empty() && listings_.empty()) return;
-  schedule_expiry();
+  schedule_tick(*expiry_timer_);
   MonotonicTime now = runtime_.get_time();
   if (!has_session() && is_refusal(connection_->get_last_error())) now = MonotonicTime::max();
   std::vector<std::string> expired_names;

@@ -42,7 +42,6 @@ class RouteDirectory final : public RouteSource {
   };
 
   bool has_session() const { return connection_->has_session(); }
-  void schedule_expiry();
   void expire_lookups();
   void start_session();
   void handle_frame(Frame& frame);

@@ -14,9 +14,10 @@ constexpr Duration kUnusedTimeout = 5s;
 
 }  // namespace
 
-ServerLink::ServerLink(Runtime& runtime, const std::string& address, const ClientOptions& options,
-                       const ClientHello& hello)
+ServerLink::ServerLink(Runtime& runtime, Timer& tick_timer, const std::string& address,
+                       const ClientOptions& options, const ClientHello& hello)
     : runtime_(runtime),
+      tick_timer_(tick_timer),
       address_(address),
       options_(options),
       hello_(hello),
@@ -24,6 +25,12 @@ ServerLink::ServerLink(Runtime& runtime, const std::string& address, const Clien
       monitor_(runtime, *this, kClientKeepaliveInterval),
       last_use_time_(runtime.get_time()) {
   open_channel();
+}
+
+void ServerLink::remove_user(VolumeId volume) {
+  users_.erase(volume);
+  last_use_time_ = runtime_.get_time();
+  schedule_tick_if_needed();
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
@@ -35,6 +42,7 @@ void ServerLink::send_request(const ClientRequest& request, Buffer payload, User
 void ServerLink::cancel_request(uint64_t request_id) {
   unanswered_requests_.erase(request_id);
   monitor_.set_waiting(!unanswered_requests_.empty());
+  schedule_tick_if_needed();
 }
 
 void ServerLink::probe_server() {
@@ -42,21 +50,15 @@ void ServerLink::probe_server() {
 }
 
 void ServerLink::handle_tick() {
-  const MonotonicTime now = runtime_.get_time();
-  if (!users_.empty()) last_use_time_ = now;
   if (channel_ == nullptr) {
-    if (now >= next_connect_time_) open_channel();
-    return;
-  }
-  if (monitor_.should_reconnect()) {
+    if (runtime_.get_time() >= next_connect_time_) open_channel();
+  } else if (monitor_.should_reconnect()) {
     close_channel({ErrorCode::kTimeout, "the server does not answer"});
     if (channel_ == nullptr) open_channel();
-    return;
-  }
-  // Cancelled writes stay in the channel's queue, so a very slow link needs this bound.
-  if (channel_->get_unsent_bytes() > 4 * kMaxBytesInFlight * (users_.size() + 1)) {
+  } else if (is_send_queue_full()) {
     close_channel({ErrorCode::kTimeout, "the send queue is full of cancelled requests"});
   }
+  schedule_tick_if_needed();
 }
 
 bool ServerLink::is_obsolete() const {
@@ -66,6 +68,17 @@ bool ServerLink::is_obsolete() const {
 std::string ServerLink::describe() const {
   return is_ready() || last_error_.empty() ? address_
                                            : fmt::format("{} ({})", address_, last_error_);
+}
+
+// Cancelled writes stay in the channel's queue, so a very slow link needs this bound.
+bool ServerLink::is_send_queue_full() const {
+  return channel_ != nullptr &&
+         channel_->get_unsent_bytes() > 4 * kMaxBytesInFlight * (users_.size() + 1);
+}
+
+// A link that waits to reconnect is unreachable.
+void ServerLink::schedule_tick_if_needed() {
+  if (users_.empty() || is_unreachable() || is_send_queue_full()) schedule_tick(tick_timer_);
 }
 
 void ServerLink::open_channel() {
@@ -163,6 +176,7 @@ void ServerLink::send_ping() {
 }
 
 void ServerLink::handle_health_change() {
+  schedule_tick_if_needed();
   is_path_cut_ = false;
   probe_channel_.reset();
   const MonotonicTime wait_start_time = runtime_.get_time() - monitor_.get_detection_time();

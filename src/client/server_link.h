@@ -32,13 +32,14 @@ class ServerLink final : private ChannelMonitor::Owner {
     ~User() = default;
   };
 
-  // `address` outlives the link, and may change.
-  ServerLink(Runtime& runtime, const std::string& address, const ClientOptions& options,
-             const ClientHello& hello);
+  // `address` outlives the link, and may change. The link starts `tick_timer` when it needs a
+  // call of handle_tick().
+  ServerLink(Runtime& runtime, Timer& tick_timer, const std::string& address,
+             const ClientOptions& options, const ClientHello& hello);
 
   void add_user(VolumeId volume, User& user) { users_[volume] = &user; }
   // The user must have cancelled its requests.
-  void remove_user(VolumeId volume) { users_.erase(volume); }
+  void remove_user(VolumeId volume);
 
   // Requires is_ready() and a request_id that is unique in this process.
   void send_request(const ClientRequest& request, Buffer payload, User& user);
@@ -47,7 +48,6 @@ class ServerLink final : private ChannelMonitor::Owner {
 
   // Pings an idle channel, which the server may have lost.
   void probe_server();
-  // Call it every kClientTickInterval.
   void handle_tick();
 
   DiskId get_disk() const { return hello_.server; }
@@ -70,6 +70,8 @@ class ServerLink final : private ChannelMonitor::Owner {
     MonotonicTime send_time;
   };
 
+  bool is_send_queue_full() const;
+  void schedule_tick_if_needed();
   void open_channel();
   void close_channel(const Error& error);
   void handle_ready();
@@ -81,6 +83,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   void handle_health_change() override;
 
   Runtime& runtime_;
+  Timer& tick_timer_;
   const std::string& address_;
   const ClientOptions& options_;
   const ClientHello hello_;

@@ -81,7 +81,7 @@ void VolumeSession::close(Error error) {
   fail_all_requests(error);
   close_reason_ = std::move(error);
   route_.reset();
-  if (!is_linked()) active_list_.push_back(*this);
+  start_ticks();
 }
 
 void VolumeSession::apply_route(const proto::Route& route) {
@@ -217,9 +217,14 @@ void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   request.submit_time = now;
   if (attach_.is_reader()) request.flags |= kReaderFlag;
   queue_.push(std::move(request));
-  if (!is_linked()) active_list_.push_back(*this);
+  start_ticks();
   start_ready_parts();
   handle_health_change();
+}
+
+void VolumeSession::start_ticks() {
+  if (!is_linked()) active_list_.push_back(*this);
+  schedule_tick(*context_.session_timer);
 }
 
 void VolumeSession::start_ready_parts() {
@@ -415,6 +420,8 @@ void VolumeSession::finish_request(RequestList::iterator request) {
   RequestList finished;
   queue_.remove(request, finished);
   if (completions_ != nullptr) completions_->push_all(finished);
+  if (queue_.is_empty()) unlink();
+  if (active_list_.empty()) context_.session_timer->stop();
 }
 
 void VolumeSession::fail_request(RequestList::iterator request, Error error) {

@@ -69,6 +69,7 @@ class VolumeSession final : public ServerLink::User,
 
   Result<> validate_request(const VolumeRequest& request) const;
   void enqueue(VolumeRequest request, Duration timeout);
+  void start_ticks();
   void start_ready_parts();
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
