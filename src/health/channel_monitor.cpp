@@ -25,10 +25,11 @@ ChannelMonitor::ChannelMonitor(Runtime& runtime, Owner& owner, Duration idle_int
 }
 
 void ChannelMonitor::set_waiting(bool is_waiting) {
-  if (!is_waiting || is_bug_seeded("requests_are_not_watched")) return wait_start_time_.reset();
-  if (wait_start_time_) return;
-  wait_start_time_ = runtime_.get_time();
-  start_timer(*wait_start_time_);
+  if (is_waiting == wait_start_time_.has_value() || is_bug_seeded("requests_are_not_watched"))
+    return;
+  const MonotonicTime now = runtime_.get_time();
+  wait_start_time_ = is_waiting ? std::optional(now) : std::nullopt;
+  start_timer(now);
 }
 
 MonotonicTime ChannelMonitor::record_ping() {
@@ -112,12 +113,13 @@ MonotonicTime ChannelMonitor::get_overdue_time(MonotonicTime ping_time) const {
       ping_time + kMaxDetectionTime);
 }
 
-// The timer is only ever advanced, so a busy channel does not restart it for each request.
+// Restarting the timer is much cheaper than a needless wake-up. One that is already due is kept,
+// because it measures this process's pause.
 void ChannelMonitor::start_timer(MonotonicTime now) {
   if (health_ == Health::kUnreachable || is_in_grace_period_) return;
   const MonotonicTime deadline =
       unanswered_ping_time_ ? get_overdue_time(*unanswered_ping_time_) : get_next_ping_time();
-  if (std::max(deadline, now) >= timer_deadline_) return;
+  if (timer_deadline_ <= now || timer_deadline_ == deadline) return;
   timer_deadline_ = std::max(deadline, now);
   timer_->start(timer_deadline_ - now);
 }

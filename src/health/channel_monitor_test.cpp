@@ -81,6 +81,13 @@ TEST_F(ChannelMonitorTest, IdleChannelSendsOnePingPerInterval) {
   EXPECT_NEAR(ping_count, 50, 1);
 }
 
+TEST_F(ChannelMonitorTest, AnsweredRequestsCauseNoWakeUp) {
+  exchange_requests(1, 1ms, 100ms);
+  const uint64_t event_count = world.get_event_count();
+  exchange_requests(100, 1ms, 100ms);
+  EXPECT_EQ(world.get_event_count(), event_count);
+}
+
 TEST_F(ChannelMonitorTest, TimelyRepliesReplacePings) {
   ping_count = 0;
   exchange_requests(100, 1ms, 150ms);
