@@ -39,6 +39,13 @@ uint64_t Link::request_echo(VolumeId volume) {
   return is_bug_seeded("earlier_ping_confirms_read") ? ping_count_ : waiter.first;
 }
 
+std::shared_ptr<PeerLink> Link::acquire_handle() {
+  std::shared_ptr<PeerLink> handle = handle_.lock();
+  // LinkTable owns the link, and keeps it while it is needed.
+  if (!handle) handle_ = handle = std::shared_ptr<PeerLink>(this, [](PeerLink*) {});
+  return handle;
+}
+
 bool Link::is_unused(MonotonicTime now) const {
   // Nobody reconnects a link that is not needed, so its peer would stay listed as unreachable.
   // An open connection may only be slow, and a new link would start with the shortest timeout
@@ -46,7 +53,7 @@ bool Link::is_unused(MonotonicTime now) const {
   const bool may_recover = connection_ && !is_bug_seeded("slow_link_is_deleted");
   const bool is_dead =
       !is_reachable() && !may_recover && !is_bug_seeded("unneeded_dead_link_is_kept");
-  return !is_needed_ && (is_dead || now > last_needed_time_ + kUnusedTimeout);
+  return !is_needed() && (is_dead || now > last_needed_time_ + kUnusedTimeout);
 }
 
 void Link::adopt_connection(std::unique_ptr<Connection> connection) {
@@ -64,18 +71,17 @@ void Link::adopt_connection(std::unique_ptr<Connection> connection) {
   start_session();
 }
 
-void Link::update_connection(const std::string& address, bool is_needed) {
+void Link::update_connection(const std::string& address) {
   const MonotonicTime now = context_.runtime.get_time();
   address_ = address;
-  is_needed_ = is_needed;
-  if (is_needed) last_needed_time_ = now;
+  if (is_needed()) last_needed_time_ = now;
   if (connection_ && monitor_.should_reconnect()) close_connection();
   connect_if_due();
 }
 
 void Link::connect_if_due() {
   const MonotonicTime now = context_.runtime.get_time();
-  if (connection_ || !is_needed_ || address_.empty() || now < next_connect_time_) return;
+  if (connection_ || !is_needed() || address_.empty() || now < next_connect_time_) return;
   Connection::Handler& handler = *this;
   connection_ =
       std::make_unique<Connection>(context_.runtime, address_, context_.credential, handler);
@@ -94,7 +100,7 @@ void Link::probe_peer(Duration max_sample_age) {
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   if (session_ == 0) return;
   heartbeat.condition = static_cast<uint32_t>(context_.condition);
-  heartbeat.needs_link = is_needed_ ? 1 : 0;
+  heartbeat.needs_link = is_needed() ? 1 : 0;
   send_frame(PeerHeartbeat::kType, encode_struct(heartbeat), std::move(padding), Priority::kUrgent);
 }
 
@@ -145,7 +151,7 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
                proto::ServerCondition_IsValid(static_cast<int>(heartbeat.condition));
     if (is_valid) handle_heartbeat(heartbeat);
   } else {
-    is_valid = context_.on_frame(shared_from_this(), frame);
+    is_valid = context_.on_frame(acquire_handle(), frame);
   }
   if (!is_valid) {
     log_event(LogLevel::kWarning, "peer_frame_invalid", "peer={:016x} type={}", peer_, frame.type);

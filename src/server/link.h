@@ -30,10 +30,7 @@ struct LinkContext {
 };
 
 // The channel to one peer, with its heartbeats and its health.
-class Link final : public PeerLink,
-                   public std::enable_shared_from_this<Link>,
-                   private Connection::Handler,
-                   private ChannelMonitor::Owner {
+class Link final : public PeerLink, private Connection::Handler, private ChannelMonitor::Owner {
  public:
   Link(LinkContext& context, DiskId peer);
 
@@ -53,6 +50,8 @@ class Link final : public PeerLink,
   }
   void queue_watermark(const Watermark& watermark) override { watermarks_.push_back(watermark); }
 
+  // This side needs the link for as long as a copy of the result exists.
+  std::shared_ptr<PeerLink> acquire_handle();
   bool has_just_recovered() const { return monitor_.has_just_recovered(); }
   // Neither side has needed the link for a while.
   bool is_unused(MonotonicTime now) const;
@@ -60,7 +59,7 @@ class Link final : public PeerLink,
   // Takes a connection on which the peer has sent PeerHello.
   void adopt_connection(std::unique_ptr<Connection> connection);
   // Call every kHeartbeatInterval. Connects to `address` if the link is needed and closed.
-  void update_connection(const std::string& address, bool is_needed);
+  void update_connection(const std::string& address);
   // Sends a ping unless the link has been measured within `max_sample_age`.
   void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
   // Tells the peer this disk's condition.
@@ -75,6 +74,7 @@ class Link final : public PeerLink,
   void send_ping() override { send_with_ping({}); }
   void handle_health_change() override;
 
+  bool is_needed() const { return !handle_.expired(); }
   void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
   void send_queued_watermarks();
   void connect_if_due();
@@ -97,7 +97,7 @@ class Link final : public PeerLink,
   ChannelMonitor monitor_;
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
   int wait_count_ = 0;
-  bool is_needed_ = true;
+  std::weak_ptr<PeerLink> handle_;
   MonotonicTime last_needed_time_;
 
   uint64_t ping_count_ = 0;

@@ -12,13 +12,13 @@ LinkTable::LinkTable(LinkContext context, const AddressBook& addresses)
   };
 }
 
-std::shared_ptr<Link> LinkTable::get_link(DiskId peer) {
-  std::shared_ptr<Link>& link = links_[peer];
-  if (!link) {
-    link = std::make_shared<Link>(context_, peer);
-    link->update_connection(addresses_.get(peer).address(), true);
-  }
-  return link;
+std::shared_ptr<PeerLink> LinkTable::get_link(DiskId peer) {
+  std::unique_ptr<Link>& link = links_[peer];
+  if (link) return link->acquire_handle();
+  link = std::make_unique<Link>(context_, peer);
+  std::shared_ptr<PeerLink> handle = link->acquire_handle();
+  link->update_connection(addresses_.get(peer).address());
+  return handle;
 }
 
 void LinkTable::set_partners(const google::protobuf::RepeatedField<uint64_t>& partners) {
@@ -43,16 +43,14 @@ void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
       hello.sender == context_.disk) {
     return;
   }
-  std::shared_ptr<Link>& link = links_[hello.sender];
-  if (!link) link = std::make_shared<Link>(context_, hello.sender);
+  std::unique_ptr<Link>& link = links_[hello.sender];
+  if (!link) link = std::make_unique<Link>(context_, hello.sender);
   link->adopt_connection(std::move(connection));
 }
 
 void LinkTable::update_connections() {
   const MonotonicTime now = context_.runtime.get_time();
-  for (const auto& [peer, link] : links_) {
-    link->update_connection(addresses_.get(peer).address(), link.use_count() > 1);
-  }
+  for (const auto& [peer, link] : links_) link->update_connection(addresses_.get(peer).address());
   std::erase_if(links_, [now](const auto& entry) { return entry.second->is_unused(now); });
 }
 

@@ -9,13 +9,13 @@
 
 namespace buddy {
 
-// One link per peer. A link stays open while it is referenced, names a partner, or the peer needs
+// One link per peer. A link stays open while it has a handle, names a partner, or the peer needs
 // it.
 class LinkTable {
  public:
   LinkTable(LinkContext context, const AddressBook& addresses);
 
-  std::shared_ptr<Link> get_link(DiskId peer);
+  std::shared_ptr<PeerLink> get_link(DiskId peer);
   // Keeps warm links to `partners`, so that a failover needs no new connection.
   void set_partners(const google::protobuf::RepeatedField<uint64_t>& partners);
   void set_condition(proto::ServerCondition condition);
@@ -35,8 +35,8 @@ class LinkTable {
  private:
   LinkContext context_;
   const AddressBook& addresses_;
-  std::map<DiskId, std::shared_ptr<Link>> links_;
-  std::vector<std::shared_ptr<Link>> partners_;
+  std::map<DiskId, std::unique_ptr<Link>> links_;
+  std::vector<std::shared_ptr<PeerLink>> partners_;
 };
 
 }  // namespace buddy
