@@ -65,10 +65,12 @@ void Replica::handle_request(PendingRequest request) {
   }
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
-  if (is_handover && view_.buddy == disk_) {
+  if (is_handover && view_.buddy == disk_ && partner_link_) {
+    const bool is_repeated = request.arrival_time < handover_.expiry;
     handover_ = {decode_health(request.header.flags),
                  1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms),
-                 request.arrival_time + 2 * kHandoverInterval};
+                 request.arrival_time + 2 * kHandoverInterval,
+                 is_repeated ? handover_.echo_number : partner_link_->request_echo(volume_)};
     poll();
   }
 }
@@ -327,6 +329,9 @@ PairReport Replica::make_report() const {
   }
   // A new volume has no data that a rollback could have lost.
   const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
+  // A swap with a primary that has just failed would wait for the link's timeout.
+  const bool awaits_echo = partner_health == Health::kHealthy &&
+                           partner_link_->get_echoed_number() < handover.echo_number;
   return {.has_epoch_ended = has_epoch_ended,
           .partner_health = partner_health,
           .client_health = handover.health,
@@ -336,7 +341,7 @@ PairReport Replica::make_report() const {
           .has_damaged_tail = is_restarted && find_last_damaged_sequence(
                                                   *host_.get_store().find_copy(volume_)) != 0,
           .is_log_refused = is_log_refused_,
-          .age = handover.age,
+          .age = awaits_echo ? 0s : handover.age,
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
 }
 

@@ -75,6 +75,8 @@ class Replica {
     Health health = Health::kHealthy;
     Duration age{};
     MonotonicTime expiry{};
+    // Of the ping that tells whether only this client has lost the primary.
+    uint64_t echo_number = 0;
   };
 
   struct ReceivedGrant {

@@ -66,6 +66,20 @@ TEST_F(IdleClientTest, FindsNewPrimaryWithoutControllerWithin250Milliseconds) {
   EXPECT_LT(measure_first_write(inject, /*expects_new_primary=*/true), 250ms);
 }
 
+// The client can confirm the cut before the primary's heartbeat is overdue.
+TEST_F(IdleClientTest, ComplaintCausesNoSwapWithSilentPrimary) {
+  for (Duration phase = 0s; phase < 500ms; phase += 100ms) {
+    start_idle_holder();
+    cluster->run_for(phase);
+    cluster->get_frame_monitor().add_observer([this](const ObservedFrame& frame) {
+      EXPECT_FALSE(frame.type == FrameType::kPrepare && &frame.stream.destination == &old_primary->get_host());
+    });
+    partition_processes(get_client(), *old_primary);
+    partition_processes(*old_buddy, *old_primary);
+    EXPECT_TRUE(cluster->write_blocks(volume, 3));
+  }
+}
+
 TEST_F(IdleClientTest, OutageOfOwnNetworkCausesNoHandover) {
   start_cluster();
   const Epoch epoch = get_epoch();
