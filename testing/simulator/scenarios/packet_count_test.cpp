@@ -45,8 +45,8 @@ TEST_F(PacketCountTest, WritesNeedNeitherPingsNorWatermarkPackets) {
     cluster->run_for(250ms);
   }
   EXPECT_NEAR(count_packets(get_client(), *old_primary), 2 * kWriteCount, 2);
-  // The buddy has no requests of its own, so it pings after every second write.
-  EXPECT_LE(count_packets(*old_primary, *old_buddy), 3 * kWriteCount);
+  // The buddy has no requests of its own, so it pings after every fourth write.
+  EXPECT_NEAR(count_packets(*old_primary, *old_buddy), 2.5 * kWriteCount, 2);
 }
 
 TEST_F(PacketCountTest, HealOpensNoLinkToCandidatesThatFailedLongAgo) {
