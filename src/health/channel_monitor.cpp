@@ -89,7 +89,8 @@ MonotonicTime ChannelMonitor::get_next_ping_time() const {
   const MonotonicTime receive_time = std::max(owner_.get_last_receive_time(), last_ping_time_);
   const MonotonicTime sample_time = get_sample_time();
   if (!wait_start_time_ && !is_lagging()) {
-    return std::min(receive_time + idle_interval_, sample_time + std::max(idle_interval_, kLimits.max_timeout));
+    return std::min(receive_time + idle_interval_,
+                    sample_time + std::max(idle_interval_, kLimits.max_timeout));
   }
   const MonotonicTime deadline = sample_time + std::max(idle_interval_, kLimits.max_timeout / 2);
   const MonotonicTime start_time = wait_start_time_.value_or(last_ping_time_);

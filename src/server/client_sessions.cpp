@@ -146,6 +146,8 @@ void ClientSessions::expire_sessions() {
   std::erase_if(close_times_, [now](const auto& entry) {
     return now > entry.second + kClosedSessionGracePeriod;
   });
+  if (now < next_scan_time_) return;
+  next_scan_time_ = now + kSilentSessionTimeout / 8;
   std::erase_if(sessions_, [now](const auto& entry) {
     return now > entry.second->get_channel().get_last_receive_time() + kSilentSessionTimeout;
   });

@@ -38,6 +38,7 @@ class ClientSessions final : public ClientDirectory {
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t session_count_ = 0;
   std::map<ClientId, MonotonicTime> close_times_;
+  MonotonicTime next_scan_time_ = MonotonicTime::min();
   std::unique_ptr<Timer> resume_timer_;
 };
 

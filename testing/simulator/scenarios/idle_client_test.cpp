@@ -72,7 +72,8 @@ TEST_F(IdleClientTest, ComplaintCausesNoSwapWithSilentPrimary) {
     start_idle_holder();
     cluster->run_for(phase);
     cluster->get_frame_monitor().add_observer([this](const ObservedFrame& frame) {
-      EXPECT_FALSE(frame.type == FrameType::kPrepare && &frame.stream.destination == &old_primary->get_host());
+      EXPECT_FALSE(frame.type == FrameType::kPrepare &&
+                   &frame.stream.destination == &old_primary->get_host());
     });
     partition_processes(get_client(), *old_primary);
     partition_processes(*old_buddy, *old_primary);
