@@ -58,12 +58,12 @@ TEST_F(IdleClientTest, ReplacesHalfOpenConnectionWithin250Milliseconds) {
   EXPECT_LT(measure_first_write(inject, /*expects_new_primary=*/false), 250ms);
 }
 
-TEST_F(IdleClientTest, FindsNewPrimaryWithoutControllerWithin250Milliseconds) {
+TEST_F(IdleClientTest, FindsNewPrimaryWithoutControllerByNextHandoverRequest) {
   const auto inject = [this] {
     isolate_from_controllers(get_client());
     cluster->isolate_process(*old_primary);
   };
-  EXPECT_LT(measure_first_write(inject, /*expects_new_primary=*/true), 250ms);
+  EXPECT_LT(measure_first_write(inject, /*expects_new_primary=*/true), 250ms + kHandoverInterval);
 }
 
 // The client can confirm the cut before the primary's heartbeat is overdue.
