@@ -162,6 +162,7 @@ void ServerLink::open_probe_channel() {
 void ServerLink::handle_probe_timeout() {
   // The hello leaves once TCP has connected, which needs no time of a slow server process.
   if (probe_channel_ == nullptr || probe_channel_->get_unsent_bytes() == 0) return;
+  log_event(LogLevel::kWarning, "server_path_cut", "address={}", address_);
   is_path_cut_ = true;
   for (const auto& [volume, user] : users_) user->handle_health_change();
 }
