@@ -142,9 +142,12 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
   const Duration remaining_time = kMaxDetectionTime - report.detection_time;
-  const Duration silence_timeout = get_sender_report(situation).is_network_congested
-                                       ? remaining_time
-                                       : std::min(remaining_time, kReportWindow);
+  // Repeated losses silence one connection for several retransmission timeouts.
+  const bool may_be_congestion =
+      get_sender_report(situation).is_network_congested ||
+      (situation.is_cluster_overloaded && report.partner_health == Health::kUnreachable);
+  const Duration silence_timeout =
+      may_be_congestion ? remaining_time : std::min(remaining_time, kReportWindow);
   if (has_one_witness && report.age < silence_timeout && !is_bug_seeded("one_witness_suffices"))
     return true;
 

@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "health/stall_bound.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -56,8 +57,12 @@ struct World {
     return member;
   }
 
+  Situation make_situation(size_t index, Duration age = kAttemptTimeout) const {
+    return {.sender = make_member(index, age), .other = make_member(1 - index, age)};
+  }
+
   Decision decide(size_t index, Duration age = kAttemptTimeout) const {
-    const Situation situation{make_member(index, age), make_member(1 - index, age)};
+    const Situation situation = make_situation(index, age);
     return situation.sender.report ? choose_configuration(situation) : Decision::kKeep;
   }
 
@@ -114,6 +119,19 @@ void visit_worlds(const Visitor& visit) {
       }
     }
   }
+}
+
+// Visits each member's report, with whether the current pair serves writes as far as the reports
+// tell.
+template <typename Visitor>
+void visit_situations(const Visitor& visit) {
+  visit_worlds([&](World world) {
+    if (!world.sides[1].can_report()) world.client_health = Health::kHealthy;
+    for (const size_t index : {0, 1}) {
+      if (const Situation situation = world.make_situation(index); situation.sender.report)
+        visit(situation, world.rate_current_pair() <= Health::kDegraded);
+    }
+  });
 }
 
 // Applies every grant that the two reports get. Returns the resulting health.
@@ -183,6 +201,46 @@ TEST(DecisionTest, IncompleteMemberNeverReplacesCompletePartnerThatItReaches) {
   });
 }
 
+TEST(DecisionTest, OverloadPostponesOnlyChangesOfServingPairs) {
+  visit_situations([](Situation situation, bool is_serving) {
+    const Decision expected = is_serving ? Decision::kKeep : choose_configuration(situation);
+    situation.is_cluster_overloaded = true;
+    ASSERT_EQ(choose_configuration(situation), expected);
+  });
+}
+
+TEST(DecisionTest, OnlyServingPairsDeclineCandidateOverSlowLink) {
+  visit_situations([](Situation situation, bool is_serving) {
+    if (choose_configuration(situation) != Decision::kReplacePartner) return;
+    situation.sender.report->replacement->is_link_slow = true;
+    ASSERT_EQ(choose_configuration(situation) == Decision::kReplacePartner, !is_serving);
+  });
+}
+
+TEST(DecisionTest, OverdueHeartbeatConfirmsOnlyTheSilenceThatCompleteMemberReports) {
+  visit_situations([](Situation situation, bool /*is_serving*/) {
+    const PairReport& report = situation.sender.report->pair;
+    Situation expected = situation;
+    if (situation.sender.is_complete &&
+        std::max(report.partner_health, report.client_health) == Health::kUnreachable) {
+      expected.other.is_heard = false;
+      expected.other.report.reset();
+    }
+    situation.other.is_heartbeat_overdue = true;
+    ASSERT_EQ(choose_configuration(situation), choose_configuration(expected));
+  });
+}
+
+TEST(DecisionTest, DirectiveOverridesNoOtherDecision) {
+  visit_situations([](Situation situation, bool /*is_serving*/) {
+    const Decision expected = choose_configuration(situation);
+    situation.sender.report->pair.is_directed = true;
+    situation.directive = {.replaces_partner = true};
+    const Decision decision = choose_configuration(situation);
+    ASSERT_EQ(decision == Decision::kFollowDirective ? Decision::kKeep : decision, expected);
+  });
+}
+
 TEST(DecisionTest, DirectiveDoesNotLetRestartedMemberReplaceItsPartner) {
   Situation situation{
       .sender = {.report = MemberReport{{.is_directed = true, .is_restarted = true}}}};
@@ -199,6 +257,20 @@ TEST(DecisionTest, RecentSilenceNeedsSecondWitness) {
   EXPECT_EQ(world.decide(0, kReportWindow), Decision::kReplacePartner);
   world.sides[1].is_heard = false;
   EXPECT_EQ(world.decide(0, 0s), Decision::kReplacePartner);
+}
+
+TEST(DecisionTest, OverloadExtendsOnlyAnUnconfirmedSilenceToTheDetectionLimit) {
+  World world{.link_health = Health::kUnreachable};
+  world.sides[0].replacement = Candidate{};
+  const auto decide = [&](Duration age, bool is_heartbeat_overdue) {
+    Situation situation = world.make_situation(0, age);
+    situation.is_cluster_overloaded = true;
+    situation.other.is_heartbeat_overdue = is_heartbeat_overdue;
+    return choose_configuration(situation);
+  };
+  EXPECT_EQ(decide(kMaxDetectionTime - 1ms, false), Decision::kWait);
+  EXPECT_EQ(decide(kMaxDetectionTime, false), Decision::kReplacePartner);
+  EXPECT_EQ(decide(0s, true), Decision::kReplacePartner);
 }
 
 TEST(DecisionTest, CongestionOfEveryLinkKeepsThePair) {
@@ -240,6 +312,30 @@ TEST(ComplaintTest, PrimaryReplacesFaultyBuddyThatStallsItsClient) {
                   .report = MemberReport{.pair = {.client_health = Health::kUnreachable}}}};
     EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
   }
+}
+
+TEST(ComplaintTest, SlowBuddyThatBlocksAClientIsReplacedDuringOverload) {
+  const Situation situation{
+      .sender = {.is_primary = true,
+                 .report = MemberReport{.pair = {.partner_health = Health::kDegraded},
+                                        .replacement = Candidate{}}},
+      .other = {.health = Health::kDegraded,
+                .report = MemberReport{.pair = {.client_health = Health::kBlocked}}},
+      .is_cluster_overloaded = true};
+  EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+}
+
+TEST(ComplaintTest, SlowOrIncompletePairDoesNotSwapRoles) {
+  const Situation blocked{
+      .sender = {.report = MemberReport{.pair = {.client_health = Health::kBlocked, .age = 1min}}},
+      .other = {.is_primary = true}};
+  EXPECT_EQ(choose_configuration(blocked), Decision::kRenewPair);
+  Situation slow = blocked;
+  slow.other.health = Health::kDegraded;
+  EXPECT_EQ(choose_configuration(slow), Decision::kKeep);
+  Situation incomplete = blocked;
+  incomplete.sender.is_complete = incomplete.other.is_complete = false;
+  EXPECT_EQ(choose_configuration(incomplete), Decision::kKeep);
 }
 
 TEST(ComplaintTest, BlockedPrimaryGetsTheFirstAttemptIfItsBuddyIsSilent) {
