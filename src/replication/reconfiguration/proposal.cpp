@@ -51,13 +51,20 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 void Proposal::advance() {
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
-    // On a link that was congested already, the tails of the prepares explain a silence.
+    // In an overload, a lost segment of a tail explains a short silence. On a link that was
+    // congested already, the tails explain any.
     const bool reports_fault = link_->is_reachable() && link_->get_health() > Health::kDegraded;
-    const bool may_be_queued = was_link_lagging_ && !reports_fault && sent_session_ != 0 &&
-                               link_->get_session() == sent_session_ &&
-                               !is_bug_seeded("queued_prepare_is_abandoned");
+    const bool is_in_flight =
+        !reports_fault && sent_session_ != 0 && link_->get_session() == sent_session_;
+    if (link_->is_reachable()) reachable_time_ = now;
+    const bool may_be_retransmitted = is_in_flight && grant_.is_cluster_overloaded() &&
+                                      !link_->is_reachable() &&
+                                      now < reachable_time_ + kReportWindow &&
+                                      !is_bug_seeded("retransmitted_prepare_is_abandoned");
+    const bool may_be_queued =
+        is_in_flight && was_link_lagging_ && !is_bug_seeded("queued_prepare_is_abandoned");
     const bool is_worse = link_->get_health() > initial_candidate_health_ && !may_be_queued &&
-                          !is_bug_seeded("failing_candidate_is_awaited");
+                          !may_be_retransmitted && !is_bug_seeded("failing_candidate_is_awaited");
     // A repeated prepare would only add its tail to the queue that delays this one.
     const Duration extension =
         std::clamp(kCongestionFactor * link_->get_round_trip(), kAttemptTimeout, kMaxFailoverTime) -

@@ -57,6 +57,8 @@ class Proposal {
   uint64_t joined_session_ = 0;
   // The link or control session in which the current step's message was sent.
   uint64_t sent_session_ = 0;
+  // The last call of advance() at which the link was reachable.
+  MonotonicTime reachable_time_{};
   // When the prepare is abandoned, or the commit repeated.
   MonotonicTime deadline_;
 };

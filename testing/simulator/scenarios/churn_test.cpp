@@ -97,6 +97,24 @@ TEST_P(ChurnTest, OverloadChangesNoPairAndDelaysNoFailover) {
   EXPECT_EQ(count_volumes_on({0}), 0U);
 }
 
+TEST_P(ChurnTest, PrepareOutlastsARetransmissionDuringAnOverload) {
+  run_moving_overload(2);
+  set_slow_servers({});
+  cluster->run_for(3s);
+  const auto count_grants = [this] {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    return cluster->execute_request(request).value().status().control().grant_count();
+  };
+  cluster->add_step_trigger(
+      ProtocolStep::kPrepare, 0s, [&](SimulatedHost& proposer, SimulatedHost& candidate) {
+        get_network().get_link(candidate, proposer).conditions.loss_probability = 1;
+      });
+  const uint64_t initial_count = count_grants();
+  cluster->create_volume();
+  EXPECT_EQ(count_grants() - initial_count, 1U);
+}
+
 TEST_P(ChurnTest, VolumesLeaveServersThatStaySlowThroughAnOverload) {
   // They share a zone, and so no pair.
   const std::set<size_t> indexes = {0, 3, 6, 9};
