@@ -244,6 +244,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return {.result = static_cast<int>(size), .received = buffer.first(size)};
   }
 
+  // A polling loop would save nothing, and the additional request delays its disk I/O.
+  bool may_defer_send_completion() const {
+    return !has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
+           !context_.polling_policy.should_poll() && handlers_.may_defer_drained &&
+           handlers_.may_defer_drained();
+  }
+
   void start_sending() {
     if (state_ != State::kConnected || send_.is_in_flight() || get_unsent_bytes() == 0) return;
     if (send_deadline_ != MonotonicTime::max() && read_clock() > send_deadline_) {
@@ -252,8 +259,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     context_.polling_policy.record_send(polling_state_, get_unsent_bytes());
     const std::span<iovec> vectors = send_queue_.get_front();
     message_ = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    if (!has_send_backlog_ && get_unsent_bytes() <= kMaxNonblockingSendBytes &&
-        vectors.size() < IOV_MAX && handlers_.may_defer_drained && handlers_.may_defer_drained()) {
+    if (vectors.size() < IOV_MAX && may_defer_send_completion()) {
       return context_.ring->start_nonblocking_send(send_, shared_from_this(), socket_.get(),
                                                    message_);
     }
