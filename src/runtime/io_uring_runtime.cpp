@@ -163,7 +163,8 @@ class IoUringLoop final : public EventLoop {
     } else if (!poll_until(std::min(deadline, start_time + PollingPolicy::kPollingDuration))) {
       block_until(deadline, read_clock());
     }
-    context_.polling_policy.record_wait(read_clock() - start_time);
+    const MonotonicTime end_time = read_clock();
+    context_.polling_policy.record_wait(end_time - start_time, /*is_timeout=*/end_time >= deadline);
   }
 
   void block_until(MonotonicTime deadline, MonotonicTime now) {

@@ -30,10 +30,10 @@ class PollingPolicy {
   }
 
   // Call it before recording the receives that have ended the wait.
-  void record_wait(Duration duration) {
+  void record_wait(Duration duration, bool is_timeout) {
     total_wait_ += duration;
-    const Wait wait =
-        std::exchange(current_, {std::min(duration, kMaxSampleWait), duration < kPollingDuration});
+    const bool is_in_chain = duration < kPollingDuration && !is_timeout;
+    const Wait wait = std::exchange(current_, {std::min(duration, kMaxSampleWait), is_in_chain});
     const double weight = to_seconds(wait.duration) / to_seconds(kSmoothingTime);
     chain_share_ += ((wait.is_in_chain ? 1 : 0) - chain_share_) * weight;
     const auto bytes = static_cast<int64_t>(std::min(wait.transferred_bytes, kMaxSampleBytes));

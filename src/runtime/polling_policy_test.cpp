@@ -27,7 +27,7 @@ class PollingPolicyTest : public testing::Test {
 
   void forward_message(Duration wait, const StreamState& source, StreamState& target,
                        uint64_t size_bytes) {
-    policy_.record_wait(wait);
+    policy_.record_wait(wait, /*is_timeout=*/false);
     policy_.record_receive(source, size_bytes);
     policy_.record_send(target, size_bytes);
   }
@@ -54,6 +54,12 @@ TEST_F(PollingPolicyTest, IgnoresAShortBurst) {
 
 TEST_F(PollingPolicyTest, IgnoresFrequentIndependentRequests) {
   EXPECT_EQ(forward_requests(1000, 200us, /*guest_count=*/8), 0);
+}
+
+TEST_F(PollingPolicyTest, IgnoresFrequentTimers) {
+  PollingPolicy policy;
+  for (int count = 0; count < 1000; ++count) policy.record_wait(100us, /*is_timeout=*/true);
+  EXPECT_FALSE(policy.should_poll());
 }
 
 TEST_F(PollingPolicyTest, IgnoresLargeRequests) {
