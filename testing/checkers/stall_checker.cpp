@@ -224,7 +224,8 @@ bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
   }
   bool has_controller = false;
   for (const SimulatedController& controller : deployment_.get_controllers()) {
-    if (!controller.is_responsive() || !log.is_available(controller.get_host())) continue;
+    if (!controller.is_responsive() || !log.is_available_or_replacing_leader(controller.get_host()))
+      continue;
     if (!is_connected(process, controller)) return false;
     has_controller = true;
   }

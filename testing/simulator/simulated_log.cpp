@@ -107,6 +107,10 @@ void SimulatedLog::start_election(Duration duration) {
 }
 
 bool SimulatedLog::is_available(const SimulatedHost& client) {
+  return is_available_or_replacing_leader(client) && world_.get_time() >= leader_start_time_;
+}
+
+bool SimulatedLog::is_available_or_replacing_leader(const SimulatedHost& client) {
   replace_lost_leader();
   if (world_.get_time() < election_end_time_) return false;
   if (unreachable_host_indexes_.contains(client.get_index())) return false;
@@ -151,8 +155,8 @@ void SimulatedLog::replace_lost_leader() {
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!has_quorum(*members_[index])) continue;
     leader_index_ = index;
-    start_election(
-        world_.get_random().generate_between(kMinElectionDuration, kMaxElectionDuration));
+    leader_start_time_ = world_.get_time() + world_.get_random().generate_between(
+                                                 kMinElectionDuration, kMaxElectionDuration);
     return;
   }
 }

@@ -48,6 +48,8 @@ class SimulatedLog {
   // Every write of the log then uses the caps of `disk`, and waits for them.
   void share_disk(SimulatedDisk& disk) { shared_disk_ = &disk; }
   bool is_available(const SimulatedHost& client);
+  // The stall bound includes the election that follows the loss of the leading member.
+  bool is_available_or_replacing_leader(const SimulatedHost& client);
 
   // Runs when a record has been stored, before the writer learns of it.
   void set_append_observer(std::function<void(const std::string& record)> observer) {
@@ -75,6 +77,7 @@ class SimulatedLog {
   std::vector<const SimulatedHost*> members_;
   size_t leader_index_ = 0;
   Duration election_end_time_{};
+  Duration leader_start_time_{};
   std::function<void(const std::string&)> append_observer_;
 };
 

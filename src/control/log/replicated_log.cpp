@@ -189,8 +189,8 @@ bool ReplicatedLog::contains_seen_position() const {
 void ReplicatedLog::take_over() {
   const ClusterState& state = get_state();
   log_event(LogLevel::kInfo, "takeover_started", "silence_ms={} disks={} leader_disks={}",
-            takeover_policy_.get_silence() / 1ms, handlers_.get_reachable_disk_count(),
-            leader_disk_count_);
+            std::max(takeover_policy_.get_silence(), 0ns) / 1ms,
+            handlers_.get_reachable_disk_count(), leader_disk_count_);
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());

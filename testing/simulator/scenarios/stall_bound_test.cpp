@@ -27,8 +27,8 @@ class StallBoundTest : public RegressionTest {
     }
   }
 
-  void start_cluster_near_latency_limits() {
-    start_cluster();
+  void start_cluster_near_latency_limits(const ClusterOptions& options = make_options()) {
+    start_cluster(options);
     const Epoch epoch = get_epoch();
     cluster->get_log().set_conditions({.minimum_latency = 290ms, .maximum_latency = 290ms});
     for (const SimulatedServer& server : cluster->get_servers()) {
@@ -70,7 +70,7 @@ TEST_F(StallBoundTest, FailoverFitsWithEveryLatencyNearItsLimit) {
   }
 }
 
-// A power loss also starts an election in etcd, so the stall checker counts from its end.
+// A power loss also starts an election in etcd.
 TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
   for (Duration delay = 0ms; delay < 2400ms; delay += 30ms) {
     for (const bool is_power_lost : {false, true}) {
@@ -79,10 +79,21 @@ TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
       cluster->isolate_process(*old_primary);
       SimulatedController& leader = *cluster->find_leader();
       is_power_lost ? leader.lose_power() : leader.get_host().pause();
-      const Duration latency = measure_write(3);
-      EXPECT_LT((is_power_lost ? cluster->get_longest_stall() : latency) / 1ms, kStallBound / 1ms);
+      EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
     }
   }
+}
+
+TEST_F(StallBoundTest, LatenciesThatVaryUpToTheirLimitsCauseNoTakeover) {
+  start_cluster_near_latency_limits(make_options(900, /*server_count=*/6));
+  cluster->get_log().set_conditions({.maximum_latency = 290ms});
+  get_network().set_conditions({.maximum_delay = kMaxRoundTrip / 2});
+  cluster->run_for(3s);
+  const uint64_t term = cluster->get_log().get_state().head.term;
+  // That server waits for the leader, so the standbys use their short timeouts.
+  partition_processes(*list_spare_servers().front(), *cluster->find_leader());
+  cluster->run_for(10min);
+  EXPECT_EQ(cluster->get_log().get_state().head.term, term);
 }
 
 // Only a server of the primary's own zone, to which it has no link yet, is not congested.
