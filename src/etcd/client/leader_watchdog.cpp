@@ -46,8 +46,11 @@ class ProbingWatchdog final : public LeaderWatchdog {
     fetch_followers(index);  // Opens the connections that an election needs.
     for (uint64_t answer_count = 0;; ++answer_count) {
       std::this_thread::sleep_for(kProbeInterval);
-      auto status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
-      if (!status) status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
+      const auto status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
+      // The status waits while etcd syncs its database, but the version does not.
+      if (!status &&
+          clients_[index]->send_request({"/version", "", kProbeInterval, kProbeInterval}))
+        continue;
       if (!status && answer_count >= kMinAnswerCount) replace_leader(index, *leader);
       if (!status || status->term != leader->term || status->leader != leader->leader) return;
     }
