@@ -26,7 +26,7 @@ class CongestionWindow {
     uint64_t headroom_bytes = 0;
   };
 
-  // Of one successful attempt.
+  // Of one attempt that the primary has processed.
   struct Sample {
     uint64_t size_bytes = 0;
     MonotonicTime send_time{};

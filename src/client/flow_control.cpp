@@ -108,8 +108,8 @@ void FlowControl::finish_attempt(RequestPart& part) {
   if (now >= part.send_time + kLossLatency) overload_window_.handle_loss(now);
 }
 
-void FlowControl::handle_success(const RequestPart& part, const ClientReply& reply,
-                                 MonotonicTime now) {
+void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,
+                               MonotonicTime now) {
   max_part_bytes_ = std::min<uint64_t>(reply.advice.max_part_bytes, kMaxRequestBytes);
   const Duration latency = now - part.send_time;
   // A read's round trip to the buddy is outside its server_time, and a write's is inside.

@@ -56,7 +56,7 @@ class FlowControl {
   // The attempt has been answered or abandoned.
   void finish_attempt(RequestPart& part);
   // Follows finish_attempt.
-  void handle_success(const RequestPart& part, const ClientReply& reply, MonotonicTime now);
+  void handle_reply(const RequestPart& part, const ClientReply& reply, MonotonicTime now);
 
  private:
   bool is_ordinary(const VolumeRequest& request, MonotonicTime now) const;

@@ -43,7 +43,7 @@ class FlowControlTest : public testing::Test {
     for (; !attempts.empty() && attempts.front().reply_time <= host.get_time();
          attempts.pop_front()) {
       control.finish_attempt(attempts.front().part);
-      control.handle_success(attempts.front().part, {}, host.get_time());
+      control.handle_reply(attempts.front().part, {}, host.get_time());
     }
   }
 

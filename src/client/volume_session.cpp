@@ -139,8 +139,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     has_io_timed_out_ = false;
   }
   attach_.record_owner(part->operation, reply);
+  // The retries of an unavailable block could otherwise fill a window that never grows.
+  if (reply.status == ReplyStatus::kOk || reply.status == ReplyStatus::kUnavailable)
+    flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
   if (reply.status == ReplyStatus::kOk) {
-    flow_control_.handle_success(*part, reply, context_.runtime.get_time());
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);

@@ -205,6 +205,22 @@ TEST_F(DamageTest, ReadWaitsForAwaitedCopyWithoutDelayingWrites) {
   EXPECT_TRUE(read && *read);
 }
 
+// The partition reduces the client's window to one request.
+TEST_F(DamageTest, WaitingReadsDoNotStarveOtherResentRequests) {
+  start_without_scrub(/*wait_seconds=*/900);
+  damage_block(*old_primary, kBlock);
+  replace_buddy();
+  cluster->isolate_process(get_client());
+  for (int count = 0; count < 32; ++count) submit_request(VolumeHistory::Kind::kRead, kBlock);
+  bool is_written = false;
+  get_client().submit_request(volume, VolumeHistory::Kind::kWrite, 0, kSectorsPerBlock,
+                              [&](const Result<>& result) { is_written = result.has_value(); });
+  cluster->run_for(3s);
+  get_network().heal_partitions();
+  cluster->isolate_process(*old_buddy);
+  EXPECT_TRUE(cluster->run_until([&] { return is_written; }, 3s));
+}
+
 TEST_F(DamageTest, ReadWaitsUntilAControllerHasCheckedTheRestartedCopy) {
   start_without_scrub(/*wait_seconds=*/900);
   damage_block(*old_primary, kBlock);
