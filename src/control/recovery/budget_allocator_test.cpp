@@ -217,6 +217,32 @@ TEST_F(BudgetAllocatorTest, SilentSourceDoesNotExhaustLoweredBudget) {
   EXPECT_THAT(get_rate(2, 1), is_nearly(0.9 * kMiB));
 }
 
+TEST_F(BudgetAllocatorTest, SilentLeaseKeepsItsShareOfALoweredBudget) {
+  add_flow(0, 1);
+  run_for(100ms);
+  const double silent_bytes = get_rate(0, 1) * to_seconds(kRateLeaseDuration - 100ms);
+  sources_[0].is_reachable = sources_[1].is_reachable = false;
+  allocator_->clear_demand({DiskId{0}, DiskId{1}});
+  add_flow(2, 13);
+  set_budgets({kBudget - kMiB, kBudget - kMiB, kBudget - kMiB});
+  run_for(5s);
+  EXPECT_LE(1.04 * (get_rate(2, 13) + silent_bytes / 10), kBudget - kMiB);
+}
+
+// A later leader limits a ceiling to the budgets in its record.
+TEST_F(BudgetAllocatorTest, RaisedBudgetIsLeasedOnlyOnceItIsRecorded) {
+  add_flow(0, 1);
+  run_for(100ms);
+  max_applied_index_ = log_index_;
+  constexpr uint64_t kRaisedBudget = kBudget * 5 / 4;
+  set_budgets({kRaisedBudget, kRaisedBudget, kRaisedBudget});
+  run_for(3s);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kBudget));
+  max_applied_index_ = UINT64_MAX;
+  run_for(1s);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(kRaisedBudget));
+}
+
 TEST_F(BudgetAllocatorTest, RateIsLeasedOnlyWhileItsCeilingIsRecorded) {
   max_applied_index_ = log_index_;
   add_flow(0, 1);

@@ -57,12 +57,18 @@ std::vector<SilentFlows::LinkBytes> SilentFlows::count_link_bytes(const BudgetLi
         static_cast<double>(rate) * kHeaderFactor * to_seconds(flow.remaining_time);
     for (const uint32_t link : flow.path) {
       const size_t scope = to_integer(links.get_scope(link));
-      const auto counter = flow.is_source_lost || flow.lease.budgets[scope] > budgets[scope]
-                               ? &LinkBytes::outdated_bytes
-                               : &LinkBytes::charged_bytes;
-      link_bytes[link].*counter += static_cast<uint64_t>(size_bytes);
-      link_bytes[BudgetLinks::get_reverse_link(link)].*counter +=
-          static_cast<uint64_t>(kMaxReverseShare * size_bytes);
+      // A lease keeps at least its share of a lowered budget.
+      const double budget_ratio = flow.lease.budgets[scope] <= budgets[scope]
+                                      ? 1
+                                      : static_cast<double>(budgets[scope]) /
+                                            static_cast<double>(flow.lease.budgets[scope]);
+      const double charged_share = flow.is_source_lost ? 0 : budget_ratio;
+      const auto add_bytes = [charged_share](LinkBytes& total, double added_bytes) {
+        total.charged_bytes += static_cast<uint64_t>(charged_share * added_bytes);
+        total.outdated_bytes += static_cast<uint64_t>((1 - charged_share) * added_bytes);
+      };
+      add_bytes(link_bytes[link], size_bytes);
+      add_bytes(link_bytes[BudgetLinks::get_reverse_link(link)], kMaxReverseShare * size_bytes);
     }
   }
   return link_bytes;

@@ -26,7 +26,7 @@ class SilentFlows {
   // The bytes that these flows may still put on one link.
   struct LinkBytes {
     uint64_t charged_bytes = 0;
-    // Leased under a higher budget, or to a disk that is lost.
+    // The part that only a higher budget allowed, and the leases of lost disks.
     uint64_t outdated_bytes = 0;
   };
 
