@@ -234,9 +234,10 @@ bool StallChecker::reaches_control_plane(const SimulatedProcess& process) {
 
 bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& volume,
                                    DiskId disk) {
-  // Every partner must receive the tail, so that is the load of a link that is still idle too.
+  // A tail that is queued on one link would load any other. One that is not being sent is no load.
   const CopyState* copy = find_open_copy(disk, volume.id);
-  const uint64_t tail_bytes = copy == nullptr ? 0 : count_data_bytes(copy->tail);
+  const uint64_t tail_bytes =
+      copy == nullptr ? 0 : std::min(count_data_bytes(copy->tail), count_queued_bytes(server));
   const auto is_candidate = [&](DiskId candidate) {
     const SimulatedServer& other = deployment_.get_server(candidate);
     return &other != &server && is_usable(candidate) && is_connected(server, other, tail_bytes) &&
@@ -256,6 +257,17 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
   return may_replace_partner(disk) && std::ranges::any_of(state.disks, [&](const auto& entry) {
            return is_candidate(entry.first);
          });
+}
+
+uint64_t StallChecker::count_queued_bytes(const SimulatedServer& server) {
+  const Duration now = deployment_.get_world().get_time();
+  double queued_bytes = 0;
+  for (const SimulatedServer& other : deployment_.get_servers()) {
+    const auto& link = deployment_.get_network().get_link(server.get_host(), other.get_host());
+    queued_bytes += to_seconds(std::max(link.own_queue.busy_until, now) - now) *
+                    static_cast<double>(link.conditions.bytes_per_second);
+  }
+  return static_cast<uint64_t>(queued_bytes);
 }
 
 // The commit can follow a restart by any time, so only the promise tells which incarnation made it.

@@ -51,6 +51,8 @@ class StallChecker {
   // The members' damaged blocks, while a copy that may hold them cannot answer.
   SequenceRanges find_awaited_blocks(const Volume& volume);
   bool is_usable(DiskId disk);
+  // On the links from `server` to other servers.
+  uint64_t count_queued_bytes(const SimulatedServer& server);
   // The round trip includes the time that `first` needs to send `load_bytes`.
   bool is_connected(const SimulatedProcess& first, const SimulatedProcess& second,
                     uint64_t load_bytes = 0);

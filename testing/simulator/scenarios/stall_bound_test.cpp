@@ -189,6 +189,20 @@ TEST_F(StallBoundTest, IncompletePairAcceptsCompleteCopyOverLaggingLink) {
   EXPECT_LT(measure_write(4) / 1ms, kMaxFailoverTime / 1ms);
 }
 
+// The policy stands for any defect that keeps the primary from trying another server.
+TEST_F(StallBoundTest, CheckerDoesNotExcuseAStallByATailThatNoLinkCarries) {
+  ClusterOptions options = make_options();
+  options.settings.set_recovery_policy(proto::POLICY_WAIT_FOR_BUDDY);
+  start_cluster(options);
+  for (const SimulatedServer* spare : list_spare_servers())
+    get_network().get_link(old_primary->get_host(), spare->get_host()).conditions.bytes_per_second =
+        512 * kKiB;
+  cluster->isolate_process(*old_buddy);
+  for (uint64_t block = 0; block < 64; ++block) submit_write(2 * block);
+  cluster->run_for(3s);
+  EXPECT_GT(cluster->get_longest_stall() / 1ms, 2500);
+}
+
 // The server reopens its store without a restart of its process.
 TEST_F(StallBoundTest, ReadmittedMemberWaitsForItsPartnerOutsideTheBound) {
   start_cluster();
