@@ -396,9 +396,10 @@ class LimitCommand : public VolumeCommand {
 class ConfirmCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_flag("--force", is_forced_,
-                     "After a restore, accept the latest reported configuration, and discard the "
-                     "writes of any later one");
+    options.add_flag(
+        "--force", is_forced_,
+        "After a restore, accept the latest reported configuration, and discard the "
+        "writes of any later one. Delete a diverged copy even if only one member is complete");
   }
 
   Result<> execute() override {

@@ -122,9 +122,14 @@ Result<> ChangeWriter::confirm_volume(const Request& request) {
   if (volume.is_unconfirmed || !context_.state.diverged_volumes.contains(volume.id)) {
     return confirmer_.confirm_volume(volume, request.confirm_volume().is_forced());
   }
-  if (!context_.state.has_intact_pair(volume)) {
+  // The server of the diverged copy may be the only one that can restore the pair.
+  const bool has_complete_member =
+      volume.is_complete(volume.primary) || volume.is_complete(volume.buddy);
+  if (!context_.state.has_intact_pair(volume) &&
+      !(has_complete_member && request.confirm_volume().is_forced())) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{}' keeps its diverged copy until both members are complete",
+                      "volume '{}' keeps its diverged copy until both members are complete, or "
+                      "with --force until one is",
                       volume.name);
   }
   proto::LogEntry entry = make_entry(request);

@@ -88,8 +88,9 @@ class RestartedMemberTest : public ScenarioTest {
     return "";
   }
 
-  bool confirm_volume() {
+  bool confirm_volume(bool is_forced = false) {
     proto::AdminRequest request;
+    request.mutable_confirm_volume()->set_is_forced(is_forced);
     request.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
     return cluster->execute_request(request).has_value();
   }
@@ -232,6 +233,41 @@ TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilTheVolumeIsConfirm
   EXPECT_EQ(get_finding("volumes_diverged"), "");
 }
 
+TEST_F(RestartedMemberTest, ForcedConfirmationFreesTheOnlySpareOfItsDivergedCopy) {
+  vouch_for_old_disk();
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (&server != old_buddy && &server != old_primary) cluster->crash_server(server);
+  }
+  old_primary->start();
+  cluster->run_for(10s);
+  EXPECT_FALSE(confirm_volume());
+  ASSERT_TRUE(confirm_volume(/*is_forced=*/true));
+  EXPECT_LT(measure_write(5), 1s);
+}
+
+// The backup still has the limit that the lost control log had cleared.
+TEST_F(RestartedMemberTest, CheckedCopyThatAcceptedAPrepareHasNotDivergedAfterARestore) {
+  start_cluster();
+  cluster->run_for(2s);
+  restart_alone(*old_buddy);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  proto::AdminRequest request;
+  request.mutable_read_backup();
+  const proto::BackupChunk backup = cluster->execute_request(request).value().backup_chunk();
+  old_primary->start();
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepare));
+  cluster->wipe_control_plane();
+  cluster->run_for(2s);
+  *request.mutable_restore_backup() = backup;
+  ASSERT_TRUE(cluster->execute_request(request));
+  cluster->run_for(10s);
+  EXPECT_EQ(get_finding("volumes_diverged"), "");
+  EXPECT_EQ(get_finding("writes_possibly_lost"), "");
+  expect_convergence();
+  EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 8);
+}
+
 // The power fails before the watermark of the committed write is durable.
 TEST_F(RestartedMemberTest, LostWriteThatIsOnlyInTheTailIsReportedAndSaved) {
   start_cluster();
@@ -258,6 +294,27 @@ TEST_F(RestartedMemberTest, LostWriteThatIsOnlyInTheTailIsReportedAndSaved) {
   request.mutable_clear_saved_tails();
   ASSERT_TRUE(cluster->execute_request(request));
   EXPECT_EQ(get_finding("writes_possibly_lost"), "");
+}
+
+TEST_F(RestartedMemberTest, CopyOnAFullDiskIsUnusedUntilItsTailIsSaved) {
+  start_cluster();
+  cluster->set_sample_probabilities(0, 0);
+  cluster->run_for(2s);
+  const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
+  restart_alone(*old_buddy, &snapshot);
+  ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+  ASSERT_TRUE(cluster->write_blocks(volume, 4));
+  cluster->isolate_process(*old_primary);
+  old_primary->start();
+  cluster->run_for(1s);
+  set_disk_conditions(*old_primary, {.is_full = true});
+  get_network().heal_partitions();
+  cluster->run_for(20s);
+  const DiskId disk = old_primary->list_stores().front()->get_disk_id();
+  EXPECT_TRUE(cluster->get_state().disks.find(disk)->is_unverified(cluster->get_volume(volume)));
+  set_disk_conditions(*old_primary, {});
+  expect_convergence();
+  EXPECT_NE(get_finding("writes_possibly_lost"), "");
 }
 
 TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterTheVolumeWasRebuilt) {
@@ -320,6 +377,7 @@ TEST_F(RestartedMemberTest, DivergedCopyIsNeitherUsedNorDeletedIfTheOldDiskFails
   cluster->run_for(5s);
   old_primary->start();
   cluster->run_for(2min);
+  EXPECT_FALSE(confirm_volume(/*is_forced=*/true));
   EXPECT_FALSE(cluster->read_written_blocks(volume));
   EXPECT_GE(get_stored_bytes(*old_primary), kPrefilledBytes);
   EXPECT_NE(get_finding("volumes_diverged"), "");
