@@ -102,10 +102,14 @@ void FlowControl::release_overdue_attempt(RequestPart& part, MonotonicTime now) 
   overload_window_.handle_overdue_attempt();
 }
 
-void FlowControl::finish_attempt(RequestPart& part) {
+void FlowControl::finish_attempt(RequestPart& part, const ClientReply& reply) {
   remove_attempt(part);
   const MonotonicTime now = shared_.runtime.get_time();
-  if (now >= part.send_time + kLossLatency) overload_window_.handle_loss(now);
+  // A primary that refuses over timely links has waited for a failover, not for a queue.
+  const bool is_failover =
+      reply.status != ReplyStatus::kOk &&
+      std::max(now - part.send_time - reply.server_time, reply.buddy_round_trip) <= kMaxRoundTrip;
+  if (now >= part.send_time + kLossLatency && !is_failover) overload_window_.handle_loss(now);
 }
 
 void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply,

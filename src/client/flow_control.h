@@ -54,7 +54,7 @@ class FlowControl {
   // An attempt that the server holds, as for a repair, must not block the other requests.
   void release_overdue_attempt(RequestPart& part, MonotonicTime now);
   // The attempt has been answered or abandoned.
-  void finish_attempt(RequestPart& part);
+  void finish_attempt(RequestPart& part, const ClientReply& reply = {});
   // Follows finish_attempt.
   void handle_reply(const RequestPart& part, const ClientReply& reply, MonotonicTime now);
 

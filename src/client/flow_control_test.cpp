@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "health/stall_bound.h"
 #include "simulator/known_miss.h"
 #include "simulator/simulated_world.h"
 
@@ -151,6 +152,20 @@ TEST_F(FlowControlTest, LossSuspendsBursts) {
   }
   world.run_for(30s);
   EXPECT_EQ(send_parts([] { return 1ms; }), burst_bytes);
+}
+
+TEST_F(FlowControlTest, LateRefusalIsALossOnlyIfALinkIsSlow) {
+  request.length_bytes = kBlockBytes;
+  for (const Duration round_trip : {kMaxRoundTrip, 2 * kMaxRoundTrip}) {
+    send_parts([] { return 1h; });
+    world.run_for(3s);
+    const ClientReply refusal{.status = ReplyStatus::kUnavailable,
+                              .server_time = 3s - kMaxRoundTrip,
+                              .buddy_round_trip = round_trip};
+    for (Attempt& attempt : attempts) control.finish_attempt(attempt.part, refusal);
+    attempts.clear();
+    EXPECT_EQ(send_parts([] { return 1h; }) == kBlockBytes, round_trip > kMaxRoundTrip);
+  }
 }
 
 TEST_F(FlowControlTest, SendsOneBlockAfterLoss) {

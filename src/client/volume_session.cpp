@@ -122,7 +122,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   if (!route_) return;
   const auto part = std::ranges::find(parts_, reply.request_id, &RequestPart::request_id);
   const bool is_handover_reply = part == parts_.end();
-  if (!is_handover_reply) finish_attempt(*part);
+  if (!is_handover_reply) finish_attempt(*part, reply);
 
   const bool is_primary = reply.status == ReplyStatus::kWrongEpoch ||
                           (is_handover_reply && reply.status == ReplyStatus::kOk);
@@ -395,9 +395,9 @@ void VolumeSession::schedule_retry() {
   retry_timer_->start(add_jitter(context_.runtime, retry_delay_));
 }
 
-void VolumeSession::finish_attempt(RequestPart& part) {
+void VolumeSession::finish_attempt(RequestPart& part, const ClientReply& reply) {
   part.request_id = 0;
-  flow_control_.finish_attempt(part);
+  flow_control_.finish_attempt(part, reply);
 }
 
 void VolumeSession::abandon_attempt(RequestPart& part) {

@@ -86,7 +86,7 @@ class VolumeSession final : public ServerLink::User,
   bool measures_stall(const RequestPart& part) const;
   bool may_buddy_serve(ReplyStatus refusal) const;
 
-  void finish_attempt(RequestPart& part);
+  void finish_attempt(RequestPart& part, const ClientReply& reply = {});
   void abandon_attempt(RequestPart& part);
   void abandon_all_attempts();
   void finish_request(RequestList::iterator request);
