@@ -36,3 +36,33 @@ grant 0.2 s before the slow prepare finished, which cost two more transfers of t
 still failed, because each retried write needs 2 s on any of those links. That violates the bound's condition of 400 ms under load,
 but the checker judged the idle links without any load. It now adds the tail's transfer time. Keeping a new pair until its first
 commit would have passed this seed, but not one with 64 KB/s, and would delay the escape from a single slow link.
+
+That checker excused too much, because a stall makes the tail grow: a primary that tried no partner on idle links of 512 KiB/s had
+a measured stall of 0. The tail now counts only as far as it is queued on a link.
+
+## A window of one block
+
+Two held seeds stalled for 5.1 s after an attempt of 2 s had reduced the client's window to 4 KiB.
+
+**1611800381.** The retries of a read of a damaged block filled the window, which only a success could grow.
+
+| change | outcome |
+| --- | --- |
+| Resend the least recently sent part first | 2.1 s, but 32 such reads still delayed a write by 200 ms each |
+| A refusal as unavailable is a sample too | 0.9 s. Taken |
+
+**1610401355.** Every link of the primary had a round trip of 300 ms. The failover took 4 s, and 15 requests then had to double the window.
+
+| change | outcome |
+| --- | --- |
+| The first reply restores the initial size | Above 5 s |
+| A new link's timeout starts from the other links' round trips, which saves two abandoned grants and 0.8 s | 4.0 s, but above 5 s together with the fix above |
+| A refusal over timely links is no loss | 4.4 s. Taken |
+
+A primary that is silent for 2 s sends no refusal, so its clients still restart at one block.
+
+## A damaged tail in an incomplete pair
+
+In held seed 463 at `3d6ba5e`, two incomplete members kept swapping roles, which was only a symptom. One had restarted with a damaged
+tail, and its renewal raised `start_sequence`. The retained complete copy then had a gap, and re-copy was paused. Such a member now
+waits for one attempt of its partner. If both tails are damaged, the volume still waits for a fill.

@@ -237,3 +237,7 @@ No protocol can recall a frame from a host that froze between its last check and
 | `zone_outage.toml --outage 1m --run-time 3m` | 37 -> 37 s | 6.7 -> 13.2 MiB | 27.9 -> 31.0 s |
 
 The machine was busy, so the CPU times are noisy. Ceilings are rounded up to a power of two, so a later leader can charge twice the lease.
+
+A second run of the zone outage had equal stalls (p99 0.93 s) and an equal busiest second of the log (1.3 MiB), so the records stay.
+Two holes concerned changes of the budget. Lowering it by 1% cut a frozen pair's charge from 21% to 10%, which gave 103% of the new
+budget. A raised budget was leased before its record was durable, although a new leader limits a ceiling to the recorded budgets.
