@@ -35,3 +35,5 @@ repeat the comparison on a quiet machine, set `kPollingDuration` to zero.
 
 On an idle machine, polling lowered the NBD write p50 from 0.59 to 0.35 ms; see
 [data-path.md](data-path.md).
+
+[lone-writes.md](lone-writes.md) replaced the mean wait by a rule that recognizes dependent requests.
