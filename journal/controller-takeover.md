@@ -157,3 +157,71 @@ On an idle 32-core sandbox, 13 runs at once, with real heartbeats and the cut 64
 zone. The earlier 5.8 s came from a saturated machine and was not repeated there, so part of the gain is the machine's.
 
 The comparison policies stay selectable on real clusters: `configuration.md` documents them as settings.
+
+## Failure detection that does not wait for a disk
+
+A zone cut that took both leaders stalled volumes for 0.75 to 0.9 s. etcd and the standbys both judged their leader
+by a signal that passes through a sync, so both timeouts had to exceed a slow sync.
+
+All figures are from drills on one 32-core virtual machine that was also compiling, with etcd 3.4.23, nine servers on
+tmpfs at niceness -10, and etcd's leader moved into the zone that is cut. They are ranges over six runs, in ms after
+the cut. Each row from the third includes those above it, except the second. The rows did not alternate.
+
+| change | etcd has a leader | new term | longest stall |
+| --- | --- | --- | --- |
+| Before | 263-428 | 388-498 | 418-522 |
+| Election timeout of 100 ms, heartbeat of 20 ms. Rejected | 94-163 | 320-392 | 349-578 |
+| `LeaderWatchdog` requests the election, and reads and appends share a connection | 122-219 | 284-368 | 328-413 |
+| The leader sends heartbeats to the standbys, and overdue servers make a takeover urgent | 148-180 | 167-202 | 207-417 |
+| Overdue heartbeats are noticed within 25 ms, and reported again after a takeover | 120-175 | 165-195 | 208-344 |
+| That report always causes a ping; the probe of the version, below (12 runs) | 111-176 | 151-207 | 173-381 |
+
+| other conditions, alternating: longest stall | before | after |
+| --- | --- | --- |
+| `jitter_ms = 2.4`, six runs | 553-724 | 360-434 |
+| The same without `--probe-at`, four runs | 641-782 | 277-314 |
+| ext4 and normal priority, three runs | 543-643 | 340-377 |
+| Two cores shared with 12 busy loops, two runs | 533, 675 | 353, 462 |
+| 60 servers and 4,500 volumes, three runs | 491-599 | 376-450 |
+| Only etcd's leader is in the zone, three runs | 361-757, two false takeovers | 219-294, none |
+
+Registration, reports, grants, prepares, commits and routes together took about 10 ms, so the servers' batching was
+left alone. Requests that wait at the cut end at about 200 ms. The rest is the detection on idle links: up to 250 ms
+until the heartbeat is overdue, and 150 ms for the ping. `--probe-at` counts a later probe from the cut, and so
+reports that time. A shorter timeout for the ping was not built, because no real request waits that long.
+
+### Slow disks
+
+A seccomp filter delayed each sync of every etcd member for 28 s, and one server was cut after 20 s.
+
+| delay in ms | before, three runs | election timeout of 100 ms, one run | after, two runs |
+| --- | --- | --- | --- |
+| 50-150 | 6 takeovers; stalls of 0.8-1.9 s | None; 1.2 s | None; 0.7, 0.9 s |
+| 50-400 | None; 3.4-6.5 s | 9 elections, 2 takeovers; 2.9 s | None; 1.6, 2.6 s |
+| 250 | 3 takeovers; 4.5-10 s | No etcd leader until the delay ended | None; 2.6, 3.0 s |
+
+- **The short election timeout livelocks.** A voter syncs before it answers, and the candidate has given up by then.
+- Calls that failed after 320 ms discarded the answers of a slow etcd. They now have 1.5 s. This was not measured
+  apart from the new takeover rules.
+- **Wrong guess:** that etcd's status request needs no disk. It waits for the database's commit, so the first watchdog
+  caused an election when the delay began, and was then inactive. The second probe now asks for `/version`.
+- With delays of 50 to 150 ms, the zone cut stalls for 1.4 to 1.5 s, against 1.5 and 1.6 s before.
+- The runs at normal priority had no election or takeover before the cut, in 3 minutes for each build.
+
+### Costs and rejected options
+
+- The three idle etcd members use 40% of a core instead of 29%, in one run each.
+- The watchdog uses etcd's peer protocol. It was tested only with 3.4.23. If a member refuses the message, its own
+  timeout applies.
+- A leader that still sends heartbeats but cannot append is replaced after 0.7 s instead of 0.37 s.
+- Keeping the two leaders in different zones leaves etcd's election of 300 to 600 ms, as the last row of the second
+  table shows.
+- The back-off still exceeds the stall bound after several takeovers in a row at 150,000 volumes. A maximum within the
+  bound would let an overloaded leader be replaced without end. Counting only leaders that survived their deposition
+  would still count pauses, so the exception would remain.
+
+### Defects that a new random sequence exposed
+
+The heartbeats changed every simulated run, and tests that had passed by chance failed. A server ignored the report of
+an overdue peer whose last echo was under 150 ms old. An idle spare disk was probed every second, so its hang could be
+reported after the failover had chosen it. The test of the load warning needed primaries that happened to be balanced.

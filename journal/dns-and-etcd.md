@@ -57,3 +57,10 @@ etcd can answer a linearizable read from the past after a pause. The uses of rea
 
 Sending every poll through Raft would add 40 entries a second to the leader's 10, each with a sync
 on three disks, in front of the appends of a failover. That was not built.
+
+## Peer URLs during a join
+
+On real machines, the last member of a new cluster sometimes exited with "error validating peerURLs". The
+other two had formed a majority, so it rejoined under a new identity. A controller saw a member list in which
+every member had started, and added the numeric URLs after the launcher had copied the old ones. The list cannot
+show a join that is about to begin, so controllers now change URLs only while every member answers.
