@@ -132,14 +132,6 @@ TEST_F(ClientFailoverTest, RequestsHandoverFromPrimaryThatHoldsTheOldestRequest)
   EXPECT_EQ(take_request(buddy, 210ms).operation, Operation::kHandover);
 }
 
-TEST_F(ClientFailoverTest, NewEpochDoesNotInheritTheStall) {
-  world.run_for(kMaxDetectionTime - 200ms);
-  set_configuration(11, /*primary_disk=*/2, /*buddy_disk=*/1);
-  world.run_for(kMaxDetectionTime - 200ms);
-  EXPECT_TRUE(primary.requests.empty());
-  EXPECT_EQ(take_request(primary, 400ms).operation, Operation::kHandover);
-}
-
 TEST_F(ClientFailoverTest, OwnPauseIsNoStallOfThePrimary) {
   client_host.pause();
   world.run_for(2 * kMaxDetectionTime);

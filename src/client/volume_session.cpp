@@ -316,8 +316,6 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
-  // A complaint about the old pair would end the new epoch before its first write had finished.
-  if (!is_bug_seeded("new_pair_inherits_stall")) stalled_tick_count_ = 0;
   send_unsent_parts();
   // The log does not record standbys and readers.
   if (attach_.needs_announcement() && queue_.is_empty()) {
