@@ -203,6 +203,15 @@ bool may_follow_directive(const Situation& situation, bool is_serving) {
                            : !report.pair.is_log_refused);
 }
 
+// A replacement whose disk has not been late takes no part in an overload of disks.
+bool is_postponed_by_overload(const Situation& situation) {
+  const MemberReport& report = get_sender_report(situation);
+  const bool has_faster_disk = situation.other.health == Health::kDegraded && report.replacement &&
+                               !report.replacement->has_disk_lagged;
+  return situation.is_cluster_overloaded && report.pair.age < kOverloadWindow && !has_faster_disk &&
+         !is_bug_seeded("overload_is_ignored");
+}
+
 // Removes what an absent member has reported, and an attempt that has timed out.
 void discard_outdated_facts(Situation& situation) {
   if (is_other_absent(situation)) {
@@ -227,10 +236,7 @@ Decision choose_configuration(Situation situation) {
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(
       situation.sender, other, get_sender_report(situation), situation.is_other_lost, is_serving);
-  const bool is_postponed = is_serving && situation.is_cluster_overloaded &&
-                            get_sender_report(situation).pair.age < kOverloadWindow &&
-                            !is_bug_seeded("overload_is_ignored");
-  if (!option || is_postponed)
+  if (!option || (is_serving && is_postponed_by_overload(situation)))
     return may_follow_directive(situation, is_serving) ? Decision::kFollowDirective
                                                        : Decision::kKeep;
   // A complete partner may be back before a fill has finished, and would then have to rejoin.

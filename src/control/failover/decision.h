@@ -25,6 +25,8 @@ struct Candidate {
   // The member's link to it is lagging, or is not clearly faster than a lagging link to the
   // partner.
   bool is_link_slow = false;
+  // One of its operations was late within kOverloadWindow.
+  bool has_disk_lagged = false;
 };
 
 struct MemberReport {

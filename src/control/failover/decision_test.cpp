@@ -91,7 +91,8 @@ std::vector<Side> list_sides() {
       const Side side{health, (bits & 1U) != 0, (bits & 2U) != 0, (bits & 4U) != 0};
       sides.push_back(side);
       for (const Health replacement_health : {Health::kHealthy, Health::kDegraded}) {
-        sides.emplace_back(side).replacement = Candidate{replacement_health};
+        sides.emplace_back(side).replacement =
+            Candidate{.health = replacement_health, .has_disk_lagged = true};
       }
     }
   }
@@ -318,7 +319,7 @@ TEST(ComplaintTest, SlowBuddyThatBlocksAClientIsReplacedDuringOverload) {
   const Situation situation{
       .sender = {.is_primary = true,
                  .report = MemberReport{.pair = {.partner_health = Health::kDegraded},
-                                        .replacement = Candidate{}}},
+                                        .replacement = Candidate{.has_disk_lagged = true}}},
       .other = {.health = Health::kDegraded,
                 .report = MemberReport{.pair = {.client_health = Health::kBlocked}}},
       .is_cluster_overloaded = true};

@@ -18,6 +18,7 @@ struct DiskStatus {
   std::vector<MonotonicTime> loss_times;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   bool is_lagging = false;
+  MonotonicTime last_lag_time = MonotonicTime::min();
   // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
   MonotonicTime placement_exclusion_deadline = MonotonicTime::min();
   uint64_t used_bytes = 0;

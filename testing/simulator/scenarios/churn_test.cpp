@@ -52,6 +52,12 @@ class ChurnTest : public ScenarioTest, public testing::WithParamInterface<std::s
   uint64_t run_moving_overload(size_t round_count) {
     uint64_t commit_count = 0;
     for (size_t round = 0; round < round_count; ++round) {
+      // Every disk is late at times, but too briefly to be slow.
+      for (const Duration latency : std::array<Duration, 2>{350ms, 100us}) {
+        for (const SimulatedServer& server : cluster->get_servers())
+          set_disk_conditions(server, {latency, latency});
+        commit_count += run_load(600ms);
+      }
       const size_t index = 4 + 3 * (round % 4);
       set_slow_servers({index, index + 1, index + 2});
       commit_count += run_load(4s);
@@ -83,7 +89,7 @@ TEST_P(ChurnTest, AllVolumesLeaveOneSlowServer) {
 }
 
 TEST_P(ChurnTest, OverloadChangesNoPairAndDelaysNoFailover) {
-  // The volumes of the first two slow servers leave and return.
+  // The volumes of the first slow servers leave and return.
   set_slow_servers({1, 2, 3});
   run_load(4s);
   run_moving_overload(10);
@@ -119,9 +125,8 @@ TEST_P(ChurnTest, VolumesLeaveServersThatStaySlowThroughAnOverload) {
   // They share a zone, and so no pair.
   const std::set<size_t> indexes = {0, 3, 6, 9};
   set_slow_servers(indexes);
-  run_load(25s);
-  EXPECT_GT(count_volumes_on(indexes), 10U);
-  run_load(10s);
+  // The other disks have never been late, whereas the leader has no such history of links.
+  run_load(GetParam() == "disk" ? 4s : 35s);
   EXPECT_EQ(count_volumes_on(indexes), 0U);
 }
 

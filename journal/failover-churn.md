@@ -1,0 +1,45 @@
+# Failover churn under overload
+
+## Problem
+
+At 2,000 servers, a zone outage cost 1.9 commits per affected volume. Afterwards 199 volumes waited for their replay. In
+that build a rejoin took one of the volume's ten tokens, and an empty bucket gave exactly their status text.
+
+## Reproduction
+
+36 simulated servers on 12 machines, 240 volumes, 600 writes/s, and a zone cut of 60 s. Each machine's delay follows a
+log-normal process with a correlation time of 3 s. Ranges cover three seeds, and each row includes those above it. The
+last column counts commits in 10 s without a cut, while every disk is limited to 30 operations/s.
+
+| change | network delay, median 10 ms | disk latency, median 40 ms | machines stall for up to 1.5 s | disk backlog |
+| --- | --- | --- | --- | --- |
+| None | 1.86-2.06 | 3.22-5.94 | 1.31-1.70 | 701-842 |
+| One doubling hold-down instead of tokens | 1.98-2.20 | 3.22-5.94 | 1.31-1.67 | 701-842 |
+| The member's veto moves into `choose_configuration` | 1.99-2.17 | 2.89-5.54 | 1.31-1.67 | 671-858 |
+| An overload postpones changes of serving pairs | 1.01 | 1.01-1.64 | 1.30-1.64 | 469-514 |
+| A slow pair does not swap roles for a complaint | 1.01 | 1.01-1.71 | 1.30-1.64 | 457-551 |
+| A disk that finishes operations is not hung | 1.01 | 1.01-1.73 | 1.28-1.66 | 202-302 |
+| An incomplete pair does not swap roles for a complaint | 1.01 | 1.01-1.28 | 1.28-1.63 | 202-302 |
+| No postponement if the replacement's disk has not been late | NET | 1.17-1.57 | STALL | 262-388 |
+
+With single connections blocked for 0.1-1.2 s at random, waiting 2 s for an unconfirmed silence during an overload
+gave 1.19 instead of 1.41-1.63. Letting a prepare outlast one retransmission changed nothing there (1.16-1.22). It was
+kept because 204 real servers on saturated, lossy links logged 5,214 abandoned prepares, most at the cut. On those
+machines the postponement lowered the replacements for a degraded link from 2,234 to 77.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| A fleet-wide token bucket | Not built: it spends its whole rate in every overload, and leaves a slow rack slowly |
+| Count slow racks instead of servers | Not built: a topology need not name racks |
+| Hold a whole disk down after one volume's failover | Not built: one false suspicion would delay all its replays |
+| Double a volume's hold-down up to 5 min | A flapping link that had recovered kept the volume degraded for over 65 s. It doubles three times |
+| Every prepare outlasts a retransmission | An unreachable candidate raised a stall from under 0.45 s to 0.89 s. It applies only in an overload |
+| Postpone for slow disks without regard to the replacement | Three disks at 2 operations/s beside six idle ones delayed writes for 19 s, and now for 1.6 s |
+
+## Remaining
+
+- A machine that stalls for over 0.7 s silences both witnesses. Waiting longer would delay real failovers.
+- The leader has no history of links. If three servers have too little bandwidth but keep answering, their clients'
+  queues can grow for 30 s.
