@@ -20,7 +20,9 @@ last column counts commits in 10 s without a cut, while every disk is limited to
 | A slow pair does not swap roles for a complaint | 1.01 | 1.01-1.71 | 1.30-1.64 | 457-551 |
 | A disk that finishes operations is not hung | 1.01 | 1.01-1.73 | 1.28-1.66 | 202-302 |
 | An incomplete pair does not swap roles for a complaint | 1.01 | 1.01-1.28 | 1.28-1.63 | 202-302 |
-| No postponement if the replacement's disk has not been late | NET | 1.17-1.57 | STALL | 262-388 |
+| No postponement if the replacement's disk has not been late | 1.00-1.02 | 1.17-1.57 | 1.32-1.76 | 262-388 |
+
+The last row also includes unrelated changes of the same day.
 
 With single connections blocked for 0.1-1.2 s at random, waiting 2 s for an unconfirmed silence during an overload
 gave 1.19 instead of 1.41-1.63. Letting a prepare outlast one retransmission changed nothing there (1.16-1.22). It was

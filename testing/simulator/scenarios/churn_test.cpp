@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/failover/decision.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -110,7 +111,8 @@ TEST_P(ChurnTest, PrepareOutlastsARetransmissionDuringAnOverload) {
   const auto count_grants = [this] {
     proto::AdminRequest request;
     request.mutable_get_status();
-    return cluster->execute_request(request).value().status().control().grant_count();
+    const proto::AdminReply reply = cluster->execute_request(request).value();
+    return reply.status().control().causes(static_cast<int>(Cause::kEpochEnded)).grant_count();
   };
   cluster->add_step_trigger(
       ProtocolStep::kPrepare, 0s, [&](SimulatedHost& proposer, SimulatedHost& candidate) {
