@@ -42,6 +42,9 @@ machines the postponement lowered the replacements for a degraded link from 2,23
 
 ## Remaining
 
+- On those 204 servers, with each host limited to 390 Mbit/s and 0.5% loss, the outage still cost 1.41 commits per
+  affected volume, against 1.47 before the two rules on silence. Silent links caused 1,670 replacements, all within 20 s of
+  the cut. After the heal the p50 was 139 ms during the replays, and one request took 29.5 s.
 - A machine that stalls for over 0.7 s silences both witnesses. Waiting longer would delay real failovers.
 - The leader has no history of links. If three servers have too little bandwidth but keep answering, their clients'
   queues can grow for 30 s.
