@@ -52,7 +52,7 @@ mtype = {
   RESTARTED_MEMBER_WAITS, SHORTER_LOG_IS_REFUSED, LOG_END_IS_CHECKED, FILL_RECORDS_POSITION,
   REPLACED_PROCESS_IS_FENCED, REPLACED_COVERAGE_IS_CUT, INCOMPLETE_PRIMARY_WAITS,
   CANDIDATE_APPLIES_TAIL, SOURCE_APPLIES_TAIL, RELEASE_NEEDS_TWO_COPIES, RELEASE_IS_FENCED,
-  RELEASE_VOIDS_GRANT, RELEASE_VOIDS_FILL,
+  RELEASE_VOIDS_GRANT, RELEASE_VOIDS_FILL, PREPARE_NAMES_PROCESS,
   /* These have no counterexample within the bounds of scripts/check-model. */
   COMMIT_RECORDS_POSITIONS, RESTART_VOIDS_GRANT, SOURCE_IS_FENCED
 };
@@ -81,7 +81,7 @@ typedef Process {
 
 typedef Prepare {
   byte epoch;            /* 0 unless it is in flight. */
-  byte candidate;
+  byte candidate_process;
   byte start_sequence;
   byte keep_through;
   byte tail_value;
@@ -158,6 +158,7 @@ hidden byte loop_index;
 #define SELF processes[self]
 #define STORE stores[self]
 #define DISK GET_DISK(self)
+#define TWIN (self == IMAGE -> FAULTY_DISK : IMAGE)
 #define IS_RUNNING(process) (process != IMAGE || is_image_started)
 #define IS_REGISTERED (records[DISK].process == self && !records[DISK].is_lost)
 #define IS_MEMBER(disk) (disk == primary || disk == buddy)
@@ -282,7 +283,7 @@ inline propose(disk) {
     grant.watermark_limit = (SELF.is_restarted && !IS_MEMBER(disk) -> GET_LOG_END(self) : 0);
     grant.is_accepted = false;
     PREPARE.epoch = last_number;
-    PREPARE.candidate = disk;
+    PREPARE.candidate_process = records[disk].process;
     PREPARE.start_sequence = STORE.watermark;
     PREPARE.keep_through = (IS_MEMBER(disk) -> STORE.watermark : records[disk].keep_through);
     PREPARE.tail_value = STORE.tail_value;
@@ -295,10 +296,14 @@ inline propose(disk) {
 #define IS_LOG_TOO_SHORT(sequence) (HAS_RULE(LOG_END_IS_CHECKED) && GET_LOG_END(self) < sequence)
 
 #define MESSAGE prepares[sender]
+#define MAY_ACCEPT(process) \
+  (MESSAGE.epoch > stores[process].promise && IS_RUNNING(process) && \
+   GET_DISK(MESSAGE.candidate_process) == GET_DISK(process) && \
+   (MESSAGE.candidate_process == process || !HAS_RULE(PREPARE_NAMES_PROCESS)))
 
 inline receive_prepare(sender) {
   d_step {
-    MESSAGE.epoch > STORE.promise && MESSAGE.candidate == DISK && IS_RUNNING(self) ->
+    MAY_ACCEPT(self) ->
     if
     :: IS_LOG_TOO_SHORT(MESSAGE.keep_through) -> assert(!IS_INTACT(DISK))
     :: HAS_RULE(SHORTER_LOG_IS_REFUSED) && MESSAGE.is_other_member &&
@@ -317,8 +322,14 @@ inline receive_prepare(sender) {
        set_role(BUDDY);
        grant.is_accepted = grant.is_accepted || grant.epoch == MESSAGE.epoch
     fi;
-    MESSAGE.epoch = 0; MESSAGE.candidate = 0; MESSAGE.start_sequence = 0; MESSAGE.keep_through = 0;
-    MESSAGE.tail_value = 0; MESSAGE.is_other_member = false; MESSAGE.is_proposer_restarted = false
+    /* The proposer repeats its prepare on each new connection, which may reach the other process. */
+    if
+    :: MAY_ACCEPT(TWIN)
+    :: else ->
+       MESSAGE.epoch = 0; MESSAGE.candidate_process = 0; MESSAGE.start_sequence = 0;
+       MESSAGE.keep_through = 0; MESSAGE.tail_value = 0; MESSAGE.is_other_member = false;
+       MESSAGE.is_proposer_restarted = false
+    fi
   }
 }
 
@@ -465,8 +476,6 @@ inline store_chunk() {
   fill.is_chunk_in_flight = false;
   reset_fill_if_ended()
 }
-
-#define TWIN (self == IMAGE -> FAULTY_DISK : IMAGE)
 
 inline record_fill_result() {
 #ifdef PROOF_VOIDS_FILLS
