@@ -83,6 +83,7 @@ void ServerLink::schedule_tick_if_needed() {
 
 void ServerLink::open_channel() {
   monitor_.record_ping();
+  channel_address_ = address_;
   channel_ = connect_channel(runtime_, address_, options_.credential,
                              {.on_ready = [this] { handle_ready(); },
                               .on_frame = [this](Frame& frame) { handle_frame(frame); },
@@ -134,6 +135,9 @@ void ServerLink::handle_frame(Frame& frame) {
     return close_channel(
         {ErrorCode::kProtocolViolation, fmt::format("invalid frame of type {}", frame.type)});
   }
+  // A process that a duplicate of its store has replaced may never close the channel.
+  if (reply.status == ReplyStatus::kNotPrimary && channel_address_ != address_)
+    return close_channel({ErrorCode::kUnavailable, "the disk has a new address"});
   const auto entry = unanswered_requests_.find(reply.request_id);
   if (entry == unanswered_requests_.end()) return;
   const auto [user, send_time] = entry->second;

@@ -92,6 +92,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   // Never iterated.
   boost::unordered_flat_map<uint64_t, UnansweredRequest> unanswered_requests_;
   std::unique_ptr<Channel> channel_;
+  std::string channel_address_;
   std::string last_error_;
   std::unique_ptr<Channel> probe_channel_;
   std::unique_ptr<Timer> probe_timer_;

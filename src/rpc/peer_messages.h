@@ -20,6 +20,7 @@ struct PeerHello {
   static constexpr FrameType kType = FrameType::kPeerHello;
   DiskId sender{};
   DiskId receiver{};
+  uint64_t address_hash = 0;  // Of the address that the sender registers.
 };
 
 // A ping, the immediate echo of one, or only a changed condition. A payload is padding.

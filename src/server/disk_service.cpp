@@ -136,6 +136,7 @@ LinkContext DiskService::make_link_context() {
   return {.runtime = runtime_,
           .credential = options_.credential,
           .disk = store_.get_disk_id(),
+          .address = options_.address,
           .on_frame =
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
                 if (frame.type == FrameType::kAppend)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
@@ -16,6 +17,10 @@ constexpr Duration kIdlePingInterval = 500ms;
 // The higher disk waits longer, so that the two sides' pings do not cross.
 Duration get_idle_interval(DiskId disk, DiskId peer) {
   return disk < peer ? kIdlePingInterval : kIdlePingInterval * 9 / 8;
+}
+
+uint64_t hash_address(const std::string& address) {
+  return compute_checksum(std::as_bytes(std::span(address)));
 }
 
 }  // namespace
@@ -56,7 +61,12 @@ bool Link::is_unused(MonotonicTime now) const {
   return !is_needed() && (is_dead || now > last_needed_time_ + kUnusedTimeout);
 }
 
-void Link::adopt_connection(std::unique_ptr<Connection> connection) {
+void Link::adopt_connection(std::unique_ptr<Connection> connection, const PeerHello& hello) {
+  // A process that has missed its fence must not take the link from the duplicate that replaced it.
+  if (session_ != 0 && is_reachable() && session_address_hash_ == hash_address(address_) &&
+      hello.address_hash != session_address_hash_) {
+    return;
+  }
   // When both sides connect at once, both keep the connection of the lower disk.
   if (connection_ && is_outgoing_ && context_.disk < peer_ &&
       connection_->get_channel().is_ready() &&
@@ -67,8 +77,8 @@ void Link::adopt_connection(std::unique_ptr<Connection> connection) {
   connection_ = std::move(connection);
   connection_->set_handler(*this);
   is_outgoing_ = false;
-  connection_->get_channel().send(PeerHello{context_.disk, peer_}, {}, Priority::kUrgent);
-  start_session();
+  send_hello();
+  start_session(hello);
 }
 
 void Link::update_connection(const std::string& address) {
@@ -85,7 +95,7 @@ void Link::connect_if_due() {
   Connection::Handler& handler = *this;
   connection_ =
       std::make_unique<Connection>(context_.runtime, address_, context_.credential, handler);
-  connection_->get_channel().send(PeerHello{context_.disk, peer_}, {}, Priority::kUrgent);
+  send_hello();
   is_outgoing_ = true;
   connect_time_ = connection_->get_channel().get_last_receive_time();
   next_connect_time_ = now + add_jitter(context_.runtime, connect_delay_);
@@ -144,7 +154,7 @@ void Link::handle_frame(Connection& /*connection*/, Frame& frame) {
     PeerHello hello;
     is_valid =
         frame.type == FrameType::kPeerHello && frame.decode_header(hello) && hello.sender == peer_;
-    if (is_valid) start_session();
+    if (is_valid) start_session(hello);
   } else if (frame.type == FrameType::kPeerHeartbeat) {
     PeerHeartbeat heartbeat;
     is_valid = frame.decode_header(heartbeat) && heartbeat.echoed_number <= ping_count_ &&
@@ -171,7 +181,13 @@ void Link::handle_close(Connection& /*connection*/, const Error& error) {
   if (!connection_) monitor_.record_ping();
 }
 
-void Link::start_session() {
+void Link::send_hello() {
+  connection_->get_channel().send(PeerHello{context_.disk, peer_, hash_address(context_.address)},
+                                  {}, Priority::kUrgent);
+}
+
+void Link::start_session(const PeerHello& hello) {
+  session_address_hash_ = hello.address_hash;
   session_ = ++session_count_;
   connect_delay_ = kHeartbeatInterval;
   send_with_ping({}, is_bug_seeded("first_ping_is_not_padded") ? 0 : ChannelMonitor::kPaddingBytes);

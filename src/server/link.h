@@ -18,6 +18,7 @@ struct LinkContext {
   Runtime& runtime;
   Credential credential;
   DiskId disk{};
+  std::string address;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
@@ -56,8 +57,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   // Neither side has needed the link for a while.
   bool is_unused(MonotonicTime now) const;
 
-  // Takes a connection on which the peer has sent PeerHello.
-  void adopt_connection(std::unique_ptr<Connection> connection);
+  // Takes a connection on which the peer has sent `hello`.
+  void adopt_connection(std::unique_ptr<Connection> connection, const PeerHello& hello);
   // Call every kHeartbeatInterval. Connects to `address` if the link is needed and closed.
   void update_connection(const std::string& address);
   // Sends a ping unless the link has been measured within `max_sample_age`.
@@ -78,7 +79,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void send_with_ping(PeerHeartbeat heartbeat, size_t padding_bytes = 0);
   void send_queued_watermarks();
   void connect_if_due();
-  void start_session();
+  void send_hello();
+  void start_session(const PeerHello& hello);
   void close_connection();
   void handle_heartbeat(const PeerHeartbeat& heartbeat);
 
@@ -87,6 +89,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   std::string address_;
   std::unique_ptr<Connection> connection_;
   bool is_outgoing_ = false;
+  uint64_t session_address_hash_ = 0;
   MonotonicTime connect_time_{};
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   Duration connect_delay_;

@@ -45,7 +45,7 @@ void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
   }
   std::unique_ptr<Link>& link = links_[hello.sender];
   if (!link) link = std::make_unique<Link>(context_, hello.sender);
-  link->adopt_connection(std::move(connection));
+  link->adopt_connection(std::move(connection), hello);
 }
 
 void LinkTable::update_connections() {

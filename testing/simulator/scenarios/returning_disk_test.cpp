@@ -164,6 +164,22 @@ TEST_F(ReturningDiskTest, OriginalAcceptsNoPrepareForItsDuplicate) {
   EXPECT_EQ(original.list_stores().front()->find_copy(volume), nullptr);
 }
 
+// The original keeps its connections to the client and the buddy, and reconnects to the buddy.
+TEST_F(ReturningDiskTest, DuplicateServesWhileOriginalMissesItsFence) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    ClusterOptions options = make_options(900, 2);
+    options.seed = seed;
+    start_cluster(options);
+    isolate_from_controllers(*old_primary);
+    cluster->run_for(2s);
+    const SimulatedServer& duplicate = cluster->duplicate_server(*old_primary);
+    EXPECT_LT(measure_write(1), 2s);
+    cluster->run_for(100ms);
+    ASSERT_TRUE(is_member(duplicate));
+    EXPECT_LT(measure_write(1), 2s);
+  }
+}
+
 TEST_F(ReturningDiskTest, DuplicateOnAnotherServerIsRefused) {
   start_cluster();
   const auto return_disk =
