@@ -29,6 +29,13 @@ bool has_read_faults(const SimulatedServer& server, const ServerOptions& loop) {
   return file != nullptr && file->has_read_faults();
 }
 
+// A restore keeps an absent copy from a view that may predate the copy's release.
+bool awaits_first_report(Deployment& deployment, const Volume& volume, DiskId id) {
+  const Disk& disk = *deployment.get_state().disks.find(id);
+  return volume.confirmed_epoch != Epoch{} && disk.is_unverified(volume) &&
+         disk.watermark_limits.at(volume.id) == kMaxSequence;
+}
+
 Result<InspectedCopy> inspect_copy(Deployment& deployment, const Volume& volume,
                                    const Copy& record) {
   Observations& observations = deployment.get_observations();
@@ -39,6 +46,8 @@ Result<InspectedCopy> inspect_copy(Deployment& deployment, const Volume& volume,
   auto copy = recover_copy(server, loop_index, record.disk, volume.id,
                            deployment.get_world().get_random().generate());
   if (!copy) return make_violation("{} on {}", copy.error().message, name);
+  if (!*copy && awaits_first_report(deployment, volume, record.disk))
+    return InspectedCopy{{.disk = record.disk}, name, false, 0, {}};
   if (!*copy) return make_violation("coverage: {} lacks its recorded copy", name);
   for (const uint64_t block : (*copy)->damaged_blocks) {
     if (!has_read_faults(server, server.get_loop_options().at(loop_index)) &&
@@ -207,13 +216,17 @@ Result<> check_copies(Deployment& deployment, const Volume& volume) {
   std::vector<Copy> records(volume.copies.begin(), volume.copies.end());
   records.insert(records.end(), volume.lost_copies.begin(), volume.lost_copies.end());
   std::vector<InspectedCopy> copies;
+  Volume inspected_volume = volume;
   for (const Copy& record : records) {
     if (record.coverage.empty() || observations.damaged_disks.contains(record.disk)) continue;
     auto copy = inspect_copy(deployment, volume, record);
     RETURN_IF_ERROR(copy);
+    for (Copy& listed : inspected_volume.copies) {
+      if (listed.disk == record.disk) listed = copy->record;
+    }
     copies.push_back(std::move(*copy));
   }
-  const size_t required_count = is_degraded(deployment, volume) ? 1 : 2;
+  const size_t required_count = is_degraded(deployment, inspected_volume) ? 1 : 2;
   const SectorMap sectors = observations.histories[volume.id].get_sectors();
   for (const auto& [block, is_acknowledged] : list_written_blocks(sectors)) {
     RETURN_IF_ERROR(check_versions_agree(copies, block));
