@@ -155,3 +155,20 @@ confirmation then asked for the restart of a disk that it had already quarantine
   raised the watermark. A skipped or filled range beyond the limit now shows that the check had passed. An unfinished
   fill leaves no such evidence, so it can still cause that report and a full copy.
 - In held seed 21142, the simulated operator ignored the advice to delete a rolled-back store.
+
+## An original that misses its fence
+
+The review of the incarnation check kept an original running, cut off only from the controllers, beside its admitted duplicate.
+
+- **The model had missed the loss** because a process consumed the prepare that it received. The prepare now stays in flight for the
+  other process of that disk. Without the rule, Spin finds a stale read after 12,486 states.
+- **A restore lost an acknowledged write.** The duplicate paired with the other member, which was cut off before its view, and then
+  replaced it. After the restore, the original claimed the disk. Neither old member had restarted or had a later view, so their
+  epoch was confirmed at once. The only evidence is the partner's higher promise, which now requires every report.
+- **A client stalled without a bound,** because it kept its channel to the original. It now reconnects when a channel to an outdated
+  address refuses a request. Reconnecting at each new address would let a backup's outdated address interrupt a serving pair.
+- **A pair of two servers stalled without a bound** in 17 of 20 seeds. The original reconnected 1 ms after each connection of the
+  duplicate, so it received and refused every prepare. A link now keeps a working connection to the registered address.
+
+In 5 of 200 seeds of one scenario, a restore kept an absent copy that had been released just before the power failed. Only that
+server's report can show this, and it does. But the record counted toward the release of another copy. No unverified copy does now.

@@ -171,6 +171,16 @@ bool ReportedVolume::is_member_old(const Volume& volume, DiskId member) const {
          !is_bug_seeded("restore_keeps_old_member");
 }
 
+// The other member may have made that promise to a duplicate of the store, which has replaced the
+// reporting process and continued without either member.
+bool ReportedVolume::lacks_promise_of_partner(const Volume& volume, DiskId disk) const {
+  if (!volume.is_member(disk) || !has_report(volume.primary) || !has_report(volume.buddy))
+    return false;
+  const Report& partner = reports_.at(volume.get_other_member(disk));
+  return partner.promise > reports_.at(disk).promise &&
+         (partner.proposal.epoch != partner.promise || partner.proposal.candidate == disk);
+}
+
 std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterState& state,
                                                                   const Volume& volume) const {
   std::set<DiskId> proposers{volume.primary, volume.buddy};
@@ -183,8 +193,10 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
     const bool is_unchecked = volume.is_member(id) && has_report(id) &&
                               reports_.at(id).is_restarted &&
                               !is_bug_seeded("second_restore_trusts_running_members");
-    if (is_unchecked || is_member_old(volume, id) || has_restarted_since_log_loss(state, *disk))
+    if (is_unchecked || is_member_old(volume, id) || lacks_promise_of_partner(volume, id) ||
+        has_restarted_since_log_loss(state, *disk)) {
       disks.push_back(disk);
+    }
   }
   return disks;
 }

@@ -90,6 +90,7 @@ class ReportedVolume {
   };
 
   bool has_reported_coverage(const Volume& volume, DiskId disk) const;
+  bool lacks_promise_of_partner(const Volume& volume, DiskId disk) const;
   void add_member_coverage(Volume& volume) const;
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;

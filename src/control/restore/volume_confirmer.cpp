@@ -219,11 +219,10 @@ Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
                   "{} has not reported whether it has a later configuration; start that "
                   "server, remove it if it is permanently lost",
                   describe_disk(state, awaited_disk_->id));
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "{} has restarted, so its disk may be old, and {}, or run `buddy vouch` if no "
-        "disk is an old copy",
-        describe_disk(state, restarted->id), cause);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} may have an old disk, and {}, or run `buddy vouch` if no "
+                      "disk is an old copy",
+                      describe_disk(state, restarted->id), cause);
   }
   // A record cannot name the copy of an unknown disk, and a live disk is about to report.
   for (const Copy& copy : volume.copies) {

@@ -217,12 +217,14 @@ struct ClusterState {
            std::ranges::count(damage->exhausted_sources(), to_integer(source)) == 0;
   }
 
-  // The sequences that two servers cover without the copy on `ignored_disk` and the copies that
-  // await a repair from it. The event loops of one server share a device, so they count as one.
+  // The sequences that two servers cover. With `ignored_disk`, that excludes its copy, the copies
+  // that await a repair from it, and unverified ones. The event loops of one server share a device,
+  // so they count as one.
   SequenceRanges get_redundant_coverage(const Volume& volume, DiskId ignored_disk = {}) const {
     const auto is_counted = [&](const Copy& copy) {
       return ignored_disk == DiskId{} ||
-             (copy.disk != ignored_disk && !awaits_repair(volume, copy.disk, ignored_disk));
+             (copy.disk != ignored_disk && !awaits_repair(volume, copy.disk, ignored_disk) &&
+              !disks.find(copy.disk)->is_unverified(volume));
     };
     SequenceRanges covered_twice;
     for (const Copy& first : volume.copies) {

@@ -234,6 +234,24 @@ TEST_F(RestoreScenarioTest, ForcedConfirmationContinuesWithoutOldMember) {
   EXPECT_TRUE(cluster->read_written_blocks(volume));
 }
 
+// Neither member has restarted, and only the primary's promise shows the duplicate's epoch.
+TEST_F(RestoreScenarioTest, OriginalThatMissedItsFenceWaitsForEveryOtherServer) {
+  start_with_backup(make_options(900, 2));
+  isolate_from_controllers(*old_buddy);
+  cluster->run_for(2s);
+  const Epoch old_epoch = get_epoch();
+  SimulatedServer& duplicate = cluster->duplicate_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != old_epoch; }));
+  cluster->isolate_process(*old_primary);
+  cluster->add_server();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  const ServerPair members = cluster->get_pair(volume);
+  stop_clients();
+  for (SimulatedServer* member : {&members.primary, &members.buddy}) member->get_host().pause();
+  restore_backup(&duplicate);
+  EXPECT_THAT(confirm_volume(false), HasSubstr("buddy control confirm"));
+}
+
 // The old disk and the replaced member agree on the configuration of the backup.
 TEST_F(RestoreScenarioTest, RestartedMembersWaitForEveryOtherServer) {
   start_with_backup();
@@ -574,6 +592,43 @@ TEST_F(RestoreScenarioTest, RetainedCopyThatReturnsWithoutItsCoverageLosesItsRec
   start_last_server(*old_buddy);
   EXPECT_EQ(find_copy(*old_buddy), nullptr);
   EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
+}
+
+// The primary loses its disk, and the buddy the view that omits the released copy.
+TEST_F(RestoreScenarioTest, ReleasedCopyThatAViewRetainsLosesItsRecord) {
+  start_with_backup();
+  const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  isolate_from_controllers(get_buddy());
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  ASSERT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
+  cluster->run_for(100ms);
+  lose_all_power();
+  cluster->roll_back_server(*old_primary, old_files);
+  restore_backup(old_buddy);
+  ASSERT_EQ(confirm_volume(true), "");
+  ASSERT_NE(find_copy(*old_buddy), nullptr);
+  old_buddy->start();
+  EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }, 1s));
+  expect_convergence();
+}
+
+TEST_F(RestoreScenarioTest, UnverifiedCopyPermitsNoReleaseOfAnotherCopy) {
+  start_with_backup();
+  replace_buddy();
+  cluster->run_for(2s);
+  stop_clients();
+  cluster->crash_server(*old_buddy);
+  restore_backup(old_buddy);
+  ASSERT_TRUE(is_confirmed());
+  const ClusterState& state = cluster->get_state();
+  Volume record = cluster->get_volume(volume);
+  const Disk* spare = *std::ranges::find_if(
+      state.disks_by_index, [&](const Disk* disk) { return !record.find_copy(disk->id); });
+  ASSERT_NE(find_copy(*old_buddy), nullptr);
+  record.copies.push_back({spare->id, find_copy(*old_buddy)->coverage});
+  EXPECT_FALSE(state.is_releasable(record, spare->id));
 }
 
 // No member has stored a view of the backup's configuration.
