@@ -13,6 +13,11 @@ constexpr Duration kProgressInterval = 250ms;
 constexpr size_t kPositionsPerInterval = 500;
 constexpr uint64_t kMinLoggedRequestCount = 1000;
 
+void add_overdue_disk(const HeartbeatMonitor::Entry& entry, proto::ControllerMessage& message) {
+  (entry.is_zone_silent ? message.mutable_silent_zone_disks() : message.mutable_overdue_disks())
+      ->Add(to_integer(entry.id));
+}
+
 }  // namespace
 
 Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
@@ -135,7 +140,8 @@ void Leader::handle_overdue_heartbeat(DiskId disk) {
   for (const DiskId id : placement_.get_partners(context_.get_disk(disk))) {
     const Disk& partner = context_.get_disk(id);
     if (sessions_.has_session(partner))
-      sessions_.get_outbox(partner).add_overdue_disks(to_integer(disk));
+      add_overdue_disk(context_.monitor.get_entry(context_.get_disk(disk)),
+                       sessions_.get_outbox(partner));
   }
 }
 
@@ -149,8 +155,8 @@ void Leader::handle_session_change(const Disk& disk) {
   if (!sessions_.has_session(disk)) return;
   // After a takeover, no leader has reported these yet.
   for (const DiskId partner : placement_.get_partners(disk)) {
-    if (context_.monitor.get_entry(context_.get_disk(partner)).is_overdue)
-      sessions_.get_outbox(disk).add_overdue_disks(to_integer(partner));
+    const HeartbeatMonitor::Entry& entry = context_.monitor.get_entry(context_.get_disk(partner));
+    if (entry.is_overdue) add_overdue_disk(entry, sessions_.get_outbox(disk));
   }
 }
 

@@ -45,7 +45,7 @@ void ChannelMonitor::record_echo(MonotonicTime ping_time) {
   estimator_.record_delay(round_trip_, now);
   estimator_.record_latency(round_trip_, now);
   unanswered_ping_time_ = ping_time < last_ping_time_ ? std::optional(now) : std::nullopt;
-  is_in_grace_period_ = false;
+  is_in_grace_period_ = is_suspected_ = false;
   const bool was_connecting = is_connecting();
   // The first timeout is short, so that a failover soon tries another peer too. A handshake that
   // outlasts it is no fault to recover from.
@@ -74,6 +74,11 @@ void ChannelMonitor::record_reply(MonotonicTime send_time, Duration round_trip) 
 
 void ChannelMonitor::record_refusal() {
   if (!is_bug_seeded("refused_connection_is_no_evidence")) set_health(Health::kUnreachable);
+}
+
+void ChannelMonitor::record_suspicion() {
+  is_suspected_ = true;
+  start_timer(runtime_.get_time());
 }
 
 // A timeout that has grown postpones this too, because resends would add to the congestion.
@@ -111,9 +116,14 @@ MonotonicTime ChannelMonitor::get_overdue_time(MonotonicTime ping_time) const {
                          ? kCongestionFactor
                          : 1;
   const Duration timeout = std::min(factor * estimator_.get_timeout(), kMaxDetectionTime);
-  return std::min(
-      std::max(get_silence_start_time(ping_time) + timeout, ping_time + timeout * 2 / 3),
-      ping_time + kMaxDetectionTime);
+  const MonotonicTime overdue_time =
+      std::min(std::max(get_silence_start_time(ping_time) + timeout, ping_time + timeout * 2 / 3),
+               ping_time + kMaxDetectionTime);
+  if (!is_suspected_) return overdue_time;
+  const Duration ping_timeout =
+      std::max(kLimits.min_timeout / 3, HealthEstimator::kTimeoutFactor * round_trip_);
+  return std::min(overdue_time, std::max(owner_.get_last_receive_time() + kLimits.min_timeout,
+                                         ping_time + ping_timeout));
 }
 
 // Restarting the timer is much cheaper than a needless wake-up. One that is already due is kept,

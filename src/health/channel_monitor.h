@@ -49,6 +49,9 @@ class ChannelMonitor {
   // replaces a periodic ping, unless the round trip is long enough to change the timeout.
   void record_reply(MonotonicTime send_time, Duration round_trip);
   void record_refusal();
+  // Other evidence says that the peer is lost. Until its next echo, only the latest round trip
+  // lengthens the timeout.
+  void record_suspicion();
 
   Health get_health() const { return health_; }
   MonotonicTime get_change_time() const { return change_time_; }
@@ -86,6 +89,7 @@ class ChannelMonitor {
   Duration detection_time_{};
   MonotonicTime recovery_end_time_ = MonotonicTime::min();
   bool has_echo_ = false;
+  bool is_suspected_ = false;
   Duration round_trip_{};
 
   std::optional<MonotonicTime> wait_start_time_;

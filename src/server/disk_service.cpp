@@ -193,6 +193,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     update_fill_port();
   }
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
+  for (const uint64_t disk : message.silent_zone_disks()) links_.suspect_peer(DiskId{disk});
   replicas_.handle_controller_message(message);
   for (const auto& cancellation : message.fill_cancellations()) {
     fill_sender_.cancel_order(Epoch{cancellation.number()});

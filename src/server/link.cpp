@@ -107,6 +107,11 @@ void Link::probe_peer(Duration max_sample_age) {
   if (monitor_.is_sample_older_than(max_sample_age)) send_ping();
 }
 
+void Link::suspect_peer() {
+  probe_peer(0s);
+  monitor_.record_suspicion();
+}
+
 void Link::send_heartbeat(PeerHeartbeat heartbeat, Buffer padding) {
   if (session_ == 0) return;
   heartbeat.condition = static_cast<uint32_t>(context_.condition);

@@ -63,6 +63,8 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   void update_connection(const std::string& address);
   // Sends a ping unless the link has been measured within `max_sample_age`.
   void probe_peer(Duration max_sample_age = ChannelMonitor::kLimits.min_timeout);
+  // Sends a ping, and calls ChannelMonitor::record_suspicion.
+  void suspect_peer();
   // Tells the peer this disk's condition.
   void send_heartbeat(PeerHeartbeat heartbeat = {}, Buffer padding = {});
 

@@ -36,6 +36,10 @@ void LinkTable::probe_peer(DiskId peer) {
   if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer(0s);
 }
 
+void LinkTable::suspect_peer(DiskId peer) {
+  if (const auto link = links_.find(peer); link != links_.end()) link->second->suspect_peer();
+}
+
 void LinkTable::accept_connection(std::unique_ptr<Connection> connection,
                                   const Frame& first_frame) {
   PeerHello hello;

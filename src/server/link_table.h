@@ -21,6 +21,7 @@ class LinkTable {
   void set_condition(proto::ServerCondition condition);
   // Does nothing without a link to `peer`.
   void probe_peer(DiskId peer);
+  void suspect_peer(DiskId peer);
   void accept_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
 
   // Call every kHeartbeatInterval.

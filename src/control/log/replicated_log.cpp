@@ -178,7 +178,8 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
          takeover_policy_.should_take_over(read_start_time,
                                            {.leader_disk_count = leader_disk_count_,
                                             .own_disk_count = handlers_.get_reachable_disk_count(),
-                                            .is_leader_needed = handlers_.is_leader_needed()});
+                                            .is_leader_needed = handlers_.is_leader_needed(),
+                                            .has_silent_zone = handlers_.has_silent_zone()});
 }
 
 bool ReplicatedLog::contains_seen_position() const {

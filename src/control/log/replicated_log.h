@@ -29,6 +29,7 @@ class ReplicatedLog {
     std::function<void(const StateChanges*)> on_state_changed;
     std::function<uint32_t()> get_reachable_disk_count;
     std::function<bool()> is_leader_needed;
+    std::function<bool()> has_silent_zone;
     // To the standbys, which call record_leader_heartbeat.
     std::function<void()> send_heartbeat;
   };

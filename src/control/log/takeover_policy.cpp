@@ -72,9 +72,10 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
   log_silence_ += interval <= kMaxReadInterval ? interval : kLogPollInterval;
   read_time_ = std::max(read_time_, read_start_time);
   const bool is_needed = heartbeats.is_leader_needed;
+  const Duration silence_timeout =
+      heartbeats.has_silent_zone ? kMinSilenceTimeout : heartbeat_estimator_.get_timeout();
   if (log_silence_ >= get_timeout(kMaxRecordInterval, is_needed) ||
-      (heartbeat_time_ &&
-       get_silence() >= get_timeout(heartbeat_estimator_.get_timeout(), is_needed))) {
+      (heartbeat_time_ && get_silence() >= get_timeout(silence_timeout, is_needed))) {
     return true;
   }
 

@@ -21,7 +21,9 @@ struct HeartbeatSummary {
   // The reachable disks, according to the leader's last record and to this standby.
   uint32_t leader_disk_count = 0;
   uint32_t own_disk_count = 0;
-  bool is_leader_needed = false;  // See HeartbeatMonitor::is_leader_needed.
+  // See HeartbeatMonitor.
+  bool is_leader_needed = false;
+  bool has_silent_zone = false;
 };
 
 // Decides when a standby replaces the leader, which is when:

@@ -1,5 +1,7 @@
 #include "control/membership/heartbeat_monitor.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "rpc/server_condition.h"
@@ -11,10 +13,16 @@ namespace {
 // It adds to the failover of a volume whose link is idle.
 constexpr Duration kCheckInterval = 25ms;
 
+// A zone is silent after this time without any heartbeat, if most of its servers are late, and at
+// least kMinLateServerCount. Delays of single hosts do not explain that, so it is not adaptive.
+constexpr Duration kZoneTimeout = 150ms;
+constexpr size_t kMinLateServerCount = 3;
+
 constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
 
 MonotonicTime get_overdue_time(const HeartbeatMonitor::Entry& entry) {
+  if (entry.is_zone_silent) return entry.receive_time;
   return entry.receive_time + kHeartbeatInterval + entry.estimator.get_timeout();
 }
 
@@ -74,7 +82,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
   if (entry.status.is_reachable)
     entry.estimator.record_delay(now - entry.receive_time - kHeartbeatInterval, now);
   entry.receive_time = now;
-  entry.is_overdue = false;
+  entry.is_overdue = entry.is_zone_silent = false;
   entry.status.heartbeat_sent_time = heartbeat.sent_time();
   entry.position = std::max(entry.position, heartbeat.durable_position());
   entry.status.used_bytes = heartbeat.used_bytes();
@@ -107,6 +115,12 @@ bool HeartbeatMonitor::is_leader_needed() const {
     if (now >= get_overdue_time(entry)) ++overdue_count;
   }
   return overdue_count * 10 > reachable_count_;
+}
+
+bool HeartbeatMonitor::has_silent_zone() const {
+  return std::ranges::any_of(entries_, [](const Entry& entry) {
+    return entry.is_zone_silent && entry.status.is_reachable;
+  });
 }
 
 bool HeartbeatMonitor::is_alive(const Disk& disk) const {
@@ -153,8 +167,47 @@ void HeartbeatMonitor::check_timeouts() {
       on_overdue_(entry.id);
     if (now - entry.receive_time > kFailureTimeout) set_reachable(entry, false);
   }
+  mark_silent_zones(now);
   if (!is_leader_ && size_t{reachable_count_} * 2 < entries_.size()) expire_current_losses();
   timer_->start(kCheckInterval);
+}
+
+void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
+  struct Counts {
+    size_t timely_count = 0;
+    size_t late_count = 0;
+  };
+  std::vector<Counts> zones(state_.zone_names.size());
+  Counts total;
+  zone_progress_times_.resize(zones.size());
+  for (const Disk* disk : state_.disks_by_index) {
+    const Entry& entry = entries_[disk->index];
+    if (!entry.status.is_reachable) continue;
+    const size_t zone_index = disk->server->zone_index;
+    zone_progress_times_[zone_index] =
+        std::max(zone_progress_times_[zone_index], entry.receive_time);
+    if (disk->loop_index != 0) continue;
+    const bool is_late = now - entry.receive_time > kHeartbeatInterval;
+    for (Counts* counts : {&zones[zone_index], &total})
+      ++(is_late ? counts->late_count : counts->timely_count);
+  }
+  for (size_t zone_index = 0; zone_index < zones.size(); ++zone_index) {
+    const Counts& zone = zones[zone_index];
+    // The fault may then be in this controller's own network.
+    if (total.late_count - zone.late_count >= total.timely_count - zone.timely_count)
+      zone_progress_times_[zone_index] = now;
+    if (now - zone_progress_times_[zone_index] < kZoneTimeout ||
+        zone.late_count < std::max(zone.timely_count, kMinLateServerCount))
+      continue;
+    for (const Disk* disk : state_.disks_by_index) {
+      Entry& entry = entries_[disk->index];
+      if (disk->server->zone_index != zone_index || !entry.status.is_reachable ||
+          entry.is_zone_silent)
+        continue;
+      entry.is_overdue = entry.is_zone_silent = true;
+      on_overdue_(entry.id);
+    }
+  }
 }
 
 // A standby that hears under half of the disks is probably partitioned itself. Those losses must

@@ -28,6 +28,8 @@ class HeartbeatMonitor {
     MonotonicTime receive_time{};
     bool lacks_leader = false;
     bool is_overdue = false;
+    // Its zone has been silent since its last heartbeat, which makes the next one overdue at once.
+    bool is_zone_silent = false;
     // The highest durable store position heard of, recorded or not.
     uint64_t position = 0;
     // Of the time by which heartbeats exceed their interval.
@@ -51,6 +53,8 @@ class HeartbeatMonitor {
   // Whether a server waits for the leader, or soon will because a tenth of the heartbeats are
   // overdue.
   bool is_leader_needed() const;
+  // Whether a zone has fallen silent so recently that its disks still count as reachable.
+  bool has_silent_zone() const;
 
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
@@ -63,6 +67,7 @@ class HeartbeatMonitor {
   void update_entry(const Disk& disk);
   void set_reachable(Entry& entry, bool is_reachable);
   void check_timeouts();
+  void mark_silent_zones(MonotonicTime now);
   void expire_current_losses();
 
   Runtime& runtime_;
@@ -72,6 +77,8 @@ class HeartbeatMonitor {
   std::function<void(DiskId)> on_overdue_;
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
+  // By zone index: when the zone was last heard, or most servers outside it were late too.
+  std::vector<MonotonicTime> zone_progress_times_;
   uint32_t reachable_count_ = 0;
   bool is_leader_ = false;
   MonotonicTime check_time_;

@@ -1,0 +1,57 @@
+#include "simulator/scenarios/regression_fixture.h"
+
+namespace buddy {
+namespace {
+
+class SilentZoneTest : public RegressionTest {
+ protected:
+  // Leaves every adaptive timeout near its maximum.
+  void start_cluster_after_delays(uint64_t seed) {
+    ClusterOptions options = make_options(900, /*server_count=*/9);
+    options.seed = seed;
+    start_cluster(options);
+    const Epoch epoch = get_epoch();
+    for (const Duration delay : {40ms, 0ms, 150ms}) {
+      get_network().set_conditions({.minimum_delay = delay, .maximum_delay = delay});
+      cluster->run_for(2s);
+    }
+    get_network().set_conditions({});
+    cluster->run_for(3s + 41ms * seed);
+    ASSERT_EQ(get_epoch(), epoch);
+  }
+
+  std::vector<SimulatedServer*> list_zone_servers(const SimulatedServer& member) {
+    std::vector<SimulatedServer*> servers;
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (server.get_loop_options().front().zone == member.get_loop_options().front().zone)
+        servers.push_back(&server);
+    }
+    return servers;
+  }
+};
+
+TEST_F(SilentZoneTest, FailoverWaitsForNoAdaptiveTimeout) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    start_cluster_after_delays(seed);
+    if (seed % 4 < 2) cluster->find_leader()->get_host().pause();
+    for (SimulatedServer* server : list_zone_servers(seed % 2 == 0 ? *old_primary : *old_buddy))
+      cluster->isolate_process(*server);
+    EXPECT_LT(measure_write(3) / 1ms, 300) << "seed=" << seed;
+  }
+}
+
+TEST_F(SilentZoneTest, ZoneThatIsCutOnlyFromTheControllersKeepsItsPairs) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    start_cluster_after_delays(seed);
+    const Epoch epoch = get_epoch();
+    for (const SimulatedServer* server : list_zone_servers(*old_primary)) {
+      for (const SimulatedController& controller : cluster->get_controllers())
+        partition_processes(*server, controller);
+    }
+    cluster->run_for(3s);
+    EXPECT_EQ(get_epoch(), epoch) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace buddy
