@@ -188,7 +188,25 @@ the cut. Each row from the third includes those above it, except the second. The
 Registration, reports, grants, prepares, commits and routes together took about 10 ms, so the servers' batching was
 left alone. Requests that wait at the cut end at about 200 ms. The rest is the detection on idle links: up to 250 ms
 until the heartbeat is overdue, and 150 ms for the ping. `--probe-at` counts a later probe from the cut, and so
-reports that time. A shorter timeout for the ping was not built, because no real request waits that long.
+reports that time.
+
+### Silent zones
+
+On the 204 servers of the reference run, that build had a leader after 0.30 to 0.34 s, but stalled for 0.85 to
+1.45 s. Those machines pause for 100 to 250 ms, which lengthens the adaptive timeouts for a minute. **Wrong guess:**
+that the drills above were representative. Pausing each server and controller for 100 and 200 ms before the load
+reproduced the tail.
+
+One host's history is the wrong measure when a whole zone stops. The controller now recognizes that, and its
+evidence shortens all three timeouts: heartbeats, takeover and links. They were not measured separately.
+
+| longest stall in ms | before | after |
+| --- | --- | --- |
+| With those pauses and `jitter_ms = 2.4`, four runs side by side | 872-1,159 | 288-376 |
+| As in the first table | 173-381 | 163-208 |
+
+A server does not simply accept the controller's verdict, because the zone may be cut only from the controllers. It
+still needs an unanswered ping.
 
 ### Slow disks
 
