@@ -187,6 +187,35 @@ TEST_F(LeaderWatchdogTest, ReplacesASilentLeaderBeforeTheElectionTimeout) {
   expect_all_records(*log_);
 }
 
+TEST_F(LeaderWatchdogTest, ToleratesOneLostProbeWhereHandshakesAreSlow) {
+  const size_t leader = find_leader();
+  const size_t follower = (leader + 1) % 3;
+  const std::string term = get_term(leader);
+  const std::string address = std::exchange(members_[leader].client_address, reserve_address());
+  std::vector<std::unique_ptr<Stream>> streams;
+  bool are_handshakes_blocked = false;
+  bool is_next_request_lost = false;
+  const auto proxy = loop_->listen(members_[leader].client_address, [&](auto stream) {
+    Stream* client = streams.emplace_back(std::move(stream)).get();
+    if (are_handshakes_blocked) return;
+    Stream* server = streams.emplace_back(loop_->connect(address)).get();
+    client->set_handlers({.on_data = [&, server](ByteSpan bytes) {
+      if (!std::exchange(is_next_request_lost, false)) server->send_copy(bytes);
+    }});
+    server->set_handlers({.on_data = std::bind_front(&Stream::send_copy, client)});
+  });
+  log_ = create_log({0, 1, 2});
+  const auto has_new_term = [&] { return get_term(follower) != term; };
+  run_until([] { return false; }, 4s);
+  are_handshakes_blocked = is_next_request_lost = true;
+  run_until([] { return false; }, 1s);
+  ASSERT_FALSE(is_next_request_lost);
+  ASSERT_FALSE(has_new_term());
+
+  signal_member(leader, SIGSTOP);
+  EXPECT_TRUE(run_until(has_new_term, 20s));
+}
+
 TEST_F(LeaderWatchdogTest, StartsNoElectionInAMinority) {
   const size_t leader = find_leader();
   const std::string term = get_term(leader);

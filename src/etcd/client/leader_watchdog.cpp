@@ -10,8 +10,9 @@
 namespace buddy {
 namespace {
 
-// Also a probe's timeout. The leader is lost after two consecutive failures.
 constexpr Duration kProbeInterval = 50ms;
+// The leader is lost after two consecutive failures, on different connections.
+constexpr CallTiming kProbeTiming{.timeout = kProbeInterval, .hedge_interval = kProbeInterval};
 // A leader must first answer this many probes. So a slow network, or controllers that reach
 // different members, cannot cause one election after another.
 constexpr uint64_t kMinAnswerCount = 40;
@@ -21,14 +22,14 @@ constexpr Duration kElectionPollInterval = 3ms;
 
 class ProbingWatchdog final : public LeaderWatchdog {
  public:
-  ProbingWatchdog(TlsFiles tls, std::vector<std::unique_ptr<HttpsClient>> clients,
+  ProbingWatchdog(EtcdLogOptions options, std::vector<std::unique_ptr<HttpsClient>> clients,
                   std::function<void(size_t)> on_replaced)
-      : tls_(std::move(tls)),
+      : options_(std::move(options)),
         clients_(std::move(clients)),
         on_replaced_(std::move(on_replaced)),
         thread_([this](const std::stop_token& token) {
           for (size_t index = 0; !token.stop_requested(); index = (index + 1) % clients_.size()) {
-            watch_member(index);
+            watch_member(index, token);
             std::this_thread::sleep_for(kProbeInterval);
           }
         }) {}
@@ -40,20 +41,28 @@ class ProbingWatchdog final : public LeaderWatchdog {
 
  private:
   // Returns when the member does not lead.
-  void watch_member(size_t index) {
+  void watch_member(size_t index, const std::stop_token& token) {
     const Result<MemberStatus> leader = fetch_member_status(*clients_[index], kCallTiming);
     if (!leader || leader->leader != leader->identifier) return;
     fetch_followers(index);  // Opens the connections that an election needs.
-    for (uint64_t answer_count = 0;; ++answer_count) {
+    // A failed probe closes its connection, and a handshake can outlast kProbeInterval.
+    const auto spare_client = HttpsClient::create(options_.tls, {options_.endpoints[index]});
+    if (!spare_client || !probe_version(**spare_client, kCallTiming)) return;
+    for (uint64_t answer_count = 0; !token.stop_requested(); ++answer_count) {
       std::this_thread::sleep_for(kProbeInterval);
-      const auto status = fetch_member_status(*clients_[index], {kProbeInterval, kProbeInterval});
-      // The status waits while etcd syncs its database, but the version does not.
-      if (!status &&
-          clients_[index]->send_request({"/version", "", kProbeInterval, kProbeInterval}))
+      const auto status = fetch_member_status(*clients_[index], kProbeTiming);
+      if (!status && probe_version(**spare_client, kProbeTiming)) {
+        probe_version(*clients_[index], kCallTiming);  // Reconnects.
         continue;
+      }
       if (!status && answer_count >= kMinAnswerCount) replace_leader(index, *leader);
       if (!status || status->term != leader->term || status->leader != leader->leader) return;
     }
+  }
+
+  // The status waits while etcd syncs its database, but the version does not.
+  static bool probe_version(HttpsClient& client, CallTiming timing) {
+    return client.send_request({"/version", "", timing.timeout, timing.hedge_interval}).has_value();
   }
 
   // By endpoint index.
@@ -83,9 +92,10 @@ class ProbingWatchdog final : public LeaderWatchdog {
         std::ranges::find(*members, candidate.identifier, &ListedMember::identifier);
     if (member == members->end()) return;
     const Result<> result =
-        HttpsClient::create(tls_, member->peer_addresses).and_then([&](const auto& peer_client) {
-          return start_election(*peer_client, leader, member->identifier, kCallTiming);
-        });
+        HttpsClient::create(options_.tls, member->peer_addresses)
+            .and_then([&](const auto& peer_client) {
+              return start_election(*peer_client, leader, member->identifier, kCallTiming);
+            });
     log_event(LogLevel::kWarning, "etcd_election_requested", "candidate={} term={} error=\"{}\"",
               member->name, leader.term + 1, result ? "" : result.error().message);
     if (wait_for_leader(*clients_[index], leader.term)) on_replaced_(index);
@@ -102,7 +112,7 @@ class ProbingWatchdog final : public LeaderWatchdog {
     return false;
   }
 
-  const TlsFiles tls_;
+  const EtcdLogOptions options_;
   const std::vector<std::unique_ptr<HttpsClient>> clients_;  // By endpoint index.
   const std::function<void(size_t)> on_replaced_;
   std::jthread thread_;
@@ -118,7 +128,7 @@ Result<std::unique_ptr<LeaderWatchdog>> LeaderWatchdog::create(
     RETURN_IF_ERROR(client);
     clients.push_back(std::move(*client));
   }
-  return std::make_unique<ProbingWatchdog>(options.tls, std::move(clients), std::move(on_replaced));
+  return std::make_unique<ProbingWatchdog>(options, std::move(clients), std::move(on_replaced));
 }
 
 }  // namespace buddy
