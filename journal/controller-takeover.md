@@ -226,6 +226,18 @@ A seccomp filter delayed each sync of every etcd member for 28 s, and one server
 - With delays of 50 to 150 ms, the zone cut stalls for 1.4 to 1.5 s, against 1.5 and 1.6 s before.
 - The runs at normal priority had no election or takeover before the cut, in 3 minutes for each build.
 
+### Lost probes
+
+The second probe first needed a new connection, because the failed one had closed its own. That takes three round trips,
+so one lost segment could depose a healthy leader. Each figure is one run with three control hosts in network
+namespaces, on a busy machine.
+
+| requested elections | round trip of 20 ms, 0.3% loss, 120 s | 2 ms, 1% loss, 90 s |
+| --- | --- | --- |
+| A new connection | 15 | 6 |
+| No election if a later read or append has succeeded. Rejected | 12 | 0 |
+| A spare connection that is already open | 0 | 0 |
+
 ### Costs and rejected options
 
 - The three idle etcd members use 40% of a core instead of 29%, in one run each.
