@@ -172,3 +172,11 @@ The review of the incarnation check kept an original running, cut off only from 
 
 In 5 of 200 seeds of one scenario, a restore kept an absent copy that had been released just before the power failed. Only that
 server's report can show this, and it does. But the record counted toward the release of another copy. No unverified copy does now.
+
+## Two failures in 28,400 schedules at c171382
+
+- **Seed 1660000286 discarded the last copy of the oldest blocks as diverged.** The first reported view was old, and had a watermark
+  limit. The check was sent while the volume was unconfirmed, so the rule for outdated limits did not apply, and its answer arrived
+  after the confirmation. Checks now wait for the confirmation, and a later epoch's view without the limit clears it.
+- **In seed 1660900112, `--force` refused a volume with a complete copy.** Only a disk that was then rolled back had the latest view,
+  and the replaced member had been released. If the candidate of the last proposal is lost, `--force` now takes that configuration.

@@ -314,6 +314,69 @@ TEST_F(RestoreTest, PrepareBeyondARestoredLimitShowsThatTheCopyWasChecked) {
   EXPECT_NE(get_volume().find_copy(buddy.get_disk()), nullptr);
 }
 
+// The answer could arrive after the confirmation, and would then count as a divergence.
+TEST_F(RestoreTest, RestoredLimitIsNotCheckedBeforeTheConfirmation) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  proto::VolumeView& view = primary.views.at(1);
+  view.clear_retained();
+  add_irregular_copy({buddy.get_disk(), {{0, 900}}, 900}, view).set_watermark_limit(910);
+  report_copy(primary, 1, epoch, true);
+  report_copy(buddy, 1, epoch, false);
+  world.run_for(1s);
+  ASSERT_TRUE(get_state().disks.find(buddy.get_disk())->is_unverified(get_volume()));
+  EXPECT_EQ(buddy.received.copy_checks_size(), 0);
+  buddy.received.clear_copy_queries();
+  report_copy(new_buddy, 1, epoch, false);
+  world.run_for(100ms);
+  EXPECT_GT(buddy.received.copy_queries_size(), 0);
+}
+
+TEST_F(RestoreTest, LaterViewWithoutALimitClearsARestoredLimit) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  proto::VolumeView& view = new_buddy.views.at(1);
+  view.clear_retained();
+  add_irregular_copy({buddy.get_disk(), {{0, 900}}, 900}, view).set_watermark_limit(910);
+  report_copy(new_buddy, 1, epoch + 1, true);
+  report_copy(buddy, 1, epoch, false);
+  world.run_for(1s);
+  ASSERT_TRUE(get_state().disks.find(buddy.get_disk())->is_unverified(get_volume()));
+  primary.views.at(1).set_epoch(epoch + 1);
+  report_copy(primary, 1, epoch + 1, true);
+  world.run_for(100ms);
+  ASSERT_FALSE(get_volume().is_unconfirmed);
+  EXPECT_FALSE(get_state().disks.find(buddy.get_disk())->is_unverified(get_volume()));
+}
+
+TEST_F(RestoreTest, ProposerContinuesIfItsPartnerWasReleasedAndItsCandidateIsLost) {
+  FakeServer& candidate = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  send(primary,
+       "copy_reports <volume: 1 promise: {0} proposed_epoch: {0} proposed_candidate: {1} "
+       "last_sequence: 950>",
+       epoch, to_integer(candidate.get_disk()));
+  send(buddy, "copy_reports <volume: 1 promise: {} is_missing: true>", epoch + 1);
+  finish_reports();
+  EXPECT_NE(confirm_volume(true), "");
+  EXPECT_EQ(call("set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: true>",
+                 get_state().disks.find(candidate.get_disk())->server->name)
+                .error_message(),
+            "");
+  world.run_for(1s);
+  EXPECT_NE(confirm_volume(false).find("pass --force"), std::string::npos);
+  EXPECT_EQ(confirm_volume(true), "");
+  world.run_for(100ms);
+  EXPECT_FALSE(get_volume().is_unconfirmed);
+  EXPECT_TRUE(get_volume().is_complete(primary.get_disk()));
+}
+
 class RetainedCopyRestoreTest : public RestoreTest {
  protected:
   // Returns the coverage after a restore of a copy that was retained with (900, 920].

@@ -12,15 +12,6 @@
 namespace buddy {
 namespace {
 
-proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optional<Sequence> limit) {
-  proto::LogEntry entry;
-  proto::WatermarkLimitEntry& change = *entry.mutable_set_watermark_limit();
-  change.set_volume(to_integer(volume));
-  change.set_disk(disk.index);
-  if (limit) change.set_limit(*limit);
-  return entry;
-}
-
 bool is_restored(const Volume* volume) {
   return volume != nullptr && !volume->is_unconfirmed && volume->confirmed_epoch != Epoch{};
 }
@@ -36,6 +27,15 @@ bool is_limit_outdated(const Copy* record, const proto::CopyReport& report, Sequ
 }
 
 }  // namespace
+
+proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optional<Sequence> limit) {
+  proto::LogEntry entry;
+  proto::WatermarkLimitEntry& change = *entry.mutable_set_watermark_limit();
+  change.set_volume(to_integer(volume));
+  change.set_disk(disk.index);
+  if (limit) change.set_limit(*limit);
+  return entry;
+}
 
 // The target of a move lacks each block that was overwritten before its fill read it, and an old
 // log may lack that write too. Such a copy is redundant, so it is deleted with its fill progress.
@@ -64,6 +64,8 @@ void CopyVerifier::handle_session_change(const Disk& disk) {
 
 void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& change) {
   for (const DiskId disk : change.former_disks) check_copy(context_.get_disk(disk), change.id);
+  const Volume* volume = context_.state.volumes.find(change.id);
+  if (volume != nullptr && volume->is_unconfirmed) return;
   auto entry = waiting_copies_.lower_bound({change.id, DiskId{}});
   while (entry != waiting_copies_.end() && entry->first == change.id) {
     check_copy(context_.get_disk(entry->second), change.id);
@@ -123,6 +125,11 @@ void CopyVerifier::check_copy(const Disk& disk, VolumeId volume) {
   if (!disk.watermark_limits.contains(volume) || !sessions_.has_session(disk)) return;
   const Volume* record = context_.state.volumes.find(volume);
   if (record != nullptr && record->is_member(disk.id)) return;
+  // Its limit may be outdated, which only handle_report can tell.
+  if (record != nullptr && record->is_unconfirmed) {
+    waiting_copies_.emplace(volume, disk.id);
+    return;
+  }
   if (!is_restored(record)) return send_check(disk, volume);
   // handle_report needs the stored view, which send_check replaces.
   sessions_.get_outbox(disk).add_copy_queries(to_integer(volume));

@@ -51,4 +51,7 @@ class CopyVerifier {
   std::set<std::pair<VolumeId, DiskId>> waiting_copies_;
 };
 
+// Sets the watermark limit of the copy on `disk`, or clears it if `limit` is empty.
+proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optional<Sequence> limit);
+
 }  // namespace buddy

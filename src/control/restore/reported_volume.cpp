@@ -201,6 +201,26 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
   return disks;
 }
 
+bool ReportedVolume::apply_lost_successor(const ClusterState& state, Volume& volume) const {
+  const auto proposal = find_last_proposal(volume);
+  if (!proposal || volume.is_member(proposal->candidate)) return false;
+  const Disk* candidate = state.disks.find(proposal->candidate);
+  const auto replaced = reports_.find(volume.get_other_member(proposal->proposer));
+  if (candidate == nullptr || !candidate->is_lost || replaced == reports_.end() ||
+      !replaced->second.is_missing || replaced->second.promise <= proposal->epoch) {
+    return false;
+  }
+  for (Copy& copy : volume.copies) {
+    const Disk* disk = state.disks.find(copy.disk);
+    if (disk != nullptr && disk->is_unverified(volume) && !copy.restored_watermark_limit)
+      copy.restored_watermark_limit = disk->watermark_limits.at(volume.id);
+  }
+  volume.epoch = proposal->epoch;
+  volume.primary = proposal->proposer;
+  volume.buddy = proposal->candidate;
+  return true;
+}
+
 // A candidate's log ends where its proposer's did. If it is longer now, it has a tail that clients
 // may have read, or writes that version 0.2.0 acknowledged before the candidate had a view.
 Result<> ReportedVolume::check_no_later_writes(const ClusterState& state,

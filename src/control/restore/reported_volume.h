@@ -57,6 +57,9 @@ class ReportedVolume {
   // The disks that could have proposed a successor, and that may be old.
   std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
                                                     const Volume& volume) const;
+  // If a member was released after the other's last proposal, whose candidate is lost, gives
+  // `volume` the proposed configuration and returns true.
+  bool apply_lost_successor(const ClusterState& state, Volume& volume) const;
   // Fails if a copy without a view may have entries of a successor whose proposer's disk is old or
   // lost.
   Result<> check_no_later_writes(const ClusterState& state, const Volume& volume) const;

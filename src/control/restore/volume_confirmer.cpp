@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_service.h"
+#include "control/membership/copy_verifier.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -14,6 +15,12 @@ constexpr Duration kReviewInterval = 500ms;
 
 std::string make_substitute_name(VolumeId id) {
   return fmt::format("recovered-{}", id);
+}
+
+// If so, a copy that its views list without a watermark limit has passed its check.
+bool is_newer_than_record(const ClusterState& state, const Volume& volume) {
+  const Volume* recorded = state.volumes.find(volume.id);
+  return recorded != nullptr && recorded->epoch < volume.epoch;
 }
 
 }  // namespace
@@ -95,6 +102,12 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
                       "delete it again");
   }
   const ReportedVolume& reports = reports_.at(volume.id);
+  if (awaited_disk_ == nullptr && reports.apply_lost_successor(state, volume) && !is_forced) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "it was deleted, or has moved to {}, which has lost its disk; start every "
+                      "server, then pass --force",
+                      describe_disk(state, volume.buddy));
+  }
   for (const DiskId member : {volume.primary, volume.buddy}) {
     RETURN_IF_ERROR(check_member(volume, member, /*is_forced=*/true));
   }
@@ -163,8 +176,10 @@ void VolumeConfirmer::keep_absent_copies(const Volume& reported, Volume& volume)
         reports_.at(volume.id).has_report(copy.disk) || redundant.contains(copy.coverage)) {
       continue;
     }
-    if (!copy.restored_watermark_limit && !disk->is_unverified(volume))
+    if (!copy.restored_watermark_limit &&
+        (!disk->is_unverified(volume) || is_newer_than_record(context_.state, volume))) {
       copy.restored_watermark_limit = kMaxSequence;
+    }
     volume.copies.push_back(std::move(copy));
   }
 }
@@ -350,6 +365,13 @@ void VolumeConfirmer::queue_volume(const Volume& volume) {
   proto::LogEntry entry;
   *entry.mutable_put_volume() = encode_volume(context_.state, volume);
   context_.add_volume_entry(volume.id, std::move(entry));
+  for (const Copy& copy : volume.copies) {
+    const Disk& disk = context_.get_disk(copy.disk);
+    if (is_newer_than_record(context_.state, volume) && disk.is_unverified(volume) &&
+        !copy.coverage.empty() && !copy.restored_watermark_limit) {
+      context_.queue.add_entry(make_limit_entry(volume.id, disk, std::nullopt));
+    }
+  }
   context_.queue.call_when_applied([this, name = volume.name] { creator_.release_name(name); });
 }
 
