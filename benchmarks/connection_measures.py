@@ -1,7 +1,6 @@
 """Counts the TCP segments and the CPU time of daemons that have a large fleet's connections."""
 
 import argparse
-import json
 import re
 import subprocess
 import time
@@ -21,6 +20,7 @@ GATEWAY_VOLUME_COUNT = 30
 # Two intervals of a client's idle pings.
 SAMPLE_SECONDS = 36
 WARM_UP_SECONDS = 5
+WRITE_METRIC = "buddy_server_writes_total"
 SOCKET_PATTERN = re.compile(r"(\S+) +(\S+) +users:.*?pid=(\d+).* segs_out:(\d+) segs_in:(\d+)")
 
 
@@ -37,14 +37,16 @@ def read_sockets() -> dict[tuple[str, str], Socket]:
             for local, remote, *numbers in SOCKET_PATTERN.findall(output)}
 
 
-def read_counters(roles: dict[int, str]) -> Counter[str]:
+def read_counters(cluster: Cluster, roles: dict[int, str]) -> Counter[str]:
     """`roles` has the daemons by process ID. Any other process counts as a client."""
+    sockets = read_sockets()
     counters: Counter[str] = Counter(nanoseconds=time.monotonic_ns())
+    counters["writes"] = int(sum(cluster.read_metric(f"server-{index + 1}", WRITE_METRIC)
+                                 for index in range(SERVER_COUNT)))
     for pid, role in roles.items():
         for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
             cpu_nanoseconds, _, wakeup_count = map(int, path.read_text().split())
             counters.update({f"{role}_cpu": cpu_nanoseconds, f"{role}_wakeups": wakeup_count})
-    sockets = read_sockets()
     for (local, remote), socket in sockets.items():
         if socket.pid not in roles or (remote, local) not in sockets:
             continue
@@ -56,17 +58,19 @@ def read_counters(roles: dict[int, str]) -> Counter[str]:
     return counters
 
 
-def measure_rates(roles: dict[int, str]) -> Figures:
-    start = read_counters(roles)
+def measure_rates(cluster: Cluster, roles: dict[int, str]) -> Figures:
+    start = read_counters(cluster, roles)
     time.sleep(SAMPLE_SECONDS)
-    end = read_counters(roles)
+    end = read_counters(cluster, roles)
+    if end["server_connections"] < 0.99 * start["server_connections"]:
+        raise BenchmarkError("connections closed during the sample, and their counters are lost")
     seconds = (end["nanoseconds"] - start["nanoseconds"]) / 1e9
     return {key: (end[key] - start[key]) / seconds for key in end}
 
 
-def print_idle_figures(roles: dict[int, str]) -> None:
-    rates = measure_rates(roles)
-    counters = read_counters(roles)
+def print_idle_figures(cluster: Cluster, roles: dict[int, str]) -> None:
+    rates = measure_rates(cluster, roles)
+    counters = read_counters(cluster, roles)
     for role, count in Counter(roles.values()).items():
         figures = {"connections": counters[f"{role}_connections"],
                    "cpu_percent": rates[f"{role}_cpu"] / 1e7, "wakeups_s": rates[f"{role}_wakeups"],
@@ -82,28 +86,27 @@ def run_clients(cluster: Cluster) -> None:
     roles = {pid: role for role in ("server", "gateway", "controller")
              for pid in cluster.get_pids(role)}
     arguments = (
-        cluster.executable, "--config", cluster.directory / "cluster.toml", "bench", "--json",
+        cluster.executable, "--config", cluster.directory / "cluster.toml", "bench",
         "--prefix", "small", "--count", VOLUME_COUNT, "--threads", CLIENT_COUNT, "--wait-for-start",
         "--rate", WRITES_PER_SECOND, "--write-fraction", 1, "--working-set", "64K",
-        "--duration", SAMPLE_SECONDS + 2 * WARM_UP_SECONDS)
+        "--duration", SAMPLE_SECONDS + 4 * WARM_UP_SECONDS)
     with subprocess.Popen(list(map(str, arguments)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           text=True) as bench:
         assert bench.stdout is not None
         if (line := bench.stdout.readline()) != "ready\n":
             raise BenchmarkError(f"bench printed {line!r}, expected 'ready'")
         time.sleep(WARM_UP_SECONDS)
-        print_idle_figures(roles)
+        print_idle_figures(cluster, roles)
         print(time.time() + 1, file=bench.stdin, flush=True)
         time.sleep(WARM_UP_SECONDS)
-        rates = measure_rates(roles)
+        rates = measure_rates(cluster, roles)
         output = bench.stdout.read()
     if bench.returncode != 0:
         raise BenchmarkError(f"bench exited with {bench.returncode}: {output[-200:]}")
-    write_rate = json.loads(output)["writes"]["per_second"]
+    write_rate = rates["writes"]
     print_figures("lone_write", {
         "writes_s": write_rate, "segments": rates["server_segments"] / write_rate,
-        "between_servers": rates["server_from_server"] / write_rate,
-        "server_wakeups": rates["server_wakeups"] / write_rate})
+        "between_servers": rates["server_from_server"] / write_rate})
 
 
 class ConnectionBenchmark:
