@@ -69,6 +69,8 @@ The stall of one write in the simulator, as the mean and the maximum in ms over 
 
 ## Not done
 
+[idle-connections.md](idle-connections.md) later removed the obstacles to the first two options.
+
 | option | reason |
 | --- | --- |
 | Clients ping idle primaries every 30 s | Only those pings find a cut between a client and its primary. A quiet guest's write 3 s after such a cut takes 4 ms, and one that finds the cut itself takes 840 ms. |
