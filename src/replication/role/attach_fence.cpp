@@ -294,7 +294,8 @@ AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) 
     standby_presence = std::min(standby_presence, clients_.probe_client(client));
   }
   if (has_permit() && standby_presence == ClientPresence::kUnconfirmed) {
-    return ReplyStatus::kWaitingForWriter;
+    if (!has_flag(request.header, kWaitExpiredFlag)) return ReplyStatus::kWaitingForWriter;
+    standby_presence = ClientPresence::kAbsent;
   }
   if (has_permit() && standby_presence == ClientPresence::kAbsent) {
     users_[request.client] = {generate_owner()};

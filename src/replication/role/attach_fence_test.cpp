@@ -131,6 +131,16 @@ TEST_F(AttachFenceTest, StandbyKeepsOthersOutAfterTheHolderHasDetached) {
   EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kWaitingForWriter);
 }
 
+TEST_F(AttachFenceTest, UnconfirmedStandbyDelaysAnotherUntilItsWaitExpires) {
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  ASSERT_EQ(submit_attach(kOtherClient), ReplyStatus::kOk);
+  presence = ClientPresence::kUnconfirmed;
+  EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kWaitingForWriter);
+  EXPECT_EQ(submit_attach(kThirdClient, kWaitExpiredFlag), ReplyStatus::kOk);
+  EXPECT_EQ(copy.attachment.client, kClient);
+}
+
 TEST_F(AttachFenceTest, PermitExpires) {
   EXPECT_EQ(allow_handover(kMaxHandoverTimeout / 1s + 1), ReplyStatus::kInvalidRequest);
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
