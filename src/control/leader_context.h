@@ -9,6 +9,7 @@
 #include "control/failover/grant_table.h"
 #include "control/log/replicated_log.h"
 #include "control/membership/heartbeat_monitor.h"
+#include "control/work_queue.h"
 
 namespace buddy {
 
@@ -48,6 +49,7 @@ class LeaderContext {
   HeartbeatMonitor& monitor;
   ConnectionTable& connections;
   GrantTable grants;
+  WorkQueue work{runtime};
   proto::ControlStatus counts;
 
  private:

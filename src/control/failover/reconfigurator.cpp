@@ -46,14 +46,26 @@ void Reconfigurator::handle_message(const Disk& sender, const proto::ServerMessa
   }
   for (const auto& request : message.commit_requests())
     context_.prefetch_volume(VolumeId{request.volume()});
-  for (const auto& request : message.partner_requests())
-    context_.prefetch_volume(VolumeId{request.volume()});
   for (const proto::CommitRequest& request : message.commit_requests()) {
     handle_commit_request(sender, request);
   }
-  for (const proto::PartnerRequest& request : message.partner_requests()) {
-    handle_partner_request(sender, request, message);
-  }
+  if (!message.partner_requests().empty()) queue_partner_requests(sender, message);
+}
+
+void Reconfigurator::queue_partner_requests(const Disk& sender,
+                                            const proto::ServerMessage& message) {
+  const auto arena = std::make_shared<OutboxArena>();
+  const proto::ServerMessage& copy = *arena->create_message<proto::ServerMessage>() = message;
+  const ConnectionId connection = sessions_.get_connection(sender);
+  context_.work.push_task(WorkClass::kReports, [this, &sender, connection, arena, &copy] {
+    // The sender may have been fenced since.
+    if (sessions_.get_connection(sender) != connection) return 0;
+    for (const auto& request : copy.partner_requests())
+      context_.prefetch_volume(VolumeId{request.volume()});
+    for (const auto& request : copy.partner_requests())
+      handle_partner_request(sender, request, copy);
+    return copy.partner_requests_size();
+  });
 }
 
 void Reconfigurator::handle_commit_request(const Disk& sender,

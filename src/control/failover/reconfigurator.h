@@ -23,7 +23,7 @@ class Reconfigurator {
   Reconfigurator(LeaderContext& context, ServerSessions& sessions, Placement& placement,
                  CopyVerifier& verifier);
 
-  // Handles the abandoned grants, the commit requests and the partner requests of `message`.
+  // Handles the abandoned grants and the commit requests of `message`, and queues its reports.
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   // See RecoveryContext::send_directive.
   bool send_directive(const Volume& volume, const Disk& proposer, const Disk& candidate);
@@ -62,6 +62,7 @@ class Reconfigurator {
 
   void handle_commit_request(const Disk& sender, const proto::CommitRequest& request);
   void update_history(const Volume& volume, const IssuedGrant& grant);
+  void queue_partner_requests(const Disk& sender, const proto::ServerMessage& message);
   void handle_partner_request(const Disk& sender, const proto::PartnerRequest& request,
                               const proto::ServerMessage& message);
   Answer evaluate_partner_request(const Volume& volume, const Disk& sender,

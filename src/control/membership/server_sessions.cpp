@@ -7,22 +7,11 @@ namespace {
 
 // Keeps a message far below the frame limit.
 constexpr int kMaxViewsPerMessage = 10'000;
-constexpr size_t kPacedViewCount = 1000;
-constexpr Duration kPacedViewInterval = 10ms;
-// While views are deferred in such numbers, a failover is under way, and the paced views wait.
-constexpr size_t kMassFailoverViewCount = 100;
-constexpr Duration kMassFailoverCheckInterval = 200ms;
-constexpr size_t kMaxPostponementCount = 15;
-// In a large cluster, the paced views wait until the failovers after a takeover have committed.
-constexpr Duration kPacedViewDelayPerVolume = 10us;
-constexpr Duration kMaxPacedViewDelay = 1500ms;
 
 }  // namespace
 
 ServerSessions::ServerSessions(LeaderContext& context)
-    : context_(context),
-      flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })),
-      view_timer_(context.runtime.create_timer([this] { send_paced_views(); })) {}
+    : context_(context), flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })) {}
 
 void ServerSessions::open_session(const Disk& disk, ConnectionId connection, bool is_urgent) {
   close_session(disk);
@@ -35,11 +24,9 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
     send_membership_views(disk);
     return;
   }
-  session.needs_views = true;
-  view_queue_.push_back(&disk);
-  if (view_timer_->is_started()) return;
-  const auto volume_count = static_cast<int64_t>(context_.state.volumes.size());
-  view_timer_->start(std::min(kPacedViewDelayPerVolume * volume_count, kMaxPacedViewDelay));
+  context_.work.push_task(WorkClass::kBackground, [this, &disk, connection] {
+    return get_connection(disk) == connection ? send_membership_views(disk) : 0;
+  });
 }
 
 void ServerSessions::close_session(const Disk& disk) {
@@ -124,12 +111,12 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
 
 void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {
   if (!has_session(recipient)) return;
-  ++deferred_view_count_;
-  Session& session = *sessions_[recipient.index];
-  if (session.needs_views) return;
-  if (session.deferred_volumes.empty()) view_queue_.push_back(&recipient);
-  session.deferred_volumes.push_back(id);
-  if (!view_timer_->is_started()) view_timer_->start(kPacedViewInterval);
+  std::vector<VolumeId>& ids = sessions_[recipient.index]->deferred_volumes;
+  ids.push_back(id);
+  if (ids.size() > 1) return;
+  context_.work.push_task(WorkClass::kBackground, [this, &recipient] {
+    return has_session(recipient) ? send_deferred_views(recipient) : 0;
+  });
 }
 
 void ServerSessions::flush_outboxes() {
@@ -160,26 +147,6 @@ size_t ServerSessions::send_deferred_views(const Disk& disk) {
     if (const Volume* volume = context_.state.volumes.find(id)) send_view(disk, id, volume);
   }
   return ids.size();
-}
-
-void ServerSessions::send_paced_views() {
-  if (std::exchange(deferred_view_count_, 0) >= kMassFailoverViewCount &&
-      postponement_count_++ < kMaxPostponementCount) {
-    return view_timer_->start(kMassFailoverCheckInterval);
-  }
-  for (size_t view_count = 0; view_count < kPacedViewCount && !view_queue_.empty();) {
-    const Disk& disk = *view_queue_.front();
-    view_queue_.pop_front();
-    if (!has_session(disk)) continue;
-    view_count += std::exchange(sessions_[disk.index]->needs_views, false)
-                      ? send_membership_views(disk)
-                      : send_deferred_views(disk);
-  }
-  if (view_queue_.empty()) {
-    postponement_count_ = 0;
-  } else {
-    view_timer_->start(kPacedViewInterval);
-  }
 }
 
 }  // namespace buddy

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -16,7 +15,7 @@ class ServerSessions {
   explicit ServerSessions(LeaderContext& context);
 
   // Replaces the disk's session, and sends it the views of its memberships: at once if `is_urgent`,
-  // otherwise paced.
+  // otherwise in the background.
   void open_session(const Disk& disk, ConnectionId connection, bool is_urgent);
   void close_session(const Disk& disk);
   bool has_session(const Disk& disk) const { return get_connection(disk) != ConnectionId{}; }
@@ -34,7 +33,7 @@ class ServerSessions {
 
   // Does nothing without a session. `volume` is null if it has been deleted.
   void send_view(const Disk& recipient, VolumeId id, const Volume* volume);
-  // For a view that nothing waits for. It is paced, and waits out a mass failover for up to 3 s.
+  // For a view that nothing waits for. See WorkClass::kBackground.
   void defer_view(const Disk& recipient, VolumeId id);
   void flush_outboxes();
 
@@ -44,25 +43,20 @@ class ServerSessions {
     AddressTracker addresses;
     // Set only while the session is in pending_indexes_.
     proto::ControllerMessage* outbox = nullptr;
-    bool needs_views = false;
-    std::vector<VolumeId> deferred_volumes;  // Empty while needs_views is set.
+    std::vector<VolumeId> deferred_volumes;
   };
 
   void flush_outbox(Session& session);
+  // Both return the number of volumes.
   size_t send_membership_views(const Disk& disk);
   size_t send_deferred_views(const Disk& disk);
-  void send_paced_views();
 
   LeaderContext& context_;
   OutboxArena arena_;
   std::vector<std::unique_ptr<Session>> sessions_;  // By Disk::index.
   IndexedMap<ConnectionId, const Disk*> disks_by_connection_;
   std::vector<uint32_t> pending_indexes_;
-  std::deque<const Disk*> view_queue_;
-  size_t deferred_view_count_ = 0;  // Since view_timer_ last fired.
-  size_t postponement_count_ = 0;
   std::unique_ptr<Timer> flush_timer_;
-  std::unique_ptr<Timer> view_timer_;
 };
 
 }  // namespace buddy

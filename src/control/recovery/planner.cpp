@@ -18,10 +18,8 @@ constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
-// While this many volumes change per interval, they fail over, and planning leaves them the
-// processor.
-constexpr size_t kMassFailoverChangeCount = 4000;
-constexpr Duration kMassFailoverInterval = 200ms;
+// While failovers wait for the processor.
+constexpr size_t kVolumesPerBacklogTick = 10;
 
 // A first-in, first-out queue without duplicates.
 template <typename Value>
@@ -65,7 +63,6 @@ class Planner final : public RecoveryPlanner {
   }
 
   void on_volume_changed(VolumeId volume) override {
-    if (!queue_.is_admitted(volume)) ++change_count_;
     enqueue_volume(volume);
     request_tick();
   }
@@ -168,11 +165,10 @@ class Planner final : public RecoveryPlanner {
     const MonotonicTime now = get_time();
     disks_.update(now);
     rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
-    plan_volumes(changed_admitted_volumes_, now);
-    if (!is_mass_failover(now)) {
-      plan_volumes(changed_volumes_, now);
-      expand_changed_disks();
-    }
+    const size_t volume_count = context_.has_backlog() ? kVolumesPerBacklogTick : kVolumesPerTick;
+    plan_volumes(changed_admitted_volumes_, kVolumesPerTick, now);
+    plan_volumes(changed_volumes_, volume_count, now);
+    expand_changed_disks(2 * volume_count);
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
@@ -192,16 +188,8 @@ class Planner final : public RecoveryPlanner {
     (queue_.is_admitted(volume) ? changed_admitted_volumes_ : changed_volumes_).push(volume);
   }
 
-  bool is_mass_failover(MonotonicTime now) {
-    if (now >= interval_end_time_) {
-      interval_end_time_ = now + kMassFailoverInterval;
-      previous_change_count_ = std::exchange(change_count_, 0);
-    }
-    return std::max(change_count_, previous_change_count_) >= kMassFailoverChangeCount;
-  }
-
-  void plan_volumes(UniqueQueue<VolumeId>& volumes, MonotonicTime now) {
-    const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
+  void plan_volumes(UniqueQueue<VolumeId>& volumes, size_t volume_count, MonotonicTime now) {
+    const uint64_t end = executor_.get_work_count() + volume_count;
     while (executor_.get_work_count() < end && !volumes.empty()) {
       const VolumeId volume = volumes.pop();
       if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
@@ -209,8 +197,8 @@ class Planner final : public RecoveryPlanner {
     }
   }
 
-  void expand_changed_disks() {
-    for (size_t count = 0; count < 2 * kVolumesPerTick && !changed_disks_.empty(); ++count) {
+  void expand_changed_disks(size_t volume_count) {
+    for (size_t count = 0; count < volume_count && !changed_disks_.empty(); ++count) {
       for (const VolumeId volume : state_.disks.find(changed_disks_.pop())->volumes) {
         enqueue_volume(volume);
         ++count;
@@ -254,10 +242,6 @@ class Planner final : public RecoveryPlanner {
   RecoveryReporter reporter_;
   VolumeId last_swept_volume_{};
   MonotonicTime next_sweep_time_;
-  // The changes of volumes without an admitted step, in the current and the previous interval.
-  size_t change_count_ = 0;
-  size_t previous_change_count_ = 0;
-  MonotonicTime interval_end_time_;
   MonotonicTime next_stall_check_time_;
   bool is_busy_ = false;
   std::unique_ptr<Timer> timer_;

@@ -3,7 +3,6 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/state/prefetch.h"
-#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -11,25 +10,20 @@ namespace {
 // Larger messages would come from BufferPool, whose pages a standby has never touched.
 constexpr int kMaxRoutesPerMessage = 1000;
 constexpr int kNamePageSize = 1000;
-// After a push of many routes to many sessions, the next one waits, so that a failover does not
-// send a packet to every client for every log record.
-constexpr Duration kPushIntervalPerSession = 500us;
-constexpr Duration kPushIntervalPerRoute = 40us;
-constexpr Duration kMaxPushInterval = 100ms;
 
 }  // namespace
 
-RouteService::RouteService(LeaderContext& context)
-    : context_(context), flush_timer_(context.runtime.create_timer([this] { flush_outboxes(); })) {
-  // Every client subscribes again during the failovers that follow a takeover.
-  subscribers_.reserve(context.state.volumes.size());
+RouteService::RouteService(LeaderContext& context) : context_(context) {}
+
+RouteService::Session& RouteService::get_session(ConnectionId connection) {
+  Session& session = sessions_[connection];
+  session.connection = connection;
+  return session;
 }
 
 void RouteService::handle_request(ConnectionId connection, const proto::RouteRequest& request) {
-  const ClusterState& state = context_.state;
-  Session& session = sessions_[connection];
-  session.connection = connection;
-  if (validate_name("zone", request.zone())) session.zone = request.zone();
+  subscriptions_.handle_request(connection, request);
+  Session& session = get_session(connection);
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
   if (is_bug_seeded("name_lookup_is_not_confirmed")) {
@@ -39,21 +33,9 @@ void RouteService::handle_request(ConnectionId connection, const proto::RouteReq
     context_.queue.call_when_applied(
         [this, connection, names = request.names()] { answer_lookups(connection, names); });
   }
-  for (int index = 0; index < request.volumes_size(); ++index) {
-    prefetch_group(index, request.volumes_size(), [&](int next_index) {
-      prefetch_object(state.volumes.find(VolumeId{request.volumes(next_index)}));
-    });
-    const uint64_t id = request.volumes(index);
-    if (const Volume* volume = state.volumes.find(VolumeId{id})) {
-      subscribe(session, volume->id);
-      add_route(session, *volume, /*includes_name=*/false);
-    } else if (VolumeId{id} <= state.last_volume_id && !state.unrecorded_volume_ids.contains(id)) {
-      get_outbox(session).add_deleted_volumes(id);
-    }
-  }
-  for (const uint64_t id : request.unsubscribed_volumes()) {
-    if (session.volumes.erase(VolumeId{id}) != 0) remove_subscriber(session, VolumeId{id});
-  }
+  std::vector<VolumeId> ids;
+  for (const uint64_t id : request.volumes()) ids.push_back(VolumeId{id});
+  add_routes(session, ids);
   if (request.has_list_names_after()) add_name_page(session, request.list_names_after());
   // Each reply is then bounded by its request, and holds at most one page of names.
   flush_outbox(session);
@@ -81,76 +63,75 @@ void RouteService::answer_lookups(ConnectionId connection,
       get_outbox(session).add_unknown_names(name);
       continue;
     }
-    subscribe(session, entry->second);
+    subscriptions_.subscribe(connection, entry->second);
     add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
   }
   flush_outbox(session);
 }
 
 void RouteService::handle_closed_connection(ConnectionId connection) {
-  const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end()) return;
-  for (const VolumeId volume : entry->second.volumes) remove_subscriber(entry->second, volume);
-  sessions_.erase(entry);
+  subscriptions_.handle_closed_connection(connection);
+  sessions_.erase(connection);
 }
 
-void RouteService::push_route(VolumeId id, const Volume* volume) {
-  const auto entry = subscribers_.find(id);
-  if (entry == subscribers_.end()) return;
-  ++unpushed_route_count_;
-  for (Session* session : entry->second) {
-    if (volume != nullptr) {
-      add_route(*session, *volume, /*includes_name=*/false);
-    } else {
-      session->volumes.erase(id);
-      get_outbox(*session).add_deleted_volumes(to_integer(id));
-    }
+void RouteService::push_route(VolumeId volume, WorkClass work_class) {
+  for (const ConnectionId connection : subscriptions_.get_connections(volume)) {
+    Session& session = get_session(connection);
+    session.changed_volumes.push_back(volume);
+    if (session.work_class && *session.work_class <= work_class) continue;
+    session.work_class = work_class;
+    context_.work.push_task(work_class,
+                            [this, connection] { return send_changed_routes(connection); });
   }
-  if (volume == nullptr) subscribers_.erase(entry);
+}
+
+size_t RouteService::send_changed_routes(ConnectionId connection) {
+  if (!sessions_.contains(connection)) return 0;
+  Session& session = get_session(connection);
+  const size_t volume_count = session.changed_volumes.size();
+  add_routes(session, session.changed_volumes);
+  flush_outbox(session);
+  session.changed_volumes.clear();
+  session.work_class.reset();
+  return volume_count;
 }
 
 void RouteService::announce_address(const Disk& disk) {
-  for (auto& [connection, session] : sessions_) {
+  for (const auto& [connection, subscriber] : subscriptions_.get_subscribers()) {
+    Session& session = get_session(connection);
     if (!session.addresses.contains(disk)) continue;
     session.addresses.add_address(context_.runtime, disk, get_outbox(session), /*is_changed=*/true);
-  }
-}
-
-std::string_view RouteService::get_client_zone(VolumeId volume) const {
-  const auto entry = subscribers_.find(volume);
-  return entry == subscribers_.end() ? std::string_view() : entry->second.front()->zone;
-}
-
-void RouteService::prefetch_subscribers(VolumeId volume) const {
-  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
-    prefetch_object(&*entry);
+    flush_outbox(session);
   }
 }
 
 proto::RouteUpdate& RouteService::get_outbox(Session& session) {
-  const proto::RouteUpdate* outbox = session.outbox;
-  if (outbox != nullptr &&
-      outbox->routes_size() + outbox->unknown_names_size() + outbox->deleted_volumes_size() >=
-          kMaxRoutesPerMessage) {
+  if (outbox_.routes_size() + outbox_.unknown_names_size() + outbox_.deleted_volumes_size() >=
+      kMaxRoutesPerMessage) {
     flush_outbox(session);
   }
-  if (session.outbox == nullptr) {
-    session.outbox = arena_.create_message<proto::RouteUpdate>();
-    if (pending_connections_.empty())
-      flush_timer_->start(std::max<Duration>(next_push_time_ - context_.runtime.get_time(), 0s));
-    pending_connections_.push_back(session.connection);
+  return outbox_;
+}
+
+void RouteService::flush_outbox(Session& session) {
+  if (outbox_.routes().empty() && outbox_.ByteSizeLong() == 0) return;
+  context_.connections.send_message(session.connection, FrameType::kRouteUpdate, outbox_);
+  outbox_.Clear();
+}
+
+void RouteService::add_routes(Session& session, const std::vector<VolumeId>& ids) {
+  const ClusterState& state = context_.state;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    prefetch_group(index, ids.size(), [&](size_t next_index) {
+      prefetch_object(state.volumes.find(ids[next_index]));
+    });
+    if (const Volume* volume = state.volumes.find(ids[index])) {
+      add_route(session, *volume, /*includes_name=*/false);
+    } else if (state.is_deleted(ids[index])) {
+      subscriptions_.unsubscribe(session.connection, ids[index]);
+      get_outbox(session).add_deleted_volumes(to_integer(ids[index]));
+    }
   }
-  return *session.outbox;
-}
-
-void RouteService::subscribe(Session& session, VolumeId volume) {
-  if (session.volumes.insert(volume).second) subscribers_[volume].push_back(&session);
-}
-
-void RouteService::remove_subscriber(Session& session, VolumeId volume) {
-  auto& subscribers = subscribers_[volume];
-  subscribers.erase(std::ranges::find(subscribers, &session));
-  if (subscribers.empty()) subscribers_.erase(volume);
 }
 
 void RouteService::add_route(Session& session, const Volume& volume, bool includes_name) {
@@ -175,25 +156,6 @@ void RouteService::add_name_page(Session& session, const std::string& after_name
        entry != volume_ids.end() && page.names_size() < kNamePageSize; ++entry) {
     page.add_names(entry->first);
   }
-}
-
-void RouteService::flush_outbox(Session& session) {
-  if (session.outbox == nullptr) return;
-  context_.connections.send_message(session.connection, FrameType::kRouteUpdate,
-                                    *std::exchange(session.outbox, nullptr));
-}
-
-void RouteService::flush_outboxes() {
-  next_push_time_ =
-      context_.runtime.get_time() +
-      std::min<Duration>({kPushIntervalPerSession * pending_connections_.size(),
-                          kPushIntervalPerRoute * std::exchange(unpushed_route_count_, 0),
-                          kMaxPushInterval});
-  for (const ConnectionId connection : std::exchange(pending_connections_, {})) {
-    const auto entry = sessions_.find(connection);
-    if (entry != sessions_.end()) flush_outbox(entry->second);
-  }
-  arena_.release_messages();
 }
 
 }  // namespace buddy

@@ -1,15 +1,11 @@
 #pragma once
 
-#include <map>
-#include <memory>
-
-#include <absl/container/btree_set.h>
-#include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <vector>
 
 #include "control/leader_context.h"
 #include "control/membership/address_tracker.h"
-#include "control/outbox_arena.h"
+#include "control/routing/subscription_table.h"
 
 namespace buddy {
 
@@ -20,40 +16,36 @@ class RouteService {
 
   void handle_request(ConnectionId connection, const proto::RouteRequest& request);
   void handle_closed_connection(ConnectionId connection);
-  // `volume` is null if it has been deleted.
-  void push_route(VolumeId id, const Volume* volume);
+  // Sends the route that is current when its turn comes, or the volume's deletion.
+  void push_route(VolumeId volume, WorkClass work_class);
   void announce_address(const Disk& disk);
-  // The zone that the volume's longest-subscribed client has announced, or an empty one.
-  std::string_view get_client_zone(VolumeId volume) const;
-  void prefetch_subscribers(VolumeId volume) const;
+  const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
 
  private:
   struct Session {
     ConnectionId connection{};
-    std::string zone;
-    absl::btree_set<VolumeId> volumes;
     AddressTracker addresses;
-    proto::RouteUpdate* outbox = nullptr;  // Set only while the session is in pending_connections_.
+    std::vector<VolumeId> changed_volumes;
+    // Of the most urgent task that will send those.
+    std::optional<WorkClass> work_class;
   };
 
+  Session& get_session(ConnectionId connection);
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
+  size_t send_changed_routes(ConnectionId connection);
+  // The next message to `session`. Call flush_outbox before using it for another session.
   proto::RouteUpdate& get_outbox(Session& session);
-  void subscribe(Session& session, VolumeId volume);
-  void remove_subscriber(Session& session, VolumeId volume);
+  void flush_outbox(Session& session);
+  void add_routes(Session& session, const std::vector<VolumeId>& ids);
   void add_route(Session& session, const Volume& volume, bool includes_name);
   void add_name_page(Session& session, const std::string& after_name);
-  void flush_outbox(Session& session);
-  void flush_outboxes();
 
   LeaderContext& context_;
-  OutboxArena arena_;
-  std::map<ConnectionId, Session> sessions_;
-  boost::unordered_flat_map<VolumeId, boost::container::small_vector<Session*, 1>> subscribers_;
-  std::vector<ConnectionId> pending_connections_;
-  size_t unpushed_route_count_ = 0;
-  MonotonicTime next_push_time_{};
-  std::unique_ptr<Timer> flush_timer_;
+  SubscriptionTable subscriptions_{context_.state};
+  boost::unordered_flat_map<ConnectionId, Session> sessions_;
+  // Reused, so that filling it allocates nothing.
+  proto::RouteUpdate outbox_;
 };
 
 }  // namespace buddy

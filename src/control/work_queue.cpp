@@ -1,0 +1,74 @@
+#include "control/work_queue.h"
+
+#include <algorithm>
+
+namespace buddy {
+namespace {
+
+// By WorkClass.
+constexpr std::array<Duration, 5> kClassDelays{0s, 500ms, 1s, 1500ms, 3s};
+// Costs are in volumes, of about 2 us each. A task also sends a packet.
+constexpr size_t kSliceCost = 1000;
+constexpr size_t kPacketCost = 8;
+constexpr Duration kBackgroundInterval = 10ms;
+// A mass failover is a burst of 2,000 volumes above 20,000 per second, and ends 300 ms after that.
+constexpr Duration kLoadPerVolume = 50us;
+constexpr Duration kMassFailoverLoad = 100ms;
+constexpr Duration kMaxLoad = 400ms;
+
+}  // namespace
+
+WorkQueue::WorkQueue(Runtime& runtime)
+    : runtime_(runtime),
+      slice_timer_(runtime.create_timer([this] { run_slice(); })),
+      background_timer_(runtime.create_timer([this] { run_background_slice(); })) {}
+
+void WorkQueue::push_task(WorkClass work_class, Task task) {
+  const auto index = static_cast<size_t>(work_class);
+  Entry entry{runtime_.get_time() + kClassDelays[index], std::move(task)};
+  if (work_class == WorkClass::kBackground) {
+    background_queue_.push_back(std::move(entry));
+    if (!background_timer_->is_started()) background_timer_->start(kBackgroundInterval);
+  } else {
+    queues_[index].push_back(std::move(entry));
+    if (!slice_timer_->is_started()) slice_timer_->start(0s);
+  }
+}
+
+size_t WorkQueue::run_first_task(Queue& queue) {
+  const Task task = std::move(queue.front().task);
+  queue.pop_front();
+  return task();
+}
+
+WorkQueue::Queue* WorkQueue::find_next_queue() {
+  Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& other) {
+    return other.empty() ? MonotonicTime::max() : other.front().deadline;
+  });
+  return queue.empty() ? nullptr : &queue;
+}
+
+void WorkQueue::run_slice() {
+  const MonotonicTime now = runtime_.get_time();
+  size_t cost = 0;
+  while (Queue* queue = find_next_queue()) {
+    // Without a delay, the timer could run again before the loop reads its sockets.
+    if (cost >= kSliceCost) return slice_timer_->start(1ns);
+    const size_t volume_count = run_first_task(*queue);
+    cost += volume_count + kPacketCost;
+    const Duration load = kLoadPerVolume * static_cast<int64_t>(volume_count);
+    load_end_time_ = std::min(std::max(load_end_time_, now) + load, now + kMaxLoad);
+  }
+}
+
+void WorkQueue::run_background_slice() {
+  const MonotonicTime now = runtime_.get_time();
+  const bool is_mass_failover = load_end_time_ > now + kMassFailoverLoad;
+  for (size_t cost = 0; !background_queue_.empty();) {
+    if (cost >= kSliceCost || (is_mass_failover && now < background_queue_.front().deadline))
+      return background_timer_->start(kBackgroundInterval);
+    cost += run_first_task(background_queue_) + kPacketCost;
+  }
+}
+
+}  // namespace buddy

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace buddy {
+
+// In descending priority. Heartbeats, registrations and commits precede them all, because they are
+// handled on arrival.
+enum class WorkClass : uint8_t {
+  kReports,
+  kRoutes,
+  // No client request waits for these volumes.
+  kIdleReports,
+  kIdleRoutes,
+  // Messages that nothing waits for. They are paced, and postponed during a mass failover, because
+  // they would fill the leader's network link.
+  kBackground,
+};
+
+// Orders the leader's work. It runs one slice per loop iteration, so that a backlog delays no
+// append. Each class has a delay, and the task with the earliest deadline runs first, so none
+// starves.
+class WorkQueue {
+ public:
+  // Returns the number of volumes that it has handled.
+  using Task = std::function<size_t()>;
+
+  explicit WorkQueue(Runtime& runtime);
+
+  void push_task(WorkClass work_class, Task task);
+  // Whether a task above kBackground waits.
+  bool has_backlog() const { return slice_timer_->is_started(); }
+
+ private:
+  struct Entry {
+    MonotonicTime deadline;
+    Task task;
+  };
+  using Queue = std::deque<Entry>;
+
+  static size_t run_first_task(Queue& queue);
+  // Null if all of `queues_` are empty.
+  Queue* find_next_queue();
+  void run_slice();
+  void run_background_slice();
+
+  Runtime& runtime_;
+  std::array<Queue, static_cast<size_t>(WorkClass::kBackground)> queues_;
+  Queue background_queue_;
+  // A leaky bucket of the volumes that run_slice has handled, as the time at which it is empty.
+  MonotonicTime load_end_time_{};
+  std::unique_ptr<Timer> slice_timer_;
+  std::unique_ptr<Timer> background_timer_;
+};
+
+}  // namespace buddy
