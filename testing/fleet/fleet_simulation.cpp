@@ -168,7 +168,7 @@ class FleetSimulation {
       SimulatedHost& host = world_.add_host(fmt::format("gateway-{}", index));
       RouteDirectory& gateway = gateways_.emplace_back(
           host, ClientOptions{.controller_addresses = addresses_, .gateway_name = host.get_name()},
-          RouteDirectory::Handlers{.on_route = on_route});
+          RouteDirectory::Handlers{.on_address = [](const auto&) {}, .on_route = on_route});
       for (uint64_t id = index + 1; id <= scenario_.volume_count; id += scenario_.gateway_count)
         gateway.subscribe(VolumeId{id});
       // Their periodic reports then do not coincide.
