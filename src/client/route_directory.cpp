@@ -29,10 +29,11 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
       send_timer_(runtime.create_timer([this] { send_requests(); })),
       expiry_timer_(runtime.create_timer([this] { expire_lookups(); })),
       callbacks_(runtime, [](std::function<void()>& callback) { callback(); }),
-      connection_(
-          connect_controllers(runtime, options.controller_addresses, options.credential,
-                              {.on_session_started = [this] { start_session(); },
-                               .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+      connection_(connect_controllers(
+          runtime, options.controller_addresses, options.credential,
+          {.on_session_started = [this] { start_session(); },
+           .on_frame = [this](Frame& frame) { handle_frame(frame); },
+           .on_connected = [this](Channel& channel) { send_subscriptions(channel); }})) {
   if (options.gateway_name.empty()) return;
   process_report_.mutable_process()->set_name(options.gateway_name);
   process_report_.mutable_process()->set_version(get_product_version());
@@ -103,10 +104,19 @@ void RouteDirectory::expire_lookups() {
   }
 }
 
+void RouteDirectory::send_subscriptions(Channel& channel) {
+  if (report_timer_) channel.send_message(FrameType::kProcessReport, process_report_);
+  for (auto volume = subscriptions_.begin(); volume != subscriptions_.end();) {
+    proto::RouteRequest request;
+    request.set_zone(zone_);
+    for (size_t count = 0; count < kMaxEntriesPerMessage && volume != subscriptions_.end(); ++count)
+      request.add_volumes(to_integer(*volume++));
+    channel.send_message(FrameType::kRouteRequest, request);
+  }
+}
+
 void RouteDirectory::start_session() {
-  if (report_timer_) send_process_report();
   for (const auto& [name, lookup] : lookups_) unsent_names_.insert(name);
-  changed_subscriptions_ = subscriptions_;
   is_page_requested_ = false;
   is_page_obsolete_ = false;
   send_timer_->start(Duration::zero());
@@ -165,7 +175,6 @@ void RouteDirectory::finish_listing(Result<std::vector<std::string>> result) {
 }
 
 void RouteDirectory::mark_changed(VolumeId volume) {
-  if (!has_session()) return;
   changed_subscriptions_.insert(volume);
   send_timer_->start(Duration::zero());
 }
@@ -193,6 +202,8 @@ void RouteDirectory::send_requests() {
   if (request.ByteSizeLong() == 0) return;
   request.set_zone(zone_);
   connection_->send_to_leader(FrameType::kRouteRequest, request);
+  if (request.volumes_size() + request.unsubscribed_volumes_size() > 0)
+    connection_->send_to_standbys(FrameType::kRouteRequest, request);
   if (!unsent_names_.empty() || !changed_subscriptions_.empty()) {
     send_timer_->start(Duration::zero());
   }

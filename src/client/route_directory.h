@@ -18,6 +18,7 @@ namespace buddy {
 
 // The client's side of the control protocol: lookups, subscriptions and server addresses. All
 // requests of one loop iteration share a message, and a new session repeats what is outstanding.
+// Every controller gets the subscriptions, so that a takeover needs no message from a client.
 class RouteDirectory final : public RouteSource {
  public:
   RouteDirectory(Runtime& runtime, const ClientOptions& options, Handlers handlers);
@@ -43,6 +44,7 @@ class RouteDirectory final : public RouteSource {
 
   bool has_session() const { return connection_->has_session(); }
   void expire_lookups();
+  void send_subscriptions(Channel& channel);
   void start_session();
   void handle_frame(Frame& frame);
   void handle_route(const proto::Route& route);

@@ -33,10 +33,18 @@ Result<> ConnectionTable::listen(const std::string& address) {
   return {};
 }
 
-void ConnectionTable::set_leadership(bool is_leader, uint64_t term) {
+void ConnectionTable::set_leadership(bool is_leader, uint64_t term,
+                                     const std::function<bool(ConnectionId)>& is_deferred) {
   leadership_.set_is_leader(is_leader);
   leadership_.set_term(term);
-  for (const auto& [id, channel] : channels_) announce_leadership(*channel);
+  deferred_ids_.clear();
+  for (const auto& [id, channel] : channels_) {
+    if (is_deferred(id)) {
+      deferred_ids_.insert(id);
+    } else {
+      announce_leadership(*channel);
+    }
+  }
 }
 
 std::string ConnectionTable::get_version_refusal() const {
@@ -48,6 +56,7 @@ void ConnectionTable::send_message(ConnectionId id, FrameType type,
   const auto* entry = channels_.find(id);
   if (entry == nullptr) return;
   if ((*entry)->get_unsent_bytes() > kMaxUnsentBytes) return close(id, "send queue is full");
+  if (deferred_ids_.erase(id) != 0) announce_leadership(**entry);
   (*entry)->send_message(type, message);
 }
 

@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "control/state/indexed_map.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
@@ -25,7 +27,9 @@ class ConnectionTable {
   ConnectionTable(Runtime& runtime, const Credential& credential, Handlers handlers);
 
   Result<> listen(const std::string& address);
-  void set_leadership(bool is_leader, uint64_t term);
+  // A connection that `is_deferred` accepts learns of it with its next message or announcement.
+  void set_leadership(bool is_leader, uint64_t term,
+                      const std::function<bool(ConnectionId)>& is_deferred);
   void set_log_error(std::string error) { leadership_.set_log_error(std::move(error)); }
   // Why a peer was refused for its protocol version in the last seconds, or "".
   std::string get_version_refusal() const;
@@ -55,6 +59,7 @@ class ConnectionTable {
   ConnectionId last_announced_id_{};
   MonotonicTime announcement_time_{};
   IndexedMap<ConnectionId, std::unique_ptr<Channel>> channels_;
+  boost::unordered_flat_set<ConnectionId> deferred_ids_;
   std::vector<ConnectionId> closed_ids_;
   std::unique_ptr<Timer> announcement_timer_;
   std::unique_ptr<Timer> close_timer_;

@@ -65,10 +65,15 @@ class ControllerProcess final : public Controller {
     if (log_.is_leader() && get_state().cluster_id == 0) {
       backup_receiver_.emplace(log_, connections_, queries_);
     } else if (log_.is_leader()) {
-      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, query_sources_);
+      leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, subscriptions_,
+                                         query_sources_);
     }
     monitor_.set_leadership(log_.is_leader());
-    connections_.set_leadership(log_.is_leader(), get_state().term);
+    // Thousands of gateways would delay the servers' reports, and each is about to get its routes.
+    connections_.set_leadership(log_.is_leader(), get_state().term, [this](ConnectionId id) {
+      const auto* subscriber = subscriptions_.get_subscribers().find(id);
+      return leader_ && subscriber != nullptr && !subscriber->volumes.empty();
+    });
   }
 
   void handle_state_change(const StateChanges* changes) {
@@ -92,6 +97,7 @@ class ControllerProcess final : public Controller {
     monitor_.handle_closed_connection(connection);
     is_handling_close_ = false;
     processes_.handle_closed_connection(connection);
+    subscriptions_.handle_closed_connection(connection);
     if (leader_) leader_->handle_closed_connection(connection);
   }
 
@@ -110,6 +116,7 @@ class ControllerProcess final : public Controller {
       if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
       processes_.handle_route_request(connection);
+      subscriptions_.handle_request(connection, route_request);
       if (leader_) leader_->handle_route_request(connection, route_request);
     } else if (frame.type == FrameType::kLeadership && has_cluster_key &&
                frame.decode_message(leadership)) {
@@ -158,6 +165,7 @@ class ControllerProcess final : public Controller {
   HeartbeatMonitor monitor_;
   ProcessRegistry processes_;
   DiskPresence presence_;
+  SubscriptionTable subscriptions_{log_.get_state()};
   const QueryService::Sources query_sources_;
   QueryService queries_;
   bool is_handling_close_ = false;

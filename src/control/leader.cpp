@@ -21,13 +21,14 @@ void add_overdue_disk(const HeartbeatMonitor::Entry& entry, proto::ControllerMes
 }  // namespace
 
 Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-               ConnectionTable& connections, const QueryService::Sources& sources)
+               ConnectionTable& connections, SubscriptionTable& subscriptions,
+               const QueryService::Sources& sources)
     : context_(runtime, log, monitor, connections),
       sessions_(context_),
       placement_(context_),
       registrar_(context_, sessions_, [this](const Disk& disk) { handle_session_change(disk); }),
       reconfigurator_(context_, sessions_, placement_, verifier_),
-      routes_(context_),
+      routes_(context_, subscriptions),
       copies_(context_, sessions_, placement_, reconfigurator_, routes_, volume_statistics_),
       creator_(context_, placement_),
       confirmer_(context_, sessions_, registrar_, creator_),

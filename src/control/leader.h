@@ -16,7 +16,8 @@ namespace buddy {
 class Leader {
  public:
   Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
-         ConnectionTable& connections, const QueryService::Sources& sources);
+         ConnectionTable& connections, SubscriptionTable& subscriptions,
+         const QueryService::Sources& sources);
 
   QueryService& get_queries() { return queries_; }
 

@@ -86,7 +86,11 @@ class LeaderFollower final : public ControllerConnection {
   void open_link(Link& link) {
     link.channel = connect_channel(
         runtime_, link.address, credential_,
-        {.on_frame = [this, &link](Frame& frame) { handle_frame(link, frame); },
+        {.on_ready =
+             [this, &link] {
+               if (handlers_->on_connected) handlers_->on_connected(*link.channel);
+             },
+         .on_frame = [this, &link](Frame& frame) { handle_frame(link, frame); },
          .on_closed = [this, &link](const Error& error) { close_link(link, error); }});
     link.timer->start(kSilenceTimeout);
   }

@@ -14,14 +14,16 @@ namespace buddy {
 // on every change and once a second; a channel that is silent for 3 s is reopened. Attempts back
 // off with jitter up to 1 s.
 //
-// A session is one term on one channel. The leader keeps no state for this process across sessions.
+// A session is one term on one channel. Only subscriptions outlast it, until the channel closes.
 class ControllerConnection {
  public:
   struct Handlers {
-    // A session began, replacing any earlier one: send the registration or the subscriptions.
+    // A session began, replacing any earlier one: repeat what is unanswered.
     std::function<void()> on_session_started;
     // Frames of the current session only, other than Leadership.
     std::function<void(Frame&)> on_frame;
+    // Optional. A controller has accepted a new channel. It must not destroy the connection.
+    std::function<void(Channel&)> on_connected;
   };
 
   virtual ~ControllerConnection() = default;

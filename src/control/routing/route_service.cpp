@@ -13,7 +13,13 @@ constexpr int kNamePageSize = 1000;
 
 }  // namespace
 
-RouteService::RouteService(LeaderContext& context) : context_(context) {}
+RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions)
+    : context_(context), subscriptions_(subscriptions) {
+  for (const auto& [connection, subscriber] : subscriptions.get_subscribers()) {
+    context.work.push_task(WorkClass::kBackground,
+                           [this, connection] { return send_all_routes(connection); });
+  }
+}
 
 RouteService::Session& RouteService::get_session(ConnectionId connection) {
   Session& session = sessions_[connection];
@@ -22,7 +28,6 @@ RouteService::Session& RouteService::get_session(ConnectionId connection) {
 }
 
 void RouteService::handle_request(ConnectionId connection, const proto::RouteRequest& request) {
-  subscriptions_.handle_request(connection, request);
   Session& session = get_session(connection);
   context_.counts.set_route_lookup_count(context_.counts.route_lookup_count() +
                                          request.names_size() + request.volumes_size());
@@ -70,7 +75,6 @@ void RouteService::answer_lookups(ConnectionId connection,
 }
 
 void RouteService::handle_closed_connection(ConnectionId connection) {
-  subscriptions_.handle_closed_connection(connection);
   sessions_.erase(connection);
 }
 
@@ -83,6 +87,14 @@ void RouteService::push_route(VolumeId volume, WorkClass work_class) {
     context_.work.push_task(work_class,
                             [this, connection] { return send_changed_routes(connection); });
   }
+}
+
+size_t RouteService::send_all_routes(ConnectionId connection) {
+  const auto* subscriber = subscriptions_.get_subscribers().find(connection);
+  if (subscriber == nullptr) return 0;
+  get_session(connection)
+      .changed_volumes.assign(subscriber->volumes.begin(), subscriber->volumes.end());
+  return send_changed_routes(connection);
 }
 
 size_t RouteService::send_changed_routes(ConnectionId connection) {

@@ -12,8 +12,10 @@ namespace buddy {
 // Answers clients' route lookups, and pushes each later change to the sessions that asked.
 class RouteService {
  public:
-  explicit RouteService(LeaderContext& context);
+  // Repeats every subscribed route in the background, since the last leader may not have sent it.
+  RouteService(LeaderContext& context, SubscriptionTable& subscriptions);
 
+  // `subscriptions` has recorded `request`.
   void handle_request(ConnectionId connection, const proto::RouteRequest& request);
   void handle_closed_connection(ConnectionId connection);
   // Sends the route that is current when its turn comes, or the volume's deletion.
@@ -33,6 +35,7 @@ class RouteService {
   Session& get_session(ConnectionId connection);
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
+  size_t send_all_routes(ConnectionId connection);
   size_t send_changed_routes(ConnectionId connection);
   // The next message to `session`. Call flush_outbox before using it for another session.
   proto::RouteUpdate& get_outbox(Session& session);
@@ -42,7 +45,7 @@ class RouteService {
   void add_name_page(Session& session, const std::string& after_name);
 
   LeaderContext& context_;
-  SubscriptionTable subscriptions_{context_.state};
+  SubscriptionTable& subscriptions_;
   boost::unordered_flat_map<ConnectionId, Session> sessions_;
   // Reused, so that filling it allocates nothing.
   proto::RouteUpdate outbox_;
