@@ -12,7 +12,7 @@ constexpr size_t kSliceCost = 1000;
 constexpr size_t kPacketCost = 8;
 constexpr Duration kBackgroundInterval = 10ms;
 // A mass failover is a burst of 2,000 volumes above 20,000 per second, and ends 300 ms after that.
-constexpr Duration kLoadPerVolume = 50us;
+constexpr Duration kLoadPerFailover = 50us;
 constexpr Duration kMassFailoverLoad = 100ms;
 constexpr Duration kMaxLoad = 400ms;
 
@@ -35,10 +35,19 @@ void WorkQueue::push_task(WorkClass work_class, Task task) {
   }
 }
 
+void WorkQueue::record_failover() {
+  const MonotonicTime now = runtime_.get_time();
+  load_end_time_ = std::min(std::max(load_end_time_, now) + kLoadPerFailover, now + kMaxLoad);
+}
+
+bool WorkQueue::is_mass_failover() const {
+  return load_end_time_ > runtime_.get_time() + kMassFailoverLoad;
+}
+
 size_t WorkQueue::run_first_task(Queue& queue) {
   const Task task = std::move(queue.front().task);
   queue.pop_front();
-  return task();
+  return task() + kPacketCost;
 }
 
 WorkQueue::Queue* WorkQueue::find_next_queue() {
@@ -49,25 +58,20 @@ WorkQueue::Queue* WorkQueue::find_next_queue() {
 }
 
 void WorkQueue::run_slice() {
-  const MonotonicTime now = runtime_.get_time();
   size_t cost = 0;
   while (Queue* queue = find_next_queue()) {
     // Without a delay, the timer could run again before the loop reads its sockets.
     if (cost >= kSliceCost) return slice_timer_->start(1ns);
-    const size_t volume_count = run_first_task(*queue);
-    cost += volume_count + kPacketCost;
-    const Duration load = kLoadPerVolume * static_cast<int64_t>(volume_count);
-    load_end_time_ = std::min(std::max(load_end_time_, now) + load, now + kMaxLoad);
+    cost += run_first_task(*queue);
   }
 }
 
 void WorkQueue::run_background_slice() {
-  const MonotonicTime now = runtime_.get_time();
-  const bool is_mass_failover = load_end_time_ > now + kMassFailoverLoad;
   for (size_t cost = 0; !background_queue_.empty();) {
-    if (cost >= kSliceCost || (is_mass_failover && now < background_queue_.front().deadline))
+    if (cost >= kSliceCost ||
+        (is_mass_failover() && runtime_.get_time() < background_queue_.front().deadline))
       return background_timer_->start(kBackgroundInterval);
-    cost += run_first_task(background_queue_) + kPacketCost;
+    cost += run_first_task(background_queue_);
   }
 }
 

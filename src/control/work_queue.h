@@ -33,8 +33,11 @@ class WorkQueue {
   explicit WorkQueue(Runtime& runtime);
 
   void push_task(WorkClass work_class, Task task);
-  // Whether a task above kBackground waits.
-  bool has_backlog() const { return slice_timer_->is_started(); }
+
+  // Call it for each grant that the planner has not asked for.
+  void record_failover();
+  // Background tasks and planning then wait, and servers batch their requests.
+  bool is_mass_failover() const;
 
  private:
   struct Entry {
@@ -43,6 +46,7 @@ class WorkQueue {
   };
   using Queue = std::deque<Entry>;
 
+  // Returns its cost.
   static size_t run_first_task(Queue& queue);
   // Null if all of `queues_` are empty.
   Queue* find_next_queue();
@@ -52,7 +56,7 @@ class WorkQueue {
   Runtime& runtime_;
   std::array<Queue, static_cast<size_t>(WorkClass::kBackground)> queues_;
   Queue background_queue_;
-  // A leaky bucket of the volumes that run_slice has handled, as the time at which it is empty.
+  // A leaky bucket of the failovers, as the time at which it is empty.
   MonotonicTime load_end_time_{};
   std::unique_ptr<Timer> slice_timer_;
   std::unique_ptr<Timer> background_timer_;

@@ -13,7 +13,7 @@ namespace buddy {
 // request. That is at the end of the loop iteration, except in a mass failover:
 //
 // - While reports are unanswered, so that batches grow with the leader's backlog.
-// - Just after many grants, whose prepares finish one candidate at a time.
+// - Just after the leader has announced one, because links fail and prepares finish one at a time.
 class BatchTimer {
  public:
   BatchTimer(Runtime& runtime, std::function<void()> send_batch)
@@ -30,7 +30,7 @@ class BatchTimer {
   void reset() {
     timer_->stop();
     has_unanswered_reports_ = has_unanswered_commits_ = false;
-    prepare_end_time_ = {};
+    mass_failover_end_time_ = {};
   }
 
   void record_sent_batch(const proto::ServerMessage& batch) {
@@ -38,9 +38,8 @@ class BatchTimer {
     has_unanswered_commits_ |= !batch.commit_requests().empty();
   }
   void handle_message(const proto::ControllerMessage& message) {
-    if (message.grants_size() >= kMinGrantCount) {
-      prepare_end_time_ = runtime_.get_time() + kPreparePeriod;
-    }
+    mass_failover_end_time_ =
+        message.is_mass_failover() ? runtime_.get_time() + kMassFailoverPeriod : MonotonicTime();
     has_unanswered_commits_ = false;
     if (std::exchange(has_unanswered_reports_, false)) expedite();
   }
@@ -49,20 +48,19 @@ class BatchTimer {
 
  private:
   static constexpr Duration kMaxReplyDelay = 400ms;
-  static constexpr int kMinGrantCount = 24;
-  static constexpr Duration kPreparePeriod = 1s;
-  static constexpr Duration kPrepareDelay = 30ms;
+  static constexpr Duration kMassFailoverPeriod = 1s;
+  static constexpr Duration kMassFailoverDelay = 30ms;
 
   Duration get_delay() const {
     if (has_unanswered_reports_) return kMaxReplyDelay;
-    return runtime_.get_time() < prepare_end_time_ ? kPrepareDelay : 0s;
+    return runtime_.get_time() < mass_failover_end_time_ ? kMassFailoverDelay : 0s;
   }
 
   Runtime& runtime_;
   std::unique_ptr<Timer> timer_;
   bool has_unanswered_reports_ = false;
   bool has_unanswered_commits_ = false;
-  MonotonicTime prepare_end_time_{};
+  MonotonicTime mass_failover_end_time_{};
 };
 
 }  // namespace buddy

@@ -284,6 +284,7 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .cause = change.cause,
                           .is_optional = change.is_optional};
   context_.grants.put_grant(volume.id, grant);
+  if (change.cause != Cause::kDirective) context_.work.record_failover();
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {
     entry->second.last_proposer = &proposer;
   }

@@ -129,6 +129,7 @@ void ServerSessions::flush_outboxes() {
 
 void ServerSessions::flush_outbox(Session& session) {
   *session.outbox->mutable_position() = get_log_position(context_.state);
+  session.outbox->set_is_mass_failover(context_.work.is_mass_failover());
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
                                     *std::exchange(session.outbox, nullptr));
 }

@@ -35,7 +35,7 @@ class CopyOperations final : public RecoveryContext {
   Runtime& get_runtime() override { return context_.runtime; }
   const ClusterState& get_state() const override { return context_.state; }
   const DiskStatus& get_disk_status(DiskId disk) const override;
-  bool has_backlog() const override { return context_.work.has_backlog(); }
+  bool is_mass_failover() const override { return context_.work.is_mass_failover(); }
   bool has_session(const Disk& disk) const override { return sessions_.has_session(disk); }
   bool is_volume_busy(VolumeId volume) const override;
   std::string_view get_preferred_zone(const Volume& volume) const override;

@@ -18,8 +18,6 @@ constexpr size_t kSweptTasksPerTick = 20;
 // The pause between sweeps over all tasks, which pick up new space and estimates.
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kFillStallTimeout = 15s;
-// While failovers wait for the processor.
-constexpr size_t kVolumesPerBacklogTick = 10;
 
 // A first-in, first-out queue without duplicates.
 template <typename Value>
@@ -165,10 +163,11 @@ class Planner final : public RecoveryPlanner {
     const MonotonicTime now = get_time();
     disks_.update(now);
     rebalancer_.update(now, queue_.count_more_urgent(FillPriority::kFullCopy));
-    const size_t volume_count = context_.has_backlog() ? kVolumesPerBacklogTick : kVolumesPerTick;
-    plan_volumes(changed_admitted_volumes_, kVolumesPerTick, now);
-    plan_volumes(changed_volumes_, volume_count, now);
-    expand_changed_disks(2 * volume_count);
+    plan_volumes(changed_admitted_volumes_, now);
+    if (!context_.is_mass_failover()) {
+      plan_volumes(changed_volumes_, now);
+      expand_changed_disks();
+    }
     sweep_tasks(now);
     executor_.advance_due_volumes(now, kVolumesPerTick);
     queue_.publish_demands();
@@ -188,8 +187,8 @@ class Planner final : public RecoveryPlanner {
     (queue_.is_admitted(volume) ? changed_admitted_volumes_ : changed_volumes_).push(volume);
   }
 
-  void plan_volumes(UniqueQueue<VolumeId>& volumes, size_t volume_count, MonotonicTime now) {
-    const uint64_t end = executor_.get_work_count() + volume_count;
+  void plan_volumes(UniqueQueue<VolumeId>& volumes, MonotonicTime now) {
+    const uint64_t end = executor_.get_work_count() + kVolumesPerTick;
     while (executor_.get_work_count() < end && !volumes.empty()) {
       const VolumeId volume = volumes.pop();
       if (state_.volumes.find(volume) == nullptr) sizes_.erase_volume(volume);
@@ -197,8 +196,8 @@ class Planner final : public RecoveryPlanner {
     }
   }
 
-  void expand_changed_disks(size_t volume_count) {
-    for (size_t count = 0; count < volume_count && !changed_disks_.empty(); ++count) {
+  void expand_changed_disks() {
+    for (size_t count = 0; count < 2 * kVolumesPerTick && !changed_disks_.empty(); ++count) {
       for (const VolumeId volume : state_.disks.find(changed_disks_.pop())->volumes) {
         enqueue_volume(volume);
         ++count;

@@ -57,8 +57,8 @@ class RecoveryContext {
   virtual const ClusterState& get_state() const = 0;
   // Any disk of the state.
   virtual const DiskStatus& get_disk_status(DiskId disk) const = 0;
-  // See WorkQueue::has_backlog.
-  virtual bool has_backlog() const = 0;
+  // See WorkQueue::is_mass_failover.
+  virtual bool is_mass_failover() const = 0;
   // Registered with this leader. Fill orders, directives and leases need that.
   virtual bool has_session(const Disk& disk) const = 0;
   // A record of the volume is in flight or a recent grant is outstanding, or it is unconfirmed.

@@ -124,7 +124,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
   Runtime& get_runtime() override { return host; }
   const ClusterState& get_state() const override { return state; }
   const DiskStatus& get_disk_status(DiskId disk) const override { return statuses.at(disk); }
-  bool has_backlog() const override { return false; }
+  bool is_mass_failover() const override { return false; }
   bool has_session(const Disk& disk) const override { return statuses.at(disk.id).is_reachable; }
   std::string_view get_preferred_zone(const Volume& volume) const override {
     return volume.preferred_zone;
