@@ -111,7 +111,12 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     if (volume != nullptr &&
         (volume->is_member(disk) || context_.get_disk(disk).is_unverified(*volume)))
       continue;
-    sessions_.send_view(context_.get_disk(disk), change.id, volume);
+    const Disk& former = context_.get_disk(disk);
+    if (volume != nullptr && context_.monitor.get_remaining_heartbeat_time(former) == 0s) {
+      sessions_.defer_view(former, change.id);
+    } else {
+      sessions_.send_view(former, change.id, volume);
+    }
   }
   verifier_.handle_volume_change(change);
   if (volume != nullptr) {

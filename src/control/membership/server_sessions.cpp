@@ -145,7 +145,8 @@ size_t ServerSessions::send_membership_views(const Disk& disk) {
 size_t ServerSessions::send_deferred_views(const Disk& disk) {
   const std::vector<VolumeId> ids = std::exchange(sessions_[disk.index]->deferred_volumes, {});
   for (const VolumeId id : ids) {
-    if (const Volume* volume = context_.state.volumes.find(id)) send_view(disk, id, volume);
+    const Volume* volume = context_.state.volumes.find(id);
+    if (volume != nullptr && !disk.is_unverified(*volume)) send_view(disk, id, volume);
   }
   return ids.size();
 }
