@@ -92,7 +92,7 @@ void Leader::handle_state_changes(const StateChanges& changes) {
   for (const DiskId disk : changes.disks) planner_.on_disk_changed(disk);
   for (size_t index = 0; index < changes.volumes.size(); ++index) {
     prefetch_group(index, changes.volumes.size(), [&](size_t next_index) {
-      prefetch_object(context_.state.volumes.find(changes.volumes[next_index].id));
+      context_.prefetch_volume(changes.volumes[next_index].id);
       prefetch_object(
           routes_.get_subscriptions().get_connections(changes.volumes[next_index].id).data());
     });
@@ -133,7 +133,10 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     copies_.handle_deleted_volume(change.id,
                                   {change.former_disks.data(), change.former_disks.size()});
   }
-  if (change.is_route_changed) routes_.push_route(change.id, WorkClass::kRoutes);
+  if (change.is_route_changed) {
+    const bool is_idle = volume != nullptr && context_.grants.is_idle(change.id, volume->epoch);
+    routes_.push_route(change.id, is_idle ? WorkClass::kIdleRoutes : WorkClass::kRoutes);
+  }
   creator_.handle_volume_change(change.id, volume);
   planner_.on_volume_changed(change.id);
 }

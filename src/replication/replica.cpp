@@ -101,10 +101,10 @@ void Replica::poll() {
       host_.get_runtime().get_time() > buddy->get_start_time() + kUncommittedRoleLifetime) {
     end_role();
   }
-  // Only a primary knows that no request waits.
-  const bool is_request_waiting = !is_primary() || find_role<Primary>()->has_requests();
-  if (const auto retry_time =
-          requester_.send_request_if_due(make_report(), view_.epoch, is_request_waiting)) {
+  const Demand demand = !is_primary()                          ? Demand::kUnknown
+                        : find_role<Primary>()->has_requests() ? Demand::kWaiting
+                                                               : Demand::kNone;
+  if (const auto retry_time = requester_.send_request_if_due(make_report(), view_.epoch, demand)) {
     schedule_poll(*retry_time);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -12,7 +13,8 @@ namespace buddy {
 // Decides when a server's batch leaves for the leader, which pays more for a packet than for a
 // request. That is at the end of the loop iteration, except in a mass failover:
 //
-// - While reports are unanswered, so that batches grow with the leader's backlog.
+// - While reports of waiting volumes are unanswered, so that batches grow with the leader's
+// backlog.
 // - Just after the leader has announced one, because links fail and prepares finish one at a time.
 class BatchTimer {
  public:
@@ -29,22 +31,23 @@ class BatchTimer {
   // For a new session.
   void reset() {
     timer_->stop();
-    has_unanswered_reports_ = has_unanswered_commits_ = false;
+    has_unanswered_reports_ = has_unanswered_requests_ = false;
     mass_failover_end_time_ = {};
   }
 
   void record_sent_batch(const proto::ServerMessage& batch) {
-    has_unanswered_reports_ |= !batch.partner_requests().empty();
-    has_unanswered_commits_ |= !batch.commit_requests().empty();
+    has_unanswered_reports_ |=
+        !std::ranges::all_of(batch.partner_requests(), &proto::PartnerRequest::is_idle);
+    has_unanswered_requests_ |= batch.partner_requests_size() + batch.commit_requests_size() > 0;
   }
   void handle_message(const proto::ControllerMessage& message) {
     mass_failover_end_time_ =
         message.is_mass_failover() ? runtime_.get_time() + kMassFailoverPeriod : MonotonicTime();
-    has_unanswered_commits_ = false;
+    has_unanswered_requests_ = false;
     if (std::exchange(has_unanswered_reports_, false)) expedite();
   }
   // No message has arrived since a request left.
-  bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_commits_; }
+  bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_requests_; }
 
  private:
   static constexpr Duration kMaxReplyDelay = 400ms;
@@ -59,7 +62,7 @@ class BatchTimer {
   Runtime& runtime_;
   std::unique_ptr<Timer> timer_;
   bool has_unanswered_reports_ = false;
-  bool has_unanswered_commits_ = false;
+  bool has_unanswered_requests_ = false;
   MonotonicTime mass_failover_end_time_{};
 };
 

@@ -247,10 +247,11 @@ void FleetModel::send_report_if_due(ModelVolume& volume) {
   ModelServer& server = get_server(reporter);
   if (!volume.requester) volume.requester = std::make_unique<GrantRequester>(server, volume.id);
   server.watch_volume(volume.id);
-  const bool is_request_waiting =
-      reporter != volume.primary || !volume.is_paired || world_.get_time() >= volume.request_time;
+  const Demand demand = reporter != volume.primary || !volume.is_paired ? Demand::kUnknown
+                        : world_.get_time() >= volume.request_time      ? Demand::kWaiting
+                                                                        : Demand::kNone;
   const auto retry_time =
-      volume.requester->send_request_if_due(report, Epoch{volume.epoch}, is_request_waiting);
+      volume.requester->send_request_if_due(report, Epoch{volume.epoch}, demand);
   if (retry_time && std::exchange(volume.retry_time, *retry_time) != *retry_time) {
     world_.schedule(*retry_time - server.get_runtime().get_time(),
                     [this, &volume] { update_volume(volume); });

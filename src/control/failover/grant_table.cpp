@@ -44,6 +44,11 @@ const IssuedGrant* GrantTable::find_outstanding_grant(VolumeId volume, Duration 
   return is_recent ? grant : nullptr;
 }
 
+bool GrantTable::is_idle(VolumeId volume, Epoch epoch) const {
+  const Entry* entry = find_entry(volume);
+  return entry != nullptr && entry->grant.epoch == epoch && entry->grant.is_idle;
+}
+
 bool GrantTable::lacks_candidate(VolumeId volume) const {
   const Entry* entry = find_entry(volume);
   return entry != nullptr && entry->lacks_candidate;

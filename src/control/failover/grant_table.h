@@ -20,6 +20,7 @@ struct IssuedGrant {
   MonotonicTime issue_time{};
   Cause cause{};
   bool is_optional = false;
+  bool is_idle = false;  // See PartnerRequest.
   // The log index of its queued commit, or 0.
   uint64_t commit_index = 0;
 
@@ -52,6 +53,9 @@ class GrantTable {
   const IssuedGrant* find_outstanding_grant(VolumeId volume, Duration max_age) const;
 
   FailoverHistory& get_history(VolumeId volume) { return entries_[volume].history; }
+  // Whether the volume's last grant answered an idle report and has the epoch `epoch`.
+  bool is_idle(VolumeId volume, Epoch epoch) const;
+
 
   // A request for a new buddy found no disk. The volume's next grant clears this.
   void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }

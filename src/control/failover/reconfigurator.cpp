@@ -1,5 +1,7 @@
 #include "control/failover/reconfigurator.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/hold_down.h"
@@ -57,15 +59,21 @@ void Reconfigurator::queue_partner_requests(const Disk& sender,
   const auto arena = std::make_shared<OutboxArena>();
   const proto::ServerMessage& copy = *arena->create_message<proto::ServerMessage>() = message;
   const ConnectionId connection = sessions_.get_connection(sender);
-  context_.work.push_task(WorkClass::kReports, [this, &sender, connection, arena, &copy] {
-    // The sender may have been fenced since.
-    if (sessions_.get_connection(sender) != connection) return 0;
-    for (const auto& request : copy.partner_requests())
-      context_.prefetch_volume(VolumeId{request.volume()});
-    for (const auto& request : copy.partner_requests())
-      handle_partner_request(sender, request, copy);
-    return copy.partner_requests_size();
-  });
+  for (const bool is_idle : {false, true}) {
+    auto requests = std::views::filter(copy.partner_requests(), [is_idle](const auto& request) {
+      return request.is_idle() == is_idle;
+    });
+    if (requests.empty()) continue;
+    auto task = [this, &sender, connection, arena, &copy, requests]() mutable -> size_t {
+      // The sender may have been fenced since.
+      if (sessions_.get_connection(sender) != connection) return 0;
+      for (const auto& request : requests) context_.prefetch_volume(VolumeId{request.volume()});
+      for (const auto& request : requests) handle_partner_request(sender, request, copy);
+      return std::ranges::distance(requests);
+    };
+    context_.work.push_task(is_idle ? WorkClass::kIdleReports : WorkClass::kReports,
+                            std::move(task));
+  }
 }
 
 void Reconfigurator::handle_commit_request(const Disk& sender,
@@ -153,7 +161,7 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
     if (!grant->is_committing()) context_.grants.revoke_grant(id);
   }
   const Answer answer = evaluate_partner_request(*volume, sender, request, message);
-  if (answer) return issue_grant(*volume, sender, *answer, request.attempt());
+  if (answer) return issue_grant(*volume, sender, *answer, request);
   send_refusal(sender, request.volume(), request.attempt(), answer.error());
 }
 
@@ -274,15 +282,16 @@ const Disk* Reconfigurator::find_directed_candidate(const Volume& volume,
 }
 
 void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
-                                 uint64_t attempt) {
+                                 const proto::PartnerRequest& request) {
   const Disk& candidate = *change.candidate;
   const IssuedGrant grant{.epoch = context_.allocate_epoch(),
-                          .attempt = attempt,
+                          .attempt = request.attempt(),
                           .proposer = &proposer,
                           .candidate = &candidate,
                           .issue_time = context_.runtime.get_time(),
                           .cause = change.cause,
-                          .is_optional = change.is_optional};
+                          .is_optional = change.is_optional,
+                          .is_idle = request.is_idle()};
   context_.grants.put_grant(volume.id, grant);
   if (change.cause != Cause::kDirective) context_.work.record_failover();
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {

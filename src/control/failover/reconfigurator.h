@@ -74,7 +74,7 @@ class Reconfigurator {
   Member describe_member(const Volume& volume, const Disk& disk) const;
   const Disk* find_directed_candidate(const Volume& volume, const Disk& sender) const;
   void issue_grant(const Volume& volume, const Disk& proposer, const Change& change,
-                   uint64_t attempt);
+                   const proto::PartnerRequest& request);
   void send_grant(const Volume& volume, const IssuedGrant& grant);
   void send_refusal(const Disk& recipient, uint64_t volume, uint64_t attempt, Duration retry_delay);
   void transmit_directive(VolumeId volume, const Directive& directive);

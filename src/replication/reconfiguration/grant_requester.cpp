@@ -14,8 +14,7 @@ constexpr Duration kMinRetryDelay = 5ms;
 }  // namespace
 
 std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport report,
-                                                                 Epoch known_epoch,
-                                                                 bool is_request_waiting) {
+                                                                 Epoch known_epoch, Demand demand) {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
   const Duration client_age = std::exchange(report.age, {});
@@ -28,7 +27,7 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
     return std::nullopt;
   }
   // An idle volume can wait for its partner to return, and leaves the controller to busy ones.
-  if (report.is_stalled() && !is_request_waiting && now < fault_start_time_ + kReportWindow &&
+  if (report.is_stalled() && demand == Demand::kNone && now < fault_start_time_ + kReportWindow &&
       !is_bug_seeded("idle_volume_fails_over_at_once")) {
     finish_attempt();
     return fault_start_time_ + kReportWindow;
@@ -52,6 +51,9 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   request.set_known_epoch(to_integer(known_epoch));
   report.age = std::max(report.has_fault() ? now - fault_start_time_ : 0s, client_age);
   encode_report(report, request);
+  // A waiting client that has lost its primary tells the buddy.
+  request.set_is_idle(demand != Demand::kWaiting && report.client_health == Health::kHealthy &&
+                      report.is_stalled() && !report.has_epoch_ended);
   for (const Failure& failure : failures_) {
     if (failure.was_reachable || is_bug_seeded("returned_candidate_stays_failed")) {
       request.add_failed_candidates(to_integer(failure.link->get_peer()));

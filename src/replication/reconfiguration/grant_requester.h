@@ -10,6 +10,9 @@
 
 namespace buddy {
 
+// Whether a client request waits for a pair. Only its primary knows.
+enum class Demand { kUnknown, kNone, kWaiting };
+
 // Reports one pair's faults to the controller, which may answer with a grant: at most one request
 // at a time, repeated under the same attempt number until it is answered.
 class GrantRequester {
@@ -19,7 +22,7 @@ class GrantRequester {
   // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
   // Returns when the next attempt may start, if that is in the future.
   std::optional<MonotonicTime> send_request_if_due(PairReport report, Epoch known_epoch,
-                                                   bool is_request_waiting);
+                                                   Demand demand);
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
   // Ends the attempt, and starts none for `delay` unless the report changes.
