@@ -16,6 +16,8 @@ class ControlSender {
   virtual proto::ServerMessage& get_control_batch() = 0;
   // Identifies the current session with the control leader; 0 without one.
   virtual uint64_t get_control_session() const = 0;
+  // The leader has just reported one.
+  virtual bool is_mass_failover() const = 0;
 };
 
 }  // namespace buddy

@@ -46,6 +46,7 @@ class BatchTimer {
     has_unanswered_requests_ = false;
     if (std::exchange(has_unanswered_reports_, false)) expedite();
   }
+  bool is_mass_failover() const { return runtime_.get_time() < mass_failover_end_time_; }
   // No message has arrived since a request left.
   bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_requests_; }
 
@@ -56,7 +57,7 @@ class BatchTimer {
 
   Duration get_delay() const {
     if (has_unanswered_reports_) return kMaxReplyDelay;
-    return runtime_.get_time() < mass_failover_end_time_ ? kMassFailoverDelay : 0s;
+    return is_mass_failover() ? kMassFailoverDelay : 0s;
   }
 
   Runtime& runtime_;

@@ -41,6 +41,7 @@ class ControlSession {
   proto::ServerMessage& get_batch();
   // Ends that delay for the current batch.
   void expedite_batch();
+  bool is_mass_failover() const { return batch_timer_.is_mass_failover(); }
   // Call every kHeartbeatInterval, and when the heartbeat's content has changed urgently.
   void send_heartbeat();
 

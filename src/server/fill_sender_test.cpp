@@ -20,6 +20,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));
   MOCK_METHOD(proto::ServerMessage&, get_control_batch, (), (override));
   MOCK_METHOD(void, expedite_control_batch, (), (override));
+  MOCK_METHOD(bool, is_mass_failover, (), (const, override));
   MOCK_METHOD(uint64_t, get_control_session, (), (const, override));
   MOCK_METHOD(void, notify_when_durable, (VolumeId), (override));
   MOCK_METHOD(void, notify_when_writable, (VolumeId), (override));

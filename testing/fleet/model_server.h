@@ -42,6 +42,7 @@ class ModelServer final : public ControlSender {
   Runtime& get_runtime() override { return host_; }
   proto::ServerMessage& get_control_batch() override;
   uint64_t get_control_session() const override;
+  bool is_mass_failover() const override { return batch_timer_.is_mass_failover(); }
   FillResultBatcher& get_fill_results() { return fill_results_; }
   // Polls the volume for as long as this server reports on it.
   void watch_volume(VolumeId volume) { watched_volumes_.insert(volume); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/seeded_bug.h"
+#include "rpc/client_messages.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -26,9 +27,10 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
     finish_attempt();
     return std::nullopt;
   }
-  // An idle volume can wait for its partner to return, and leaves the controller to busy ones.
-  if (report.is_stalled() && demand == Demand::kNone && now < fault_start_time_ + kReportWindow &&
-      !is_bug_seeded("idle_volume_fails_over_at_once")) {
+  // An idle volume can wait for its partner to return. In a mass failover, its later report would
+  // cost the leader packets of its own.
+  if (report.is_stalled() && demand == Demand::kNone && !host_.is_mass_failover() &&
+      now < fault_start_time_ + kReportWindow && !is_bug_seeded("idle_volume_fails_over_at_once")) {
     finish_attempt();
     return fault_start_time_ + kReportWindow;
   }
@@ -52,8 +54,10 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   report.age = std::max(report.has_fault() ? now - fault_start_time_ : 0s, client_age);
   encode_report(report, request);
   // A waiting client that has lost its primary tells the buddy.
-  request.set_is_idle(demand != Demand::kWaiting && report.client_health == Health::kHealthy &&
-                      report.is_stalled() && !report.has_epoch_ended);
+  const bool has_no_request =
+      demand == Demand::kNone || (demand == Demand::kUnknown && report.age >= kHandoverInterval &&
+                                  report.client_health == Health::kHealthy);
+  request.set_is_idle(has_no_request && report.is_stalled() && !report.has_epoch_ended);
   for (const Failure& failure : failures_) {
     if (failure.was_reachable || is_bug_seeded("returned_candidate_stays_failed")) {
       request.add_failed_candidates(to_integer(failure.link->get_peer()));
