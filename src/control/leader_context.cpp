@@ -32,6 +32,8 @@ void LeaderContext::erase_volume(VolumeId volume) {
 void LeaderContext::prefetch_volume(VolumeId volume) const {
   prefetch_object(state.volumes.find(volume));
   grants.prefetch_volume(volume);
+  if (const auto entry = volume_log_indexes_.find(volume); entry != volume_log_indexes_.end())
+    prefetch_object(&*entry);
 }
 
 void LeaderContext::add_volume_entry(VolumeId volume, proto::LogEntry entry) {

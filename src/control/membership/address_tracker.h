@@ -24,7 +24,8 @@ class AddressTracker {
     proto::DiskAddress& address = *message.add_addresses();
     address.set_disk(to_integer(disk.id));
     address.set_address(disk.address);
-    address.set_fill_address(disk.fill_address);
+    if constexpr (std::is_same_v<Message, proto::ControllerMessage>)
+      address.set_fill_address(disk.fill_address);
     address.set_hint(runtime.prefetch_address(disk.address, /*hint=*/""));
   }
 
