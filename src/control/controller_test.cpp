@@ -92,6 +92,14 @@ TEST(ControllerTest, DISABLED_ZoneOutageAtFiveTimesFullScale) {
   fmt::print("{} records\n", run_zone_outage(10'000, 750'000));
 }
 
+TEST(ControllerTest, AnswersAWaitingVolumeBeforeAnIdleOne) {
+  FakeCluster cluster;
+  FakeServer& server = cluster.servers.front();
+  cluster.send(server, "partner_requests <volume: 1 is_idle: true> partner_requests <volume: 2>");
+  ASSERT_EQ(server.received.refusals_size(), 2);
+  EXPECT_EQ(server.received.refusals(0).volume(), 2U);
+}
+
 TEST(ControllerTest, PartitionOfAStandbyDoesNotDoubleALaterHoldDown) {
   SingleVolumeCluster cluster;
   for (uint32_t index = 0; index < cluster.controllers.size(); ++index) {

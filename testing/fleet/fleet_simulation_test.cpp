@@ -52,6 +52,15 @@ TEST_F(FleetSimulationTest, ZoneOutageHealsByReplayWithinTheBudget) {
   EXPECT_LE(report_.heal_seconds.value_or(1e9), 5 + 1.25 * report_.budget_implied_seconds);
 }
 
+TEST_F(FleetSimulationTest, GatewaysGetRoutesFromANewLeaderWithoutAsking) {
+  scenario_.gateway_count = 10;
+  add_event({.start_time = 1s, .zone_index = 0});
+  run_for(10s);
+  EXPECT_EQ(report_.final_status.control().term(), 2);
+  EXPECT_EQ(report_.final_status.control().route_lookup_count(), 0);
+  EXPECT_LT(report_.max_stall_seconds, 1.5);
+}
+
 TEST_F(FleetSimulationTest, LargeReplaysStopGrowingWhileTheyAwaitAdmission) {
   scenario_.working_set_percent = 100;
   scenario_.settings.set_server_bytes_per_second(kMiB);

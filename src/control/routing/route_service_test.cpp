@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "control/testing/fake_cluster.h"
+
+namespace buddy::control_testing {
+namespace {
+
+TEST(RouteServiceTest, NewLeaderServesTheSubscriptionsThatItReceivedAsAStandby) {
+  FakeCluster cluster;
+  proto::RouteUpdate update;
+  const auto client = connect_controllers(
+      cluster.world.add_host("client"), cluster.addresses, {},
+      {.on_session_started = [] {},
+       .on_frame = [&](Frame& frame) { EXPECT_TRUE(frame.decode_message(update)); }});
+  cluster.world.run_for(100ms);
+  // A standby may receive it before it has read the volume's creation.
+  client->send_to_standbys(FrameType::kRouteRequest,
+                           parse_message<proto::RouteRequest>("volumes: 1"));
+  cluster.world.run_for(100ms);
+  cluster.create_volumes("v", 1);
+  EXPECT_EQ(update.routes_size(), 0);
+
+  cluster.replace_leader();
+  ASSERT_EQ(update.routes_size(), 1);
+  EXPECT_EQ(Epoch{update.routes(0).epoch()}, cluster.get_volume().epoch);
+
+  FakeServer& primary = cluster.get_server(cluster.get_volume().primary);
+  ASSERT_TRUE(cluster.commit(primary, cluster.request_grant(primary, FakeCluster::kRenewal), 0));
+  EXPECT_EQ(Epoch{update.routes(0).epoch()}, cluster.get_volume().epoch);
+}
+
+}  // namespace
+}  // namespace buddy::control_testing

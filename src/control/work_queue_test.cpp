@@ -1,0 +1,66 @@
+#include "control/work_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulated_world.h"
+
+namespace buddy {
+namespace {
+
+class WorkQueueTest : public testing::Test {
+ protected:
+  // The task fills a slice.
+  void push_task(WorkClass work_class, char label) {
+    queue_.push_task(work_class, [this, label] {
+      order_ += label;
+      return 1000;
+    });
+  }
+  void run_mass_failover(Duration duration) {
+    for (Duration time{}; time < duration; time += 100ms) {
+      for (int count = 0; count < 10'000; ++count) queue_.record_failover();
+      world_.run_for(100ms);
+    }
+  }
+
+  SimulatedWorld world_;
+  SimulatedHost& host_ = world_.add_host("leader");
+  WorkQueue queue_{host_};
+  std::string order_;
+};
+
+TEST_F(WorkQueueTest, RunsTasksByClassAndYieldsBetweenSlices) {
+  push_task(WorkClass::kBackground, 'f');
+  push_task(WorkClass::kIdleRoutes, 'e');
+  push_task(WorkClass::kIdleReports, 'd');
+  push_task(WorkClass::kRoutes, 'c');
+  push_task(WorkClass::kReports, 'a');
+  push_task(WorkClass::kReports, 'b');
+  const auto timer = host_.create_timer([this] { order_ += '-'; });
+  timer->start(0s);
+  world_.run_for(20ms);
+  EXPECT_EQ(order_, "a-bcdef");
+}
+
+TEST_F(WorkQueueTest, OldTaskPrecedesANewOneOfAHigherClass) {
+  push_task(WorkClass::kIdleRoutes, 'a');
+  world_.occupy_group(host_.get_event_group(), 3s);
+  world_.run_for(2s);
+  push_task(WorkClass::kReports, 'b');
+  world_.run_for(2s);
+  EXPECT_EQ(order_, "ab");
+}
+
+TEST_F(WorkQueueTest, BackgroundTaskWaitsForTheEndOfAMassFailoverOrItsDeadline) {
+  push_task(WorkClass::kBackground, 'a');
+  run_mass_failover(2s);
+  EXPECT_EQ(order_, "");
+  push_task(WorkClass::kBackground, 'b');
+  run_mass_failover(1500ms);
+  EXPECT_EQ(order_, "a");
+  world_.run_for(400ms);
+  EXPECT_EQ(order_, "ab");
+}
+
+}  // namespace
+}  // namespace buddy
