@@ -56,7 +56,6 @@ class GrantTable {
   // Whether the volume's last grant answered an idle report and has the epoch `epoch`.
   bool is_idle(VolumeId volume, Epoch epoch) const;
 
-
   // A request for a new buddy found no disk. The volume's next grant clears this.
   void record_missing_candidate(VolumeId volume) { entries_[volume].lacks_candidate = true; }
   bool lacks_candidate(VolumeId volume) const;
