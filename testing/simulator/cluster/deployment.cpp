@@ -102,7 +102,7 @@ void Deployment::add_gateways() {
         .emplace_back(world_, fmt::format("guest-{}", index),
                       GuestOptions{.gateway_addresses = addresses,
                                    .is_local = index % 2 == 0,
-                                   .has_proxy = true,
+                                   .has_proxy = options_.has_guest_proxy,
                                    .may_force = options_.is_gateway_forced},
                       observations_)
         .start();

@@ -34,6 +34,7 @@ struct ClusterOptions {
   // in get_clients(), and every second one is remote. The first gateway may force its attaches.
   uint32_t gateway_count = 0;
   bool is_gateway_forced = false;
+  bool has_guest_proxy = true;  // See GuestOptions::has_proxy.
   // Prints every fault, log record and message on standard output.
   bool is_verbose = false;
 };

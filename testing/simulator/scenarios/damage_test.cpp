@@ -19,6 +19,8 @@ class DamageTest : public ScenarioTest {
     options.settings.set_scrub_bytes_per_second(0);
     options.io_timeout = 50s;
     options.gateway_count = gateway_count;
+    // A gateway refuses the reconnect of an untagged guest behind a forking proxy.
+    options.has_guest_proxy = false;
     start_cluster(options);
     cluster->get_observations().expected_errors.insert(
         {ErrorCode::kDamaged, ErrorCode::kDamagedOnReachableCopies});
