@@ -46,6 +46,24 @@ With 300 clients and a surviving leader, the priorities gave 0.71 and 0.73 s aga
 - Priorities cannot help when every volume is probed. Routes then leave last, so the model's median is close to its p99.
 - **Cost:** during a mass failover, or a mass creation, an idle primary no longer waits 0.5 s for its partner's return.
 
+## 10,000 servers
+
+Without gateways or packet time, at a load average of 50 to 160. An idle machine gave 2.15 to 3.0 s before these changes, and was not available afterwards.
+
+| leader | p99 before | after | longest gap between appends before | after |
+| --- | --- | --- | --- | --- |
+| Survives | 6.6 | 3.5, 4.1 | 0.47 | 0.11, 0.12 |
+| Lost | 6.7 | **7.5, 7.6** | 0.65 | 0.47, **1.13** |
+
+The second row is not explained. The suspects are reports that servers repeat after 2 s in the queue, and background
+tasks whose 3 s have passed.
+
+## Creating a volume
+
+Creation, attach and the first write cost one reconfiguration and two route lookups: 6,000 commits for 6,000 volumes on
+nine servers. A second follows only if the client names the buddy's zone, which `volume create --zone` avoids. Each of
+those swaps took three reports, of which two were refused.
+
 ## Not done
 
 | idea | reason |
