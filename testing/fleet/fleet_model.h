@@ -91,7 +91,6 @@ class FleetModel {
   std::vector<std::unique_ptr<ModelServer>> servers_;
   // Links whose heartbeats are stuck in a congested network.
   std::set<ServerPair> silent_links_;
-  uint64_t last_attempt_ = 0;
 };
 
 }  // namespace buddy::fleet
