@@ -41,6 +41,7 @@ def run_host(arguments: argparse.Namespace) -> bool:
         heal_time=before_seconds + event_seconds,
         duration=sum(arguments.periods),
         volume_count=arguments.volumes,
+        volume_size=arguments.volume_size,
         rate=arguments.rate,
         load_arguments=arguments.load_arguments,
         tenant_volume_count=arguments.tenant_volumes if arguments.event == "tenant" else 0,
@@ -87,7 +88,8 @@ def create_parser() -> argparse.ArgumentParser:
     add("--event", choices=("cut", "tenant", "none"), default="cut", help="in the second period")
     add("--periods", type=int, nargs=3, default=[60, 40, 110], help="seconds of load")
     add("--setup-seconds", type=int, default=40, help="from the start to the load")
-    add("--volumes", type=int, default=15300, help="of 50 GiB each")
+    add("--volumes", type=int, default=15300, help="their number")
+    add("--volume-size", default=Plan.volume_size, help="of each")
     add("--rate", type=float, default=54400, help="requests per second")
     add("--load-arguments", type=shlex.split, default="", help="for `buddy bench`")
     add("--tenant-volumes", type=int, default=40, help="volumes that keep their queues full")

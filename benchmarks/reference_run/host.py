@@ -148,9 +148,10 @@ class HostRun(ExitStack):
             lambda: len(self._admin.query_json("server-admin", "list")) == server_count,
         )
         counts = {"load-": self._plan.volume_count, "tenant-": self._plan.tenant_volume_count}
+        size = f"--size={self._plan.volume_size}"
         for prefix, count in counts.items():
             if count > 0:
-                self._admin.run_command("volume", "create", prefix, "--count", count, "--size=50G")
+                self._admin.run_command("volume", "create", prefix, "--count", count, size)
 
     def _write_affected_volumes(self) -> Path:
         path = self._data_directory / "affected.txt"

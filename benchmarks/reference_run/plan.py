@@ -41,6 +41,7 @@ class Plan:
     load_arguments: list[str]
     tenant_volume_count: int
     tenant_arguments: list[str]
+    volume_size: str = "50G"
 
 
 def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -> str:

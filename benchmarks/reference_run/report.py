@@ -51,6 +51,8 @@ class RunRecords:
             name: [read_samples(path) for path in find_files(directories, f"{name}.jsonl")]
             for name in ("servers", "clients", "primaries")
         }
+        if missing := [name for name, samples in self._samples.items() if not samples]:
+            raise DrillError(f"the directories hold no {missing[0]}.jsonl")
 
     def _select_samples(self, name: str, start: float, end: float) -> Iterator[list[Document]]:
         """Yields each host's successful samples in the period."""
