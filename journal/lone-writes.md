@@ -95,6 +95,8 @@ save most of that, but a request can wait behind one, and that cost was not meas
 | No zeroing of new segments | p50 0.62 instead of 0.59 ms, p99 1.58 instead of 1.43 |
 | Zeroing without flushes, in pieces of 128 KiB or 1 MiB | p99 1.42 and 1.35 ms: within the noise. Zeroing had been the suspect for the p99 |
 | mimalloc, a heap in huge pages, or a larger thread cache | Ratios of 1.00, 0.99 and 0.99, although `malloc` is the top user symbol |
+| Code in huge pages | Ratio 1.03, loaded |
+| Link-time optimization with `-fno-plt` | Ratios of 0.91, 1.02, 1.00 and 0.96, loaded: too uncertain for the longer links |
 | Fewer clock reads | All of them are 2% of the samples |
 
 Log writes do not use io_uring's worker threads, and watermarks already travel with other frames.
@@ -102,3 +104,22 @@ Log writes do not use io_uring's worker threads, and watermarks already travel w
 With 150 copies per server and 48 clients, the kernel has 63% of a server's samples, and 68% of a gateway's with 30
 guests. The rest is flat: the largest functions are the lookups of a volume in `CopyTable` and `ReplicaTable`, with
 4% together. fio sends a request's header and data separately, which often wakes the gateway a third time.
+
+## Result
+
+`d377641` against `4b5aa8b` on the quiet machine, as medians of seven interleaved runs. The ranges overlap in every row.
+
+| job | `4b5aa8b` | `d377641` |
+| --- | --- | --- |
+| 600 writes/s: CPU time, us | 489 | 427 |
+| Write at depth 1, p50, ms | 0.379 | 0.371 |
+| Read at depth 1, p50, ms | 0.169 | 0.161 |
+| Reads/s at depth 4 | 14,500 | 15,400 |
+| Reads/s at depth 128 | 71,700 | 68,400 |
+| Writes/s at depth 128, directly after 1 MiB overwrites | 26,800 | 26,300 |
+| 1 MiB reads, MiB/s | 1,662 | 1,616 |
+| 1 MiB writes, MiB/s | 828 | 742 |
+
+Profiled side by side on the loaded machine, the floor program took 208 us and Buddy 380. Of the difference, 78 us
+are user code, 55 us context switches, 15 us submissions and 11 us `statx`. Not tried: sparing the primary the wake-up
+for its own disk, which needs a second ring and moves that completion's work behind the buddy's reply.
