@@ -1,5 +1,7 @@
 """Fixtures of the end-to-end tests. Each test has its own clusters, so `pytest -n` is safe."""
 
+import os
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -7,7 +9,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster  # noqa: E402
+from harness import MIB, Cluster  # noqa: E402
 
 
 @pytest.fixture
@@ -15,6 +17,23 @@ def scratch_directory():
     """Unlike tmp_path, it is short enough for Unix sockets and is deleted after the test."""
     with tempfile.TemporaryDirectory(prefix="buddy-test-") as directory:
         yield Path(directory)
+
+
+@pytest.fixture
+def btrfs_file_system(scratch_directory):
+    """Yields (image, directory). The mount is thawed and ends with the test or this process."""
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("mounting an image needs loop devices")
+    image = scratch_directory / "image"
+    image.touch()
+    os.truncate(image, 256 * MIB)
+    subprocess.run(["mkfs.btrfs", "--quiet", "--mixed", image], check=True, capture_output=True)
+    script = f"mount -o loop {image} /mnt && echo && cat && fsfreeze --unfreeze /mnt 2>/dev/null"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], start_new_session=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this kernel cannot mount btrfs")
+        yield image, Path(f"/proc/{holder.pid}/root/mnt")
 
 
 @pytest.fixture

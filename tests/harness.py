@@ -106,6 +106,15 @@ class Cluster:
         subprocess.run(["rm", "-r", *(processes[name]["data_directory"] for name in names)],
                        check=True)
 
+    def link_data_directories(self, parent_directory, *names):
+        """Replaces the processes' empty data directories with links into `parent_directory`."""
+        processes = self.get_processes()
+        for name in names:
+            (parent_directory / name).mkdir()
+            directory = Path(processes[name]["data_directory"])
+            directory.rmdir()
+            directory.symlink_to(parent_directory / name)
+
     def send_signal(self, signal_number, *names):
         processes = self.get_processes()
         for name in names:

@@ -140,33 +140,11 @@ def test_damaged_tail_block_costs_one_repair(create_cluster):
     assert cluster.read_volume(neighbor["name"], len(data)) == data
 
 
-@pytest.fixture
-def checksummed_file_system(scratch_directory):
-    """Yields (image, directory) of a btrfs, which answers EIO for a block corrupted in its image.
-
-    It is mounted in a mount namespace that ends with this process.
-    """
-    if not os.access("/dev/loop-control", os.W_OK):
-        pytest.skip("mounting an image needs loop devices")
-    image = scratch_directory / "image"
-    image.touch()
-    os.truncate(image, 256 * MIB)
-    subprocess.run(["mkfs.btrfs", "--quiet", "--mixed", image], check=True, capture_output=True)
-    script = f"mount -o loop {image} /mnt && echo && exec cat"
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script],
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("this kernel cannot mount btrfs")
-        yield image, Path(f"/proc/{holder.pid}/root/mnt")
-
-
-def test_read_error_of_the_kernel_is_repaired(checksummed_file_system, create_cluster):
-    image, mount_point = checksummed_file_system
+def test_read_error_of_the_kernel_is_repaired(btrfs_file_system, create_cluster):
+    """btrfs answers EIO for a block that is corrupted in its image."""
+    image, mount_point = btrfs_file_system
     cluster = create_cluster("--servers", 3, "--no-start")
-    for name, server in cluster.get_processes("server").items():
-        (mount_point / name).mkdir()
-        Path(server["data_directory"]).rmdir()
-        Path(server["data_directory"]).symlink_to(mount_point / name)
+    cluster.link_data_directories(mount_point, *cluster.get_processes("server"))
     cluster.up()
     cluster.run("settings", "set", "scrub_bytes_per_second=0")
     volume = cluster.create_volume("disk")

@@ -1,10 +1,13 @@
 """One network namespace per host, routed through the caller's own private namespace."""
 
 import contextlib
+import socket
 import subprocess
+import threading
 
 ROUTER_ADDRESS = "10.255.255.254"
 NAMESPACE_DIRECTORY = "/run/netns"
+DISCARD_PORT = 9
 
 
 def run_tool(*command, script=None):
@@ -14,6 +17,14 @@ def run_tool(*command, script=None):
 
 def run_nft(script):
     run_tool("nft", "-f", "-", script=script)
+
+
+@contextlib.contextmanager
+def apply_rules(rules):
+    run_nft("table ip partition { chain rules { type filter hook prerouting priority 0;"
+            f"{rules} }}; }}")
+    yield
+    run_nft("delete table ip partition")
 
 
 class PrivateNetwork:
@@ -38,23 +49,43 @@ class PrivateNetwork:
                 link set uplink up gso_max_segs 1
                 route add default via {ROUTER_ADDRESS} dev uplink onlink\n""")
 
-    @contextlib.contextmanager
     def drop_packets(self, sources, destinations, is_one_way=False):
         sources, destinations = (f"{{ {', '.join(hosts)} }}" for hosts in (sources, destinations))
         rules = f"ip saddr {sources} ip daddr {destinations} drop;"
         if not is_one_way:
             rules += f"ip saddr {destinations} ip daddr {sources} drop;"
-        run_nft("table ip partition { chain rules { type filter hook prerouting priority 0;"
-                f"{rules} }}; }}")
-        yield
-        run_nft("delete table ip partition")
+        return apply_rules(rules)
+
+    def drop_large_packets(self, host, max_bytes):
+        """Sends no ICMP error, like a switch port with a lower MTU than its hosts."""
+        return apply_rules(f"ip saddr {host} ip length > {max_bytes} drop;"
+                           f"ip daddr {host} ip length > {max_bytes} drop;")
 
     @contextlib.contextmanager
-    def limit_rate(self, host, rate):
+    def limit_rate(self, host, rate, max_queue_delay="50ms"):
         ends = [([], self.devices[host]), (["-netns", host], "uplink")]
         for options, device in ends:
             run_tool("tc", *options, "qdisc", "add", "dev", device, "root", "tbf", "rate", rate,
-                     "burst", "128kb", "latency", "50ms")
+                     "burst", "128kb", "latency", max_queue_delay)
         yield
         for options, device in ends:
             run_tool("tc", *options, "qdisc", "del", "dev", device, "root")
+
+    @contextlib.contextmanager
+    def delay_packets(self, host):
+        """Gradually delays the packets to `host` by about 1 s, without loss and without netem.
+
+        The delay is that of one socket's send buffer of datagrams, queued on a slow link.
+        """
+        def send_datagrams():
+            with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as sender:
+                sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+                while not stop_event.wait(0.005):
+                    with contextlib.suppress(BlockingIOError):
+                        sender.sendto(bytes(1400), (host, DISCARD_PORT))
+
+        stop_event = threading.Event()
+        with self.limit_rate(host, "1mbit", max_queue_delay="10s"):
+            threading.Thread(target=send_datagrams, daemon=True).start()
+            yield
+            stop_event.set()

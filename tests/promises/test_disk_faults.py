@@ -74,11 +74,7 @@ def test_full_file_system_refuses_writes_serves_reads_and_recovers(small_file_sy
                                                                    create_cluster):
     cluster = create_cluster("--servers", 3, "--no-start")
     servers = cluster.get_processes("server")
-    for name, server in servers.items():
-        (small_file_system / name).mkdir()
-        directory = Path(server["data_directory"])
-        directory.rmdir()
-        directory.symlink_to(small_file_system / name)
+    cluster.link_data_directories(small_file_system, *servers)
     filler = small_file_system / "filler"
     filler.write_bytes(bytes(128 * MIB))
     cluster.up()
