@@ -208,6 +208,16 @@ evidence shortens all three timeouts: heartbeats, takeover and links. They were 
 A server does not simply accept the controller's verdict, because the zone may be cut only from the controllers. It
 still needs an unanswered ping.
 
+Three reference runs with that rule stalled for 0.74, 0.97 and 1.57 s:
+
+- In the first two, a leader existed after 0.2 s, and the links had failed by about 0.3 s. All but 10 and 18 of the
+  stalls over 0.5 s were probes that count from the cut, probably because an idle volume failed over only on demand.
+  The longest others were 0.61 and 0.86 s. With 60 local servers, the figure was 284-562 ms with probes, and 195-238 ms without.
+- In the third, the requested candidate did not win, probably because it lacked an uncommitted entry. etcd's own
+  timeout then applied. The watchdog now asks the other follower after 50 ms. With syncs of 50 to 150 ms, that
+  interrupts the first election, and the stall rose from 1.4-1.5 s to 1.6-1.7 s.
+- One of the runs had a requested election before the cut.
+
 ### Slow disks
 
 A seccomp filter delayed each sync of every etcd member for 28 s, and one server was cut after 20 s.

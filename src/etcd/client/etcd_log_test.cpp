@@ -187,6 +187,36 @@ TEST_F(LeaderWatchdogTest, ReplacesASilentLeaderBeforeTheElectionTimeout) {
   expect_all_records(*log_);
 }
 
+TEST_F(LeaderWatchdogTest, TriesTheOtherFollowerIfTheFirstDoesNotWin) {
+  log_.reset();
+  const size_t leader = find_leader();
+  const size_t first = (leader + 1) % 3;
+  const size_t second = (leader + 2) % 3;
+  // The mock claims the highest commit index, and discards the request to campaign.
+  Json status = call_member(first, "maintenance/status").value();
+  Json list = call_member(first, "cluster/member/list").value();
+  const std::string address = members_[first].client_address = reserve_address();
+  status["raftIndex"] = "1000000";
+  for (Json& member : list["members"]) {
+    if (member["ID"] == status["header"]["member_id"])
+      member["peerURLs"] = Json::array({make_member_url(address)});
+  }
+  const auto mock = HttpsResponder::create(
+      get_tls_files(get_path("tls")), address, [&](const HttpRequest& request) {
+        return HttpsResponse{200, (request.target.ends_with("list") ? list : status).dump()};
+      });
+  ASSERT_TRUE(mock);
+  log_ = create_log({0, 1, 2});
+  std::this_thread::sleep_for(4s);
+  signal_member(leader, SIGSTOP);
+  EXPECT_TRUE(run_until(
+      [&] {
+        Json current = call_member(second, "maintenance/status").value();
+        return current["leader"] == current["header"]["member_id"];
+      },
+      20s));
+}
+
 TEST_F(LeaderWatchdogTest, ToleratesOneLostProbeWhereHandshakesAreSlow) {
   const size_t leader = find_leader();
   const size_t follower = (leader + 1) % 3;

@@ -1,7 +1,6 @@
 #include "etcd/client/leader_watchdog.h"
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "common/log.h"
@@ -19,6 +18,14 @@ constexpr uint64_t kMinAnswerCount = 40;
 // Of calls that may need a new connection.
 constexpr CallTiming kCallTiming{.timeout = 300ms, .hedge_interval = 100ms};
 constexpr Duration kElectionPollInterval = 3ms;
+
+struct Follower {
+  uint64_t commit_index = 0;
+  uint64_t identifier = 0;
+  size_t endpoint_index = 0;
+
+  auto operator<=>(const Follower&) const = default;
+};
 
 class ProbingWatchdog final : public LeaderWatchdog {
  public:
@@ -65,44 +72,49 @@ class ProbingWatchdog final : public LeaderWatchdog {
     return client.send_request({"/version", "", timing.timeout, timing.hedge_interval}).has_value();
   }
 
-  // By endpoint index.
-  std::map<size_t, MemberStatus> fetch_followers(size_t leader_index) {
-    std::map<size_t, MemberStatus> followers;
+  // In descending order of their commit indexes. Every controller finds the same order, so that
+  // their requests split no vote.
+  std::vector<Follower> fetch_followers(size_t leader_index) {
+    std::vector<Follower> followers;
     for (size_t index = 0; index < clients_.size(); ++index) {
       if (index == leader_index) continue;
-      if (auto status = fetch_member_status(*clients_[index], kCallTiming)) {
-        followers.emplace(index, std::move(*status));
+      if (const auto status = fetch_member_status(*clients_[index], kCallTiming)) {
+        followers.push_back({status->commit_index, status->identifier, index});
       }
     }
+    std::ranges::sort(followers, std::greater());
     return followers;
   }
 
-  void replace_leader(size_t leader_index, const MemberStatus& leader) {
-    const std::map<size_t, MemberStatus> followers = fetch_followers(leader_index);
+  void replace_leader(size_t leader_index, MemberStatus leader) {
+    const std::vector<Follower> followers = fetch_followers(leader_index);
     if (followers.empty()) return;
-    // Every controller selects the same candidate, so the vote is not split.
-    const auto& [index, candidate] =
-        *std::ranges::max_element(followers, {}, [](const auto& entry) {
-          return std::pair(entry.second.commit_index, entry.second.identifier);
-        });
-    const auto members = call_membership(*clients_[index], "list", Json::object(), kCallTiming);
+    const auto members = call_membership(*clients_[followers.front().endpoint_index], "list",
+                                         Json::object(), kCallTiming);
     // A candidate in a minority would keep its higher term, and depose the leader after the heal.
     if (!members || 2 * followers.size() <= members->size()) return;
-    const auto member =
-        std::ranges::find(*members, candidate.identifier, &ListedMember::identifier);
-    if (member == members->end()) return;
-    const Result<> result =
-        HttpsClient::create(options_.tls, member->peer_addresses)
-            .and_then([&](const auto& peer_client) {
-              return start_election(*peer_client, leader, member->identifier, kCallTiming);
-            });
-    log_event(LogLevel::kWarning, "etcd_election_requested", "candidate={} term={} error=\"{}\"",
-              member->name, leader.term + 1, result ? "" : result.error().message);
-    if (wait_for_leader(*clients_[index], leader.term)) on_replaced_(index);
+    // A candidate loses if it lacks an uncommitted entry, which no status shows.
+    for (const Follower& follower : followers) {
+      const auto member =
+          std::ranges::find(*members, follower.identifier, &ListedMember::identifier);
+      if (member == members->end()) continue;
+      const Result<> result =
+          HttpsClient::create(options_.tls, member->peer_addresses)
+              .and_then([&](const auto& peer_client) {
+                return start_election(*peer_client, leader, member->identifier, kCallTiming);
+              });
+      log_event(LogLevel::kWarning, "etcd_election_requested", "candidate={} term={} error=\"{}\"",
+                member->name, leader.term + 1, result ? "" : result.error().message);
+      const Duration timeout =
+          &follower == &followers.back() ? kCallTiming.timeout : kProbeInterval;
+      if (wait_for_leader(*clients_[follower.endpoint_index], leader.term++, timeout)) {
+        return on_replaced_(follower.endpoint_index);
+      }
+    }
   }
 
-  static bool wait_for_leader(HttpsClient& client, uint64_t old_term) {
-    const auto deadline = std::chrono::steady_clock::now() + kCallTiming.timeout;
+  static bool wait_for_leader(HttpsClient& client, uint64_t old_term, Duration timeout) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
     while (std::chrono::steady_clock::now() < deadline) {
       const Result<MemberStatus> status = fetch_member_status(client, kCallTiming);
       if (!status) return false;
