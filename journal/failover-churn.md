@@ -39,6 +39,7 @@ machines the postponement lowered the replacements for a degraded link from 2,23
 | Double a volume's hold-down up to 5 min | A flapping link that had recovered kept the volume degraded for over 65 s. It doubles three times |
 | Every prepare outlasts a retransmission | An unreachable candidate raised a stall from under 0.45 s to 0.89 s. It applies only in an overload |
 | Postpone for slow disks without regard to the replacement | Three disks at 2 operations/s beside six idle ones delayed writes for 19 s, and now for 1.6 s |
+| Postpone for as long as the oldest request progresses | With round trips of 300 ms, and 900 ms to one server, writes queued for 14 to 24 s. A request that has waited 2 s now ends the postponement: 3.6 to 4.0 s, one seed. The first table was not measured again |
 
 ## Remaining
 
@@ -46,5 +47,4 @@ machines the postponement lowered the replacements for a degraded link from 2,23
   affected volume, against 1.47 before the two rules on silence. Silent links caused 1,670 replacements, all within 20 s of
   the cut. After the heal the p50 was 139 ms during the replays, and one request took 29.5 s.
 - A machine that stalls for over 0.7 s silences both witnesses. Waiting longer would delay real failovers.
-- The leader has no history of links. If three servers have too little bandwidth but keep answering, their clients'
-  queues can grow for 30 s.
+- If every latency is near its limit and one server's links carry only 15 kB/s, a stall still exceeds the bound.

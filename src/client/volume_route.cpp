@@ -1,5 +1,7 @@
 #include "client/volume_route.h"
 
+#include "health/stall_bound.h"
+
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -42,31 +44,31 @@ void VolumeRoute::follow_primary(Epoch epoch, DiskId primary) {
   update(epoch, primary, other_member == nullptr ? DiskId{} : other_member->get_disk());
 }
 
-void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
-                                   uint64_t connection_number) {
+void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
+                                   uint64_t attach_generation, uint64_t connection_number) {
   if (buddy_ == nullptr || !buddy_->is_ready()) {
     next_handover_time_ = {};  // The last request may have been lost with its channel.
     return;
   }
   const Health health =
       std::max(primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy);
-  if (health <= buddy_->get_health()) return;
-  if (health == Health::kDegraded &&
-      !is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()))
-    return;
+  const bool is_complaint = health > buddy_->get_health() &&
+                            (health != Health::kDegraded ||
+                             is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()));
+  if (!is_complaint && request_age < kMaxDetectionTime) return;
   const MonotonicTime now = context_.runtime.get_time();
   // The buddy's answer rules out this client's own network, and the second connection a lost
   // packet.
-  const bool is_confirmed = primary_->is_path_cut() &&
+  const bool is_confirmed = is_complaint && primary_->is_path_cut() &&
                             buddy_->get_health_change_time() < primary_->get_health_change_time() &&
                             buddy_->get_last_receive_time() > primary_->get_health_change_time();
-  if (std::exchange(is_cut_reported_, is_confirmed) == is_confirmed && now < next_handover_time_)
-    return;
+  MonotonicTime& next_send_time = is_complaint ? next_handover_time_ : next_backlog_report_time_;
+  if (std::exchange(is_cut_reported_, is_confirmed) == is_confirmed && now < next_send_time) return;
   // When this client's own network returns, the links recover in any order.
   const Duration age =
       now - std::max(primary_->get_health_change_time(), buddy_->get_health_change_time()) +
       (is_confirmed ? kReportWindow : 0s);
-  next_handover_time_ = now + kHandoverInterval;
+  next_send_time = now + kHandoverInterval;
   ++context_.counters.handover_request_count;
   buddy_->cancel_request(handover_request_id_);
   handover_request_id_ = context_.allocate_number();
@@ -75,9 +77,10 @@ void VolumeRoute::request_handover(bool is_refusing, uint64_t attach_generation,
                         .epoch = epoch_,
                         .attach_generation = attach_generation,
                         .connection_number = connection_number,
-                        .length_bytes = static_cast<uint64_t>(age / 1ms),
+                        .offset_bytes = static_cast<uint64_t>(request_age / 1ms),
+                        .length_bytes = is_complaint ? static_cast<uint64_t>(age / 1ms) : 0,
                         .operation = Operation::kHandover,
-                        .flags = encode_health(health)},
+                        .flags = encode_health(is_complaint ? health : Health::kHealthy)},
                        {}, user_);
 }
 

@@ -27,8 +27,10 @@ class VolumeRoute {
   }
 
   // Tells the buddy if its link is better than the primary's, unless it was told recently. A
-  // primary that `is_refusing` counts as blocked.
-  void request_handover(bool is_refusing, uint64_t attach_generation, uint64_t connection_number);
+  // primary that `is_refusing` counts as blocked. A `request_age` of kMaxDetectionTime is reported
+  // even without a better link.
+  void request_handover(bool is_refusing, Duration request_age, uint64_t attach_generation,
+                        uint64_t connection_number);
   // Asks the controller for the route, unless it was asked recently.
   void refresh(MonotonicTime now);
 
@@ -45,6 +47,7 @@ class VolumeRoute {
   uint64_t handover_request_id_ = 0;
   bool is_cut_reported_ = false;
   MonotonicTime next_handover_time_{};
+  MonotonicTime next_backlog_report_time_{};
   MonotonicTime next_refresh_time_{};
 };
 

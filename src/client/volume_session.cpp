@@ -113,6 +113,7 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   start_ready_parts();
 
   if (!parts_.empty() && measures_stall(parts_.front())) ++stalled_tick_count_;
+  request_age_ += kClientTickInterval;
   handle_health_change();
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
@@ -179,7 +180,10 @@ void VolumeSession::handle_health_change() {
   const bool is_stalled = stalled_tick_count_ * kClientTickInterval >= kMaxDetectionTime &&
                           route_->are_links_healthy() &&
                           !is_bug_seeded("stalled_client_asks_for_no_handover");
-  route_->request_handover(is_refusing || is_stalled, attach_.get_generation(), connection_number_);
+  request_age_ =
+      std::min(request_age_, context_.runtime.get_time() - queue_.get_oldest()->submit_time);
+  route_->request_handover(is_refusing || is_stalled, request_age_, attach_.get_generation(),
+                           connection_number_);
 }
 
 void VolumeSession::handle_link_change(ServerLink& link) {

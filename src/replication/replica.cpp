@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
@@ -66,11 +67,13 @@ void Replica::handle_request(PendingRequest request) {
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
   if (is_handover && view_.buddy == disk_ && partner_link_) {
-    const bool is_repeated = request.arrival_time < handover_.expiry;
+    const bool is_repeated =
+        request.arrival_time < handover_.expiry && handover_.health != Health::kHealthy;
     handover_ = {decode_health(request.header.flags),
                  1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms),
                  request.arrival_time + 2 * kHandoverInterval,
-                 is_repeated ? handover_.echo_number : partner_link_->request_echo(volume_)};
+                 is_repeated ? handover_.echo_number : partner_link_->request_echo(volume_),
+                 request.header.offset_bytes >= uint64_t{kMaxDetectionTime / 1ms}};
     poll();
   }
 }
@@ -332,6 +335,8 @@ PairReport Replica::make_report() const {
   // A swap with a primary that has just failed would wait for the link's timeout.
   const bool awaits_echo = partner_health == Health::kHealthy &&
                            partner_link_->get_echoed_number() < handover.echo_number;
+  const bool is_pair_slow =
+      std::max(partner_health, to_health(host_.get_condition())) == Health::kDegraded;
   return {.has_epoch_ended = has_epoch_ended,
           .partner_health = partner_health,
           .client_health = handover.health,
@@ -341,6 +346,7 @@ PairReport Replica::make_report() const {
           .has_damaged_tail = is_restarted && find_last_damaged_sequence(
                                                   *host_.get_store().find_copy(volume_)) != 0,
           .is_log_refused = is_log_refused_,
+          .has_client_backlog = is_pair_slow && handover.has_backlog,
           .age = awaits_echo ? 0s : handover.age,
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
 }

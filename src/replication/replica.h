@@ -77,6 +77,7 @@ class Replica {
     MonotonicTime expiry{};
     // Of the ping that tells whether only this client has lost the primary.
     uint64_t echo_number = 0;
+    bool has_backlog = false;
   };
 
   struct ReceivedGrant {

@@ -66,8 +66,9 @@ enum class Operation : uint32_t {
   // Without kReaderFlag, the client also stops reading.
   kDetach,
   // Tells the buddy the Health of the client's path to the primary in `flags`, and for how many
-  // milliseconds that has lasted in `length_bytes`. The buddy reports it to the controller, and
-  // replies kOk with its epoch if it already is the primary.
+  // milliseconds that has lasted in `length_bytes`. `offset_bytes` is the oldest request's age in
+  // milliseconds. The buddy reports to the controller, and replies kOk with its epoch if it already
+  // is the primary.
   kHandover,
 
   // The next three need no attachment. The reply's payload is an AttachmentReport.

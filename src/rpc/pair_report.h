@@ -16,6 +16,7 @@ struct PairReport {
   bool is_restarted = false;
   bool has_damaged_tail = false;
   bool is_log_refused = false;
+  bool has_client_backlog = false;
   Duration age{};
   Duration detection_time{};
 
@@ -28,7 +29,9 @@ struct PairReport {
     return has_epoch_ended || partner_health != Health::kHealthy || is_primary_incomplete;
   }
   // A member repeats its report for as long as this holds.
-  bool is_needed() const { return has_fault() || client_health != Health::kHealthy || is_directed; }
+  bool is_needed() const {
+    return has_fault() || client_health != Health::kHealthy || has_client_backlog || is_directed;
+  }
 };
 
 inline void encode_report(const PairReport& report, proto::PartnerRequest& request) {
@@ -39,6 +42,7 @@ inline void encode_report(const PairReport& report, proto::PartnerRequest& reque
   request.set_is_restarted(report.is_restarted);
   request.set_has_damaged_tail(report.has_damaged_tail);
   request.set_is_log_refused(report.is_log_refused);
+  request.set_has_client_backlog(report.has_client_backlog);
   request.set_age_milliseconds(static_cast<uint32_t>(std::min<Duration>(report.age, 1h) / 1ms));
   request.set_detection_milliseconds(static_cast<uint32_t>(report.detection_time / 1ms));
 }
@@ -51,6 +55,7 @@ inline PairReport decode_report(const proto::PartnerRequest& request) {
           .is_restarted = request.is_restarted(),
           .has_damaged_tail = request.has_damaged_tail(),
           .is_log_refused = request.is_log_refused(),
+          .has_client_backlog = request.has_client_backlog(),
           .age = 1ms * request.age_milliseconds(),
           .detection_time = 1ms * request.detection_milliseconds()};
 }

@@ -231,7 +231,10 @@ void discard_outdated_facts(Situation& situation) {
 
 Decision choose_configuration(Situation situation) {
   discard_outdated_facts(situation);
-  const bool is_serving = is_pair_serving(situation);
+  // A pair that is slower than its client would let the queue grow until requests time out.
+  const bool is_serving =
+      is_pair_serving(situation) &&
+      (!situation.has_client_backlog || is_bug_seeded("client_backlog_is_ignored"));
   ignore_explained_complaint(situation);
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(

@@ -71,6 +71,8 @@ struct Situation {
   std::optional<Directive> directive;
   // See OverloadDetector.
   bool is_cluster_overloaded = false;
+  // From the buddy's last report of this epoch, even if that has expired.
+  bool has_client_backlog = false;
 };
 
 enum class Decision {

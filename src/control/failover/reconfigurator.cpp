@@ -247,6 +247,7 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   start_timer();
   const ReportPair::Entry& other_entry = is_primary ? reports.buddy : reports.primary;
   if (now < other_entry.expiry) situation.other.report = other_entry.report;
+  situation.has_client_backlog = reports.buddy.report.pair.has_client_backlog;
   situation.sender.had_last_grant = reports.last_proposer == &sender;
   situation.other.had_last_grant = reports.last_proposer == &other;
 

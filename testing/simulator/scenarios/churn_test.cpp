@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/failover/decision.h"
+#include "health/stall_bound.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -121,6 +122,32 @@ TEST_P(ChurnTest, PrepareOutlastsARetransmissionDuringAnOverload) {
   const uint64_t initial_count = count_grants();
   cluster->create_volume();
   EXPECT_EQ(count_grants() - initial_count, 1U);
+}
+
+TEST_P(ChurnTest, BacklogOfAClientEndsThePostponement) {
+  run_moving_overload(2);
+  set_slow_servers({});
+  cluster->run_for(3s);
+  // The pair acknowledges about three of the ten writes per second.
+  constexpr uint64_t kBytesPerSecond = 3 * kBlockBytes;
+  SimulatedServer& buddy = get_buddy();
+  if (GetParam() == "disk") {
+    set_disk_conditions(buddy, {.operations_per_second = 2});
+  } else {
+    get_network().get_link(get_primary().get_host(), buddy.get_host()).conditions = {
+        .bytes_per_second = kBytesPerSecond};
+  }
+  Duration longest_latency{};
+  for (uint64_t block = 0; block < 200; ++block) {
+    get_client().submit_request(
+        volume, VolumeHistory::Kind::kWrite, block * kSectorsPerBlock, kSectorsPerBlock,
+        [&, start_time = cluster->get_world().get_time()](const Result<>&) {
+          longest_latency = std::max(longest_latency, cluster->get_world().get_time() - start_time);
+        });
+    cluster->run_for(100ms);
+  }
+  cluster->run_for(20s);
+  EXPECT_LT(longest_latency / 1ms, kStallBound / 1ms);
 }
 
 TEST_P(ChurnTest, VolumesLeaveServersThatStaySlowThroughAnOverload) {
