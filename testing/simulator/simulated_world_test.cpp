@@ -107,6 +107,20 @@ TEST_F(SimulatedNetworkTest, PowerLossIsSilentUntilPeerSendsToRestoredHost) {
   EXPECT_TRUE(client.is_closed);
 }
 
+TEST_F(SimulatedNetworkTest, ZeroWindowProbeDetectsRestoredHost) {
+  server_host.pause();
+  client.send_text(std::string(2 * kMiB, 'x'));
+  world.run_for(1s);
+  server_host.lose_power();
+  server.stream.reset();
+  world.run_for(5s);
+  EXPECT_FALSE(client.is_closed);
+
+  server_host.restore_power();
+  world.run_for(1s);
+  EXPECT_TRUE(client.is_closed);
+}
+
 TEST_F(SimulatedNetworkTest, RefusesUnknownHostAndPort) {
   for (const char* address : {"server:2", "unknown:1"}) {
     RecordingEnd end;

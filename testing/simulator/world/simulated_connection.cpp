@@ -129,6 +129,7 @@ void SimulatedConnection::drop_ends_on(const SimulatedHost& host) {
     // Bytes that have not reached the peer's kernel are lost.
     end->segments.resize(end->arrived_count);
     end->arrival_event.stop();
+    probe_zero_window(end->peer);
   }
   remove_if_finished();
 }
@@ -191,9 +192,19 @@ void SimulatedConnection::send_unsent_bytes(End& end) {
     end.accepted_offset += size_bytes;
     push_segment(end, size_bytes);
   }
+  probe_zero_window(end);
   if (end.get_unsent_bytes() == 0 && end.handlers && end.handlers->on_drained) {
     const auto handlers = end.handlers;
     handlers->on_drained();
+  }
+}
+
+// A sender whose window is full keeps sending probes. Only those to a closed end have an effect.
+void SimulatedConnection::probe_zero_window(End& end) {
+  const bool is_window_full = end.accepted_offset - end.delivered_offset == kWindowBytes;
+  if (end.is_open && !end.peer.is_open && is_window_full && end.get_unsent_bytes() > 0 &&
+      !end.arrival_event.is_started()) {
+    end.arrival_event.start(back_off(end));
   }
 }
 

@@ -75,6 +75,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   StreamIdentity identify_stream(const End& end) const;
   void queue_bytes(End& end, ByteSpan bytes);
   void send_unsent_bytes(End& end);
+  void probe_zero_window(End& end);
   void push_segment(End& end, size_t size_bytes);
   void handle_arrival(End& end);
   void run_handlers(End& end);
