@@ -44,6 +44,31 @@ TEST_F(ClientFailoverTest, FollowsWrongEpochAndIgnoresOlderRoute) {
   EXPECT_TRUE(buddy.requests.empty());
 }
 
+TEST_F(ClientFailoverTest, LeavesOldAddressThatRefusesTheEpoch) {
+  controller.moved_disks[1] = "server-3:1";
+  set_configuration(11, /*primary_disk=*/1, /*buddy_disk=*/2);
+  take_request(primary).reply({.status = ReplyStatus::kWrongEpoch, .epoch = Epoch{10}});
+  EXPECT_EQ(take_request(spare).operation, Operation::kWrite);
+}
+
+TEST_F(ClientFailoverTest, LeavesOldAddressThatAnswersHandoverAsEarlierPrimary) {
+  controller.moved_disks[2] = "server-3:1";
+  controller.push_route("disk");
+  primary.stop();
+  take_request(buddy, 1s).reply({.epoch = Epoch{9}});
+  EXPECT_EQ(take_request(spare, 1s).operation, Operation::kHandover);
+}
+
+TEST_F(ClientFailoverTest, KeepsOldAddressThatServes) {
+  controller.moved_disks[1] = "server-3:1";
+  controller.push_route("disk");
+  deliver_messages();
+  first_attempt.reply({.epoch = Epoch{10}});
+  deliver_messages();
+  EXPECT_TRUE(write.has_succeeded());
+  EXPECT_EQ(spare.get_accepted_count(), 0U);
+}
+
 TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   size_t attempt_count = 0;
   primary.on_request = [&](const ReceivedRequest& request) {

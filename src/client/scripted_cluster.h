@@ -47,7 +47,7 @@ class ScriptedEndpoint {
   std::list<std::unique_ptr<Channel>> channels_;
 };
 
-// Disk n is at "server-n:1".
+// Disk n is at "server-n:1", unless it is in moved_disks.
 class ScriptedController final : public ScriptedEndpoint {
  public:
   static constexpr int kDiskCount = 3;
@@ -62,7 +62,8 @@ class ScriptedController final : public ScriptedEndpoint {
     for (int disk = 1; disk <= kDiskCount; ++disk) {
       proto::DiskAddress& entry = *update.add_addresses();
       entry.set_disk(disk);
-      entry.set_address(fmt::format("server-{}:1", disk));
+      entry.set_address(moved_disks.contains(disk) ? moved_disks.at(disk)
+                                                   : fmt::format("server-{}:1", disk));
     }
     for (const auto& channel : channels_) channel->send_message(FrameType::kRouteUpdate, update);
   }
@@ -74,6 +75,7 @@ class ScriptedController final : public ScriptedEndpoint {
   }
 
   std::map<std::string, proto::Route> routes;
+  std::map<int, std::string> moved_disks;
   std::vector<proto::RouteRequest> requests;
 
  private:

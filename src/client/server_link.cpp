@@ -34,7 +34,8 @@ void ServerLink::remove_user(VolumeId volume) {
 }
 
 void ServerLink::send_request(const ClientRequest& request, Buffer payload, User& user) {
-  unanswered_requests_.emplace(request.request_id, UnansweredRequest{&user, runtime_.get_time()});
+  unanswered_requests_.emplace(request.request_id,
+                               UnansweredRequest{&user, runtime_.get_time(), request.epoch});
   channel_->send(request, std::move(payload));
   monitor_.set_waiting(true);
 }
@@ -135,12 +136,14 @@ void ServerLink::handle_frame(Frame& frame) {
     return close_channel(
         {ErrorCode::kProtocolViolation, fmt::format("invalid frame of type {}", frame.type)});
   }
-  // A process that a duplicate of its store has replaced may never close the channel.
-  if (reply.status == ReplyStatus::kNotPrimary && channel_address_ != address_)
-    return close_channel({ErrorCode::kUnavailable, "the disk has a new address"});
   const auto entry = unanswered_requests_.find(reply.request_id);
+  // A process that a duplicate of its store has replaced may never close the channel.
+  const bool is_served = entry != unanswered_requests_.end() && reply.status == ReplyStatus::kOk &&
+                         reply.epoch >= entry->second.epoch;
+  if (!is_served && channel_address_ != address_)
+    return close_channel({ErrorCode::kUnavailable, "the disk has a new address"});
   if (entry == unanswered_requests_.end()) return;
-  const auto [user, send_time] = entry->second;
+  const auto [user, send_time, epoch] = entry->second;
   unanswered_requests_.erase(entry);
   const Duration latency = runtime_.get_time() - send_time;
   monitor_.record_reply(send_time, latency - std::clamp(reply.server_time, 0ns, latency));

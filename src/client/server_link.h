@@ -68,6 +68,7 @@ class ServerLink final : private ChannelMonitor::Owner {
   struct UnansweredRequest {
     User* user = nullptr;
     MonotonicTime send_time;
+    Epoch epoch{};
   };
 
   bool is_send_queue_full() const;
