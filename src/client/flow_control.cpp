@@ -36,6 +36,13 @@ uint64_t get_charge_bytes(const RequestPart& part) {
   return std::max(part.get_transfer_bytes(), kKiB);
 }
 
+// A shorter timeout than the stall bound shortens this in proportion. Otherwise every repetition of
+// a request could time out at the same low rate.
+Duration compute_max_send_duration(const VolumeRequest& request) {
+  const Duration timeout = std::min(request.deadline - request.submit_time, kStallBound);
+  return timeout * (kMaxDetectionTime / 1ms) / (kStallBound / 1ms);
+}
+
 }  // namespace
 
 FlowControl::FlowControl(SharedState& shared) : shared_(shared) {
@@ -135,7 +142,8 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
       .max_timely_delay = kOverloadQueueDelay,
       .bytes_in_flight = bytes_in_flight_ + get_charge_bytes(part),
       .max_window_bytes = kMaxBytesInFlight,
-      .is_request_overdue = part.is_bulk && now >= request_start_time_ + kMaxDetectionTime};
+      .is_request_overdue =
+          part.is_bulk && now >= request_start_time_ + compute_max_send_duration(*part.request)};
   overload_window_.handle_sample(sample);
 
   const Duration base = base_delay_.add_sample(network_time, part.send_time, now, is_draining(now));

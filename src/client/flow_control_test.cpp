@@ -69,7 +69,8 @@ class FlowControlTest : public testing::Test {
   FlowControl::SharedState shared{host};
   FlowControl control{shared};
   RequestList requests{1};
-  VolumeRequest& request = requests.front() = {.operation = Operation::kRead, .length_bytes = kMiB};
+  VolumeRequest& request = requests.front() = {
+      .operation = Operation::kRead, .length_bytes = kMiB, .deadline = MonotonicTime::max()};
   std::deque<Attempt> attempts;
   uint64_t link_bytes_per_second = 100 * kMiB;
   MonotonicTime link_free_time{};

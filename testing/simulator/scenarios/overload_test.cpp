@@ -108,6 +108,17 @@ TEST_F(OverloadTest, LargeWriteKeepsStallBoundAfterRoundTripRises) {
   }
 }
 
+TEST_F(OverloadTest, LargeWriteMeetsShortTimeoutAfterRoundTripRises) {
+  ClusterOptions options = make_options();
+  options.io_timeout = 2s;
+  start_cluster(options);
+  set_data_link_conditions({.minimum_delay = 15ms, .maximum_delay = 15ms});
+  cluster->run_for(10s);
+  const Duration start_time = cluster->get_world().get_time();
+  ASSERT_TRUE(cluster->execute_io(volume, VolumeHistory::Kind::kWrite, 0, 2 * kMiB / kSectorBytes));
+  EXPECT_LT(cluster->get_world().get_time() - start_time, options.io_timeout);
+}
+
 TEST_F(OverloadTest, LongRoundTripDoesNotLimitWritesInFlight) {
   start_volumes(1);
   set_data_link_conditions({.minimum_delay = 125ms, .maximum_delay = 125ms});
