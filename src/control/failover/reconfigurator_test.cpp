@@ -42,6 +42,23 @@ TEST_F(ReconfigurationTest, NonMemberGetsViewInsteadOfGrant) {
   EXPECT_EQ(buddy.views.at(1).epoch(), to_integer(get_volume().epoch));
 }
 
+TEST_F(ReconfigurationTest, FailedCompleteCopyPrecedesUntriedIncompleteCopy) {
+  FakeServer& second_buddy = replace_buddy(10);
+  FakeServer& third_buddy = replace_buddy(20);
+  primary.stop();
+  buddy.start();
+  world.run_for(100ms);
+  const std::string age = "age_milliseconds: 5000";
+  ASSERT_TRUE(commit(third_buddy, request_grant(third_buddy, "partner_health: 3 " + age), 30));
+  primary.start();
+  second_buddy.start();
+  world.run_for(100ms);
+  const uint64_t complete_disk = to_integer(primary.get_disk());
+  const proto::Grant grant =
+      request_grant(third_buddy, fmt::format("failed_candidates: {} {}", complete_disk, age));
+  EXPECT_EQ(grant.candidate(), complete_disk);
+}
+
 TEST_F(ReconfigurationTest, HoldExcludesOtherMemberUntilAbandoned) {
   const proto::Grant grant = request_grant(primary);
   EXPECT_EQ(request_grant(buddy, kRenewal).epoch(), 0U);

@@ -132,13 +132,19 @@ uint64_t ReplacementFinder::count_useful_sequences(const Copy& copy) const {
 
 const Disk* ReplacementFinder::find_retained_copy() const {
   const Disk* best = nullptr;
-  std::pair<bool, uint64_t> best_score;
+  std::tuple<bool, bool, int64_t, uint64_t> best_score;
   for (const Copy& copy : volume_.copies) {
     if (volume_.is_member(copy.disk)) continue;
     const Disk& disk = context_.get_disk(copy.disk);
-    if (disk.server == member_.server || !placement_.is_usable(disk) || is_reported_faulty(disk))
-      continue;
-    const std::pair score(rate_disk(disk).is_complete, count_useful_sequences(copy));
+    const Candidate candidate = rate_disk(disk);
+    const bool is_usable = placement_.is_usable(disk) && !is_reported_faulty(disk);
+    // Even an impaired complete copy restores service sooner than a fill.
+    const bool restores_service =
+        !is_member_complete_ && candidate.is_complete && candidate.health <= Health::kDegraded;
+    if (disk.server == member_.server || !(is_usable || restores_service)) continue;
+    const uint64_t useful_count = count_useful_sequences(copy);
+    const std::tuple score(candidate.is_complete, is_usable, -int64_t{candidate.failure_rank},
+                           useful_count);
     const bool is_well_placed = disk.server->mode == proto::MODE_ACTIVE &&
                                 !context_.monitor.get_status(disk).is_lagging &&
                                 !placement_.is_on_probation(disk) &&
@@ -146,7 +152,7 @@ const Disk* ReplacementFinder::find_retained_copy() const {
                                  context_.state.zone_names.size() == 1);
     const bool is_suitable = is_member_complete_
                                  ? is_well_placed || volume_.copies.size() >= 2 + kMaxRetainedCount
-                                 : score.second > 0;
+                                 : useful_count > 0;
     if (is_suitable && (best == nullptr || score > best_score)) {
       best = &disk;
       best_score = score;
