@@ -395,7 +395,8 @@ void Replica::try_accept_prepare() {
   const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
   if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 && copy != nullptr &&
       last_sequence >= prepare.keep_through &&
-      must_use_other_log(*copy, prepare.start_sequence, received->tail.size()) &&
+      must_use_other_log(*copy, prepare, received->tail.size(),
+                         view_.is_primary_complete || view_.is_buddy_complete) &&
       !is_bug_seeded("shorter_log_is_accepted")) {
     refuse(PrepareOutcome::kLongerLog);
     is_log_refused_ = false;

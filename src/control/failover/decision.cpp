@@ -108,11 +108,7 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
                         !member.is_primary};
     const bool is_better =
         rate_pair(view_as_primary(member, silent_partner), candidate) < current_quality;
-    // A damaged tail raises start_sequence, which leaves a gap in a complete copy outside the pair.
-    // So the partner gets the time for an attempt.
-    const bool is_deferred = report.pair.has_damaged_tail && report.pair.age < kAttemptTimeout &&
-                             option.quality.service == Service::kAfterFill;
-    if (is_better && !is_deferred && (!best || option < *best)) best = option;
+    if (is_better && (!best || option < *best)) best = option;
   };
   // Congestion also explains a client's complaint.
   const bool is_congested = is_delayed_by_congestion(member, partner, report) &&

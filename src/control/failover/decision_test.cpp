@@ -339,20 +339,6 @@ TEST(ComplaintTest, SlowOrIncompletePairDoesNotSwapRoles) {
   EXPECT_EQ(choose_configuration(incomplete), Decision::kKeep);
 }
 
-TEST(DamagedTailTest, MemberOfIncompletePairLeavesTheFirstAttemptToItsPartner) {
-  Situation situation{
-      .sender = {.is_complete = false, .is_primary = true, .report = MemberReport{}},
-      .other = {.is_complete = false,
-                .report = MemberReport{.pair = {.partner_health = Health::kUnreachable}}}};
-  PairReport& report = situation.sender.report->pair;
-  report.is_restarted = report.has_epoch_ended = true;
-  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
-  report.has_damaged_tail = true;
-  EXPECT_EQ(choose_configuration(situation), Decision::kKeep);
-  report.age = kAttemptTimeout;
-  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
-}
-
 TEST(ComplaintTest, BlockedPrimaryGetsTheFirstAttemptIfItsBuddyIsSilent) {
   Situation situation{
       .sender = {.report = MemberReport{.pair = {.client_health = Health::kBlocked, .age = 1min}}},

@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "common/seeded_bug.h"
+#include "rpc/peer_messages.h"
 #include "storage/store.h"
 
 namespace buddy {
@@ -53,9 +54,17 @@ inline ProposedLog make_proposed_log(const CopyState& copy) {
 }
 
 // Whether the other member refuses a restarted proposer's log, and proposes its own.
-inline bool must_use_other_log(const CopyState& other_copy, Sequence start_sequence,
-                               size_t entry_count) {
+// `prepare.keep_through` is the proposer's watermark.
+inline bool must_use_other_log(const CopyState& other_copy, const Prepare& prepare,
+                               size_t entry_count, bool has_complete_member) {
+  const Sequence start_sequence = prepare.start_sequence;
   const Sequence proposed_last_sequence = start_sequence + entry_count;
+  // An incomplete pair commits nothing, so that a complete retained copy can rejoin without a
+  // gap. Of two equally long logs, the one whose damage raises start_sequence less is then used.
+  if (!has_complete_member && other_copy.get_last_sequence() == proposed_last_sequence &&
+      start_sequence > std::max(prepare.keep_through, choose_start_sequence(other_copy))) {
+    return true;
+  }
   // Only a restarted proposer can have lost acknowledged entries.
   const bool is_longer = other_copy.get_last_sequence() > proposed_last_sequence &&
                          find_last_damaged_sequence(other_copy) <= proposed_last_sequence;

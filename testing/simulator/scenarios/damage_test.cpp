@@ -279,6 +279,29 @@ TEST_F(DamageTest, DamagedTailIsRepairedFromTheOtherMember) {
   }
 }
 
+TEST_F(DamageTest, DamagedTailOfIncompletePairLeavesRetainedCopyComplete) {
+  ClusterOptions options = make_options();
+  options.settings.set_server_bytes_per_second(0);
+  start_cluster(options);
+  SimulatedServer& new_buddy = replace_buddy();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+  get_network().heal_partitions();
+  cluster->isolate_process(*old_primary);
+  cluster->run_for(5s);
+  ASSERT_TRUE(is_member(new_buddy) && is_member(*old_buddy));
+  const Sequence start_sequence = cluster->get_volume(volume).start_sequence;
+
+  cluster->crash_server(new_buddy);
+  damage_block(new_buddy, kBlock);
+  new_buddy.start();
+  const Epoch epoch = get_epoch();
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() > epoch; }));
+  EXPECT_EQ(cluster->get_volume(volume).start_sequence, start_sequence);
+  get_network().heal_partitions();
+  EXPECT_TRUE(read_block(kBlock));
+}
+
 TEST_F(DamageTest, DamagedEntryThatOnlyOneMemberHoldsIsDropped) {
   for (const bool is_primary_first : {true, false}) {
     start_without_scrub(/*wait_seconds=*/900);
