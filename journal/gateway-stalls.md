@@ -64,5 +64,5 @@ A primary that is silent for 2 s sends no refusal, so its clients still restart 
 ## A damaged tail in an incomplete pair
 
 In held seed 463 at `3d6ba5e`, two incomplete members kept swapping roles, which was only a symptom. One had restarted with a damaged
-tail, and its renewal raised `start_sequence`. The retained complete copy then had a gap, and re-copy was paused. Such a member now
-waits for one attempt of its partner. If both tails are damaged, the volume still waits for a fill.
+tail, and its renewal raised `start_sequence`. The retained complete copy then had a gap, and re-copy was paused. The first fix made
+such a member wait for one attempt of its partner. [rare-stalls.md](rare-stalls.md) replaces it.

@@ -1,0 +1,27 @@
+# Six rare schedules
+
+Each fix was applied to the commit at which its seed failed. The four held traces first differ at the faulty step.
+
+| seed | cause | rule | longest stall afterwards |
+| --- | --- | --- | --- |
+| 1702702076 and 1703900750, `ae103ef` | The simulator's TCP had no zero-window probes. A guest with a full window never learned that its gateway had lost power | Such a sender probes, and gets a reset | 0.1 s, 1.1 s |
+| Held 1713704717, `ae103ef` | Jitter shrank the window to about 150 KB/s. It grows after 2 s of one request, but the gateway's timeout was 2 s too, so each repetition of a 1 MiB write started over | That duration is at most 40% of the timeout | 1.5 s |
+| Held 1714405413, `ae103ef` | A client left a disk's old address only on `kNotPrimary`. The replaced process still had its role, and answered `kWrongEpoch` | Only a success in the request's epoch or a later one keeps the channel | 0.5 s |
+| Held 1681800592, `4f94549` | The complete copy failed one grant as it restarted. For the 5 s of that record, the controller considered only an incomplete retained copy | Completeness precedes past failures, as it did for the last resort | 0.4 s |
+| Held 1631000833, `2d33a8e` | A damaged tail raised an incomplete pair's `start_sequence` above the complete retained copy | The partner refuses that log, and proposes its own | 0.9 s |
+
+The first two looked like bugs of snapshots or clones, but only their workload's large writes mattered.
+
+## Rejected options
+
+- **Deferring the member with the damaged tail by 1 s** (`a61a714`). Its partner does not know that the epoch has ended, so it proposes
+  nothing meanwhile. The refused prepare tells it, and needs no timeout.
+- **Refusing a damaged tail in every pair.** A pair with a complete member would then depend on the partner's path to the controller,
+  and would gain only an earlier repair.
+- **Closing a channel as soon as its disk has a new address.** A restored control plane can name an outdated address, and a serving
+  pair must not depend on it.
+
+## Still open
+
+If both tails of an incomplete pair are damaged, or the partner with the intact one is lost, `start_sequence` still rises. The volume
+then waits for a fill of those entries, although the retained copy has them in its own tail.
