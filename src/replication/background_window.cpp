@@ -27,6 +27,12 @@ constexpr uint64_t kMinPathReplyCount = 16;
 constexpr Duration kFloorQueueDelay = 20ms;
 constexpr Duration kMaxQueueDelay = 200ms;
 constexpr double kMinRequestsPerSecond = 4;
+// A round trip that rises by this much at once includes a TCP retransmission timeout.
+constexpr Duration kLossDelayIncrease = 150ms;
+// What a reply multiplies the floor's share by. They cancel out if 8% of the replies decrease it.
+constexpr double kFloorDecreaseFactor = 0.7;
+constexpr double kFloorIncreaseFactor = 1.03;
+constexpr double kMinFloorShare = 0.1;
 
 }  // namespace
 
@@ -66,11 +72,26 @@ void BackgroundWindow::record_send(uint64_t size_bytes, MonotonicTime now) {
   sent_bytes_ = size_bytes;
 }
 
+// A short queue overflows instead of growing, so its delay alone would never lower the floor.
+void BackgroundWindow::record_round_trip(Duration round_trip) {
+  const Duration previous = std::exchange(latest_round_trip_, round_trip);
+  if (reply_count_ == 0) return;
+  const bool is_loss = round_trip > std::max(previous, target_delay_) + kLossDelayIncrease;
+  // The replies that waited behind the same retransmission show no queue.
+  const Duration queue_delay = round_trip - target_delay_;
+  const bool is_queued = queue_delay > kFloorQueueDelay && queue_delay < kLossDelayIncrease;
+  const bool is_congested = is_loss || (is_queued && floor_share_ < 1);
+  floor_share_ *= is_congested ? kFloorDecreaseFactor : kFloorIncreaseFactor;
+  floor_share_ = std::clamp(floor_share_, kMinFloorShare, 1.0);
+}
+
 void BackgroundWindow::record_reply(uint64_t size_bytes, Duration delay,
                                     const BackgroundLimits& limits) {
   latest_delay_ = std::max<Duration>(delay, 1us);
   min_delay_ = std::min(min_delay_, latest_delay_);
-  min_rate_ = static_cast<double>(std::max(kMinBytesPerSecond, limits.min_bytes_per_second));
+  if (limits.is_competing) floor_share_ = 1;
+  min_rate_ = std::max<double>(floor_share_ * static_cast<double>(limits.min_bytes_per_second),
+                               kMinBytesPerSecond);
   // This path may be slower than those that the foreground takes.
   const Duration path_delay = ++reply_count_ >= kMinPathReplyCount ? min_delay_ : 0s;
   if (reply_count_ <= kMinPathReplyCount)

@@ -13,9 +13,10 @@ struct BackgroundLimits {
   Duration base_delay{};
   Duration allowed_delay{};
   // The rate that the stream keeps behind a queue of up to 20 ms. Behind a longer one it keeps the
-  // same window, so its rate falls in proportion.
+  // same window, so its rate falls in proportion. If that queue also drops packets, the rate
+  // falls further, by up to ten times.
   uint64_t min_bytes_per_second = 0;
-  // It keeps that rate behind a queue of up to 200 ms.
+  // It keeps that rate behind a queue of up to 200 ms, and despite losses.
   bool is_competing = false;
   // Above its floor, it seeks no higher rate than this, unless this is 0.
   uint64_t max_bytes_per_second = 0;
@@ -42,6 +43,8 @@ class BackgroundWindow {
   // Duration::max() waits for a reply.
   Duration get_send_delay(uint64_t unanswered_bytes, MonotonicTime now);
   void record_send(uint64_t size_bytes, MonotonicTime now);
+  // The network's part of a reply's delay, which reveals lost packets.
+  void record_round_trip(Duration round_trip);
   // `delay` is how long the request of `size_bytes` took.
   void record_reply(uint64_t size_bytes, Duration delay, const BackgroundLimits& limits);
 
@@ -50,12 +53,15 @@ class BackgroundWindow {
   Duration get_send_interval() const;
 
   double window_bytes_ = 0;
+  // Of BackgroundLimits::min_bytes_per_second. Below 1 from a loss until it has recovered.
+  double floor_share_ = 1;
   double min_rate_ = kMinBytesPerSecond;
   // The window has delayed a request since it last grew, so a larger one would be used.
   bool is_limiting_ = false;
   uint64_t reply_count_ = 0;
   uint64_t timely_reply_streak_ = 0;
   Duration latest_delay_{};
+  Duration latest_round_trip_{};
   Duration min_delay_ = Duration::max();
   // Of the first replies, which arrive while the rate is still low.
   Duration initial_mean_delay_{};

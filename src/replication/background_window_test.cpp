@@ -1,6 +1,7 @@
 #include "replication/background_window.h"
 
-#include <deque>
+#include <map>
+#include <random>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -19,12 +20,12 @@ class BackgroundWindowTest : public testing::Test {
   struct Stream {
     BackgroundWindow window;
     uint64_t unanswered_bytes = 0;
+    MonotonicTime last_reply_time;
   };
   struct Request {
     Stream* stream;
     uint64_t size_bytes;
     MonotonicTime send_time;
-    MonotonicTime reply_time;
   };
 
   // Returns the bytes per second that were sent, and records the queue's length in `queue_delays`.
@@ -32,20 +33,20 @@ class BackgroundWindowTest : public testing::Test {
     queue_delays = {};
     uint64_t total_bytes = 0;
     for (const MonotonicTime end = now + duration; now < end; now += kTick) {
-      for (; !requests.empty() && requests.front().reply_time <= now; requests.pop_front()) {
-        const Request& request = requests.front();
+      for (; !requests.empty() && requests.begin()->first <= now;
+           requests.erase(requests.begin())) {
+        const Request& request = requests.begin()->second;
         request.stream->unanswered_bytes -= request.size_bytes;
+        request.stream->window.record_round_trip(now - request.send_time);
         request.stream->window.record_reply(request.size_bytes, now - request.send_time, limits);
       }
       for (Stream& stream : streams) {
         if (stream.window.get_send_delay(stream.unanswered_bytes, now) > 0s) continue;
         const uint64_t size_bytes = stream.window.get_request_bytes();
-        busy_until = std::max(busy_until, now) +
-                     from_seconds(static_cast<double>(size_bytes) / link_bytes_per_second);
         stream.window.record_send(size_bytes, now);
         stream.unanswered_bytes += size_bytes;
-        requests.push_back({&stream, size_bytes, now,
-                            busy_until + path_delay + jitter * (++request_count % 5) / 4});
+        stream.last_reply_time = std::max(stream.last_reply_time, transmit_request(size_bytes));
+        requests.insert({stream.last_reply_time, {&stream, size_bytes, now}});
         total_bytes += size_bytes;
       }
       queue_delays.record(std::max(busy_until, now) - now);
@@ -53,16 +54,32 @@ class BackgroundWindowTest : public testing::Test {
     return static_cast<double>(total_bytes) / to_seconds(duration);
   }
 
+  // Returns the time of the reply. The retransmission of a lost request bypasses the queue.
+  MonotonicTime transmit_request(uint64_t size_bytes) {
+    const Duration delay = path_delay + jitter * (++request_count % 5) / 4;
+    busy_until = std::max(busy_until, now);
+    const bool is_overflow = busy_until - now > max_queue_delay;
+    overflow_count += is_overflow ? 1 : 0;
+    if (is_overflow || std::bernoulli_distribution(loss_probability)(random))
+      return busy_until + delay + 200ms;
+    busy_until += from_seconds(static_cast<double>(size_bytes) / link_bytes_per_second);
+    return busy_until + delay;
+  }
+
   std::vector<Stream> streams{1};
   BackgroundLimits limits = kLimits;
   double link_bytes_per_second = 100e6;
   Duration path_delay = kLimits.base_delay;
   Duration jitter{};
+  Duration max_queue_delay = Duration::max();
+  double loss_probability = 0;
+  std::mt19937 random;
   int64_t request_count = 0;
+  int64_t overflow_count = 0;
   LatencyHistogram queue_delays;
   MonotonicTime now{1h};
   MonotonicTime busy_until;
-  std::deque<Request> requests;
+  std::multimap<MonotonicTime, Request> requests;  // By the time of the reply.
 };
 
 TEST_F(BackgroundWindowTest, StartsLowAndThenFillsTheLinkWithAShortQueue) {
@@ -105,6 +122,33 @@ TEST_F(BackgroundWindowTest, FloorAboveTheCapacityKeepsTheQueueBounded) {
   streams.resize(10);
   EXPECT_LT(run_for(10s), link_bytes_per_second * 1.05);
   EXPECT_LT(queue_delays.get_quantile(1), 400ms);
+}
+
+TEST_F(BackgroundWindowTest, FloorAboveTheCapacityStopsOverflowingAShortQueueAndRecovers) {
+  link_bytes_per_second = 5e6;
+  max_queue_delay = 50ms;
+  loss_probability = 0.005;
+  limits.min_bytes_per_second = limits.max_bytes_per_second = 400'000;
+  streams.resize(50);
+  run_for(10s);
+  request_count = overflow_count = 0;
+  EXPECT_GT(run_for(10s), link_bytes_per_second * 0.85);
+  EXPECT_LT(overflow_count, request_count / 100);
+  EXPECT_LT(queue_delays.get_quantile(0.5) / 1ms, 25);
+
+  link_bytes_per_second = 100e6;
+  loss_probability = 0;
+  run_for(10s);
+  EXPECT_GT(run_for(1s), 0.95 * 50 * 400'000);
+}
+
+TEST_F(BackgroundWindowTest, KeepsMostOfItsFloorWithRandomLoss) {
+  // The jitter makes most replies late, so only the floor sets the rate.
+  path_delay = 20ms;
+  jitter = 8ms;
+  loss_probability = 0.02;  // 1% in each direction.
+  limits.min_bytes_per_second = 200 * kKiB;
+  EXPECT_GT(run_for(60s), 150 * kKiB);
 }
 
 TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {

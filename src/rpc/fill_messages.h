@@ -45,9 +45,11 @@ struct FillReply {
   Epoch number{};
   // For FillOpen, where to resume. For FillData, its next_block, once that is durable.
   uint64_t next_block = 0;
-  uint32_t is_refused = 0;
+  uint16_t is_refused = 0;
   // The target has no foreground requests that the flow could delay.
-  uint32_t is_idle = 0;
+  uint16_t is_idle = 0;
+  // From the frame's arrival to this reply. The rest of the source's delay is the network's.
+  uint32_t hold_microseconds = 0;
   // The target's monotonic clock, in nanoseconds.
   int64_t target_time = 0;
 };

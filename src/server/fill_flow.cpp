@@ -69,13 +69,14 @@ void FillFlow::check_target_expiry() {
   }
 }
 
-void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
+void FillFlow::record_delay(const SentFrame& sent, const FillReply& reply) {
+  const Duration reply_delay = runtime_.get_time() - sent.send_time;
   // The source's disk and the path to the target's disk each delay other foreground requests.
-  const Duration delay = std::max(sent.read_delay, runtime_.get_time() - sent.send_time);
+  const Duration delay = std::max(sent.read_delay, reply_delay);
   BackgroundLimits limits = context_.baseline.get_limits();
   limits.min_bytes_per_second = lease_.min_bytes_per_second();
   limits.is_competing = lease_.is_rebuild();
-  const bool is_idle = is_target_idle && context_.statistics.is_idle(runtime_.get_time());
+  const bool is_idle = reply.is_idle != 0 && context_.statistics.is_idle(runtime_.get_time());
   if (is_idle || is_urgent_) limits.min_request_bytes = 0;
   if (is_idle) {
     limits.allowed_delay = std::max(limits.allowed_delay, kIdleAllowedDelay);
@@ -89,6 +90,7 @@ void FillFlow::record_delay(const SentFrame& sent, bool is_target_idle) {
       static_cast<double>(lease_.min_bytes_per_second()) * to_seconds(sent.read_delay);
   min_chunk_bytes_ =
       lease_.is_rebuild() ? (3 * min_chunk_bytes_ + static_cast<uint64_t>(floor_bytes)) / 4 : 0;
+  window_.record_round_trip(reply_delay - 1us * reply.hold_microseconds);
   window_.record_reply(sent.window_bytes, delay, limits);
 }
 
@@ -128,7 +130,7 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
-  if (!sent.is_open) record_delay(sent, reply.is_idle != 0);
+  if (!sent.is_open) record_delay(sent, reply);
   schedule_advance();
 
   const auto found = fills_.find(sent.key);

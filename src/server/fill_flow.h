@@ -73,7 +73,7 @@ class FillFlow : private Connection::Handler {
   void close_connection();
   void check_target_expiry();
   void schedule_advance(Duration delay = Duration::zero());
-  void record_delay(const SentFrame& sent, bool is_target_idle);
+  void record_delay(const SentFrame& sent, const FillReply& reply);
   uint64_t get_chunk_bytes() const;
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.

@@ -73,11 +73,13 @@ class FillReceiver::Source final : private Connection::Handler {
     FillData header;
     FillPayload payload;
     uint64_t size_bytes = 0;
+    MonotonicTime arrival_time{};
   };
 
   struct Reply {
     VolumeId volume{};
     FillReply header;
+    MonotonicTime arrival_time{};
     StorePosition position = 0;
     bool finishes_fill = false;
     uint64_t received_bytes = 0;
@@ -91,7 +93,8 @@ class FillReceiver::Source final : private Connection::Handler {
 
   std::optional<Request> decode_request(const Frame& frame) const {
     Request request{.is_open = frame.type == FrameType::kFillOpen,
-                    .size_bytes = frame.header.size() + frame.payload.size()};
+                    .size_bytes = frame.header.size() + frame.payload.size(),
+                    .arrival_time = owner_.host_.get_runtime().get_time()};
     if (request.is_open) {
       FillOpen open;
       if (!frame.decode_header(open) || open.target != store_.get_disk_id()) return std::nullopt;
@@ -114,7 +117,8 @@ class FillReceiver::Source final : private Connection::Handler {
     const FillData& header = request.header;
     const uint64_t data_bytes = count_data_bytes(request.payload.extents);
     const proto::ServerCondition condition = owner_.host_.get_condition();
-    Reply reply{header.volume, {header.number, header.next_block, /*is_refused=*/1}};
+    Reply reply{
+        header.volume, {header.number, header.next_block, /*is_refused=*/1}, request.arrival_time};
     flow_.set_class(get_fill_class(header.is_rebuild != 0));
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK ||
         !owner_.replicas_.clear_unrecorded_copy(header.volume, request.restore_point)) {
@@ -122,7 +126,7 @@ class FillReceiver::Source final : private Connection::Handler {
     } else if (request.is_open) {
       const auto block =
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
-      reply.header = {header.number, block.value_or(0), block ? 0U : 1U};
+      reply.header = {header.number, block.value_or(0), static_cast<uint16_t>(!block)};
       received_bytes_.erase(header.volume);
     } else if (!flow_.check_turn(data_bytes)) {
       return false;
@@ -144,9 +148,10 @@ class FillReceiver::Source final : private Connection::Handler {
   void send_reply(Reply& reply) {
     if (reply.permit) reply.permit->record_completion();
     if (!owner_.is_gate_open()) close_connection();
-    reply.header.is_idle =
-        owner_.statistics_.is_idle(owner_.host_.get_runtime().get_time()) ? 1 : 0;
-    reply.header.target_time = owner_.host_.get_runtime().get_time().time_since_epoch().count();
+    const MonotonicTime now = owner_.host_.get_runtime().get_time();
+    reply.header.is_idle = owner_.statistics_.is_idle(now) ? 1 : 0;
+    reply.header.hold_microseconds = static_cast<uint32_t>((now - reply.arrival_time) / 1us);
+    reply.header.target_time = now.time_since_epoch().count();
     if (connection_) connection_->get_channel().send(reply.header);
     if (!reply.finishes_fill) return;
     proto::FillResult result;
