@@ -84,6 +84,23 @@ TEST_F(ClientFailoverTest, BacksOffAndTimesOutWithinIoTimeout) {
   EXPECT_LE(attempt_count, 55);
 }
 
+TEST_F(ClientFailoverTest, SendsNoDataUntilARefusingServerIsThePrimary) {
+  first_attempt.reply({.status = ReplyStatus::kNotPrimary});
+  for (const ReplyStatus status : {ReplyStatus::kNotPrimary, ReplyStatus::kWrongEpoch}) {
+    const ReceivedRequest probe = take_request(primary, 1s);
+    EXPECT_TRUE(probe.payload.empty());
+    EXPECT_EQ(probe.epoch, Epoch{});
+    probe.reply({.status = status, .epoch = first_attempt.epoch});
+  }
+  const ReceivedRequest retry = take_request(primary);
+  EXPECT_EQ(retry.operation, Operation::kWrite);
+  EXPECT_EQ(retry.payload.size(), first_attempt.payload.size());
+  EXPECT_TRUE(write.is_pending());
+  retry.reply();
+  deliver_messages();
+  EXPECT_TRUE(write.has_succeeded());
+}
+
 TEST_F(ClientFailoverTest, ResendsAllRequestsAfterConnectionReset) {
   for (uint64_t block = 100; block < 108; ++block) {
     volume->write(block * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), {});

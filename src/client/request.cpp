@@ -91,7 +91,7 @@ Buffer RequestPart::get_payload() const {
 }
 
 bool RequestPart::store_reply_payload(Buffer payload) const {
-  if (request->is_modification()) return true;
+  if (request->is_modification()) return !is_probe;
   if (operation != Operation::kRead) {
     request->data = std::move(payload);
     return operation != Operation::kBlockStatus || is_valid_status_payload(request->data.span());

@@ -305,7 +305,14 @@ void VolumeSession::send_part(RequestPart& part) {
                        .operation = part.operation,
                        .flags = part.request->flags};
   attach_.authorize_request(header, part.request->submit_time);
-  primary->send_request(header, part.get_payload(), *this);
+  // Refused data would congest the links that the failover needs. No primary has epoch 0, so a
+  // probe is answered with kNotPrimary or kWrongEpoch.
+  part.is_probe = part.operation == Operation::kWrite && last_refusal_ == ReplyStatus::kNotPrimary;
+  if (part.is_probe) {
+    header.operation = Operation::kInspect;
+    header.epoch = {};
+  }
+  primary->send_request(header, part.is_probe ? Buffer() : part.get_payload(), *this);
 }
 
 void VolumeSession::send_unsent_parts() {
@@ -360,6 +367,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   ++context_.counters.refusal_count;
   ++part.refusal_count;
   last_refusal_ = reply.status;
+  if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
   if (reply.status == ReplyStatus::kWaitingForWriter) {
     attach_.record_writer_wait(part.request->submit_time, context_.runtime.get_time());
   }
