@@ -42,6 +42,7 @@ def run_host(arguments: argparse.Namespace) -> bool:
         duration=sum(arguments.periods),
         volume_count=arguments.volumes,
         volume_size=arguments.volume_size,
+        working_set=arguments.working_set,
         rate=arguments.rate,
         load_arguments=arguments.load_arguments,
         tenant_volume_count=arguments.tenant_volumes if arguments.event == "tenant" else 0,
@@ -90,6 +91,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--setup-seconds", type=int, default=40, help="from the start to the load")
     add("--volumes", type=int, default=15300, help="their number")
     add("--volume-size", default=Plan.volume_size, help="of each")
+    add("--working-set", default=Plan.working_set, help="of each, which bounds the disk use")
     add("--rate", type=float, default=54400, help="requests per second")
     add("--load-arguments", type=shlex.split, default="", help="for `buddy bench`")
     add("--tenant-volumes", type=int, default=40, help="volumes that keep their queues full")

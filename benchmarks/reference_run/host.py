@@ -169,7 +169,8 @@ class HostRun(ExitStack):
             f"--start-at={self._plan.load_start_time + start}",
             f"--duration={end - start}",
             f"--output={self._output_directory / name}.json",
-            *("--threads=6", "--working-set=64M", "--verify=none", *options),
+            f"--working-set={self._plan.working_set}",
+            *("--threads=6", "--verify=none", *options),
         )
 
     def _run_client(self, index: int) -> None:

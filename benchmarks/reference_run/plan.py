@@ -42,6 +42,7 @@ class Plan:
     tenant_volume_count: int
     tenant_arguments: list[str]
     volume_size: str = "50G"
+    working_set: str = "64M"
 
 
 def format_topology(hosts: Hosts, servers_per_host: int, data_directory: Path) -> str:
