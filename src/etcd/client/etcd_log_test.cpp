@@ -1,8 +1,6 @@
 #include "etcd/client/etcd_log.h"
 
-#include <filesystem>
 #include <random>
-#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -156,103 +154,6 @@ TEST_F(EtcdLogTest, SurvivesASilentLeader) {
   append_record("during");
   signal_member(leader, SIGCONT);
   wait_until_all_serve();
-}
-
-class LeaderWatchdogTest : public EtcdClusterFixture {
- protected:
-  // Makes member 0 the leader, and gives the others an election timeout longer than any wait here.
-  void SetUp() override {
-    const std::string program = get_path("etcd");
-    std::ofstream(program) << R"(#!/bin/sh
-case $1 in --name=[bc]) set -- "$@" --election-timeout=50000 --initial-election-tick-advance=false; esac
-exec etcd "$@"
-)";
-    std::filesystem::permissions(program, std::filesystem::perms::owner_all);
-    etcd_program_ = program;
-    EtcdClusterFixture::SetUp();
-    std::this_thread::sleep_for(4s);  // The watchdog needs 2 s of answers.
-  }
-
-  std::string get_term(size_t index) {
-    return call_member(index, "maintenance/status").value()["raftTerm"];
-  }
-};
-
-TEST_F(LeaderWatchdogTest, ReplacesASilentLeaderBeforeTheElectionTimeout) {
-  const size_t leader = find_leader();
-  const std::string term = get_term(leader);
-  signal_member(leader, SIGSTOP);
-  ASSERT_TRUE(run_until([&] { return get_term((leader + 1) % 3) != term; }, 20s));
-  append_record("during");
-  expect_all_records(*log_);
-}
-
-TEST_F(LeaderWatchdogTest, TriesTheOtherFollowerIfTheFirstDoesNotWin) {
-  log_.reset();
-  const size_t leader = find_leader();
-  const size_t first = (leader + 1) % 3;
-  const size_t second = (leader + 2) % 3;
-  // The mock claims the highest commit index, and discards the request to campaign.
-  Json status = call_member(first, "maintenance/status").value();
-  Json list = call_member(first, "cluster/member/list").value();
-  const std::string address = members_[first].client_address = reserve_address();
-  status["raftIndex"] = "1000000";
-  for (Json& member : list["members"]) {
-    if (member["ID"] == status["header"]["member_id"])
-      member["peerURLs"] = Json::array({make_member_url(address)});
-  }
-  const auto mock = HttpsResponder::create(
-      get_tls_files(get_path("tls")), address, [&](const HttpRequest& request) {
-        return HttpsResponse{200, (request.target.ends_with("list") ? list : status).dump()};
-      });
-  ASSERT_TRUE(mock);
-  log_ = create_log({0, 1, 2});
-  std::this_thread::sleep_for(4s);
-  signal_member(leader, SIGSTOP);
-  EXPECT_TRUE(run_until(
-      [&] {
-        Json current = call_member(second, "maintenance/status").value();
-        return current["leader"] == current["header"]["member_id"];
-      },
-      20s));
-}
-
-TEST_F(LeaderWatchdogTest, ToleratesOneLostProbeWhereHandshakesAreSlow) {
-  const size_t leader = find_leader();
-  const size_t follower = (leader + 1) % 3;
-  const std::string term = get_term(leader);
-  const std::string address = std::exchange(members_[leader].client_address, reserve_address());
-  std::vector<std::unique_ptr<Stream>> streams;
-  bool are_handshakes_blocked = false;
-  bool is_next_request_lost = false;
-  const auto proxy = loop_->listen(members_[leader].client_address, [&](auto stream) {
-    Stream* client = streams.emplace_back(std::move(stream)).get();
-    if (are_handshakes_blocked) return;
-    Stream* server = streams.emplace_back(loop_->connect(address)).get();
-    client->set_handlers({.on_data = [&, server](ByteSpan bytes) {
-      if (!std::exchange(is_next_request_lost, false)) server->send_copy(bytes);
-    }});
-    server->set_handlers({.on_data = std::bind_front(&Stream::send_copy, client)});
-  });
-  log_ = create_log({0, 1, 2});
-  const auto has_new_term = [&] { return get_term(follower) != term; };
-  run_until([] { return false; }, 4s);
-  are_handshakes_blocked = is_next_request_lost = true;
-  run_until([] { return false; }, 1s);
-  ASSERT_FALSE(is_next_request_lost);
-  ASSERT_FALSE(has_new_term());
-
-  signal_member(leader, SIGSTOP);
-  EXPECT_TRUE(run_until(has_new_term, 20s));
-}
-
-TEST_F(LeaderWatchdogTest, StartsNoElectionInAMinority) {
-  const size_t leader = find_leader();
-  const std::string term = get_term(leader);
-  kill_member((leader + 1) % 3);
-  kill_member(leader);
-  std::this_thread::sleep_for(1s);
-  EXPECT_EQ(get_term((leader + 2) % 3), term);
 }
 
 TEST_F(EtcdLogTest, DestructionCancelsCallbacks) {

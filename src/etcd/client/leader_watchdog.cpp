@@ -30,14 +30,15 @@ struct Follower {
 class ProbingWatchdog final : public LeaderWatchdog {
  public:
   ProbingWatchdog(EtcdLogOptions options, std::vector<std::unique_ptr<HttpsClient>> clients,
-                  std::function<void(size_t)> on_replaced)
+                  std::function<void(size_t)> on_replaced, WatchdogEnvironment environment)
       : options_(std::move(options)),
         clients_(std::move(clients)),
         on_replaced_(std::move(on_replaced)),
+        environment_(std::move(environment)),
         thread_([this](const std::stop_token& token) {
           for (size_t index = 0; !token.stop_requested(); index = (index + 1) % clients_.size()) {
             watch_member(index, token);
-            std::this_thread::sleep_for(kProbeInterval);
+            environment_.sleep_for(kProbeInterval);
           }
         }) {}
 
@@ -53,10 +54,10 @@ class ProbingWatchdog final : public LeaderWatchdog {
     if (!leader || leader->leader != leader->identifier) return;
     fetch_followers(index);  // Opens the connections that an election needs.
     // A failed probe closes its connection, and a handshake can outlast kProbeInterval.
-    const auto spare_client = HttpsClient::create(options_.tls, {options_.endpoints[index]});
+    const auto spare_client = environment_.create_client(options_.tls, {options_.endpoints[index]});
     if (!spare_client || !probe_version(**spare_client, kCallTiming)) return;
     for (uint64_t answer_count = 0; !token.stop_requested(); ++answer_count) {
-      std::this_thread::sleep_for(kProbeInterval);
+      environment_.sleep_for(kProbeInterval);
       const auto status = fetch_member_status(*clients_[index], kProbeTiming);
       if (!status && probe_version(**spare_client, kProbeTiming)) {
         probe_version(*clients_[index], kCallTiming);  // Reconnects.
@@ -99,7 +100,7 @@ class ProbingWatchdog final : public LeaderWatchdog {
           std::ranges::find(*members, follower.identifier, &ListedMember::identifier);
       if (member == members->end()) continue;
       const Result<> result =
-          HttpsClient::create(options_.tls, member->peer_addresses)
+          environment_.create_client(options_.tls, member->peer_addresses)
               .and_then([&](const auto& peer_client) {
                 return start_election(*peer_client, leader, member->identifier, kCallTiming);
               });
@@ -113,13 +114,13 @@ class ProbingWatchdog final : public LeaderWatchdog {
     }
   }
 
-  static bool wait_for_leader(HttpsClient& client, uint64_t old_term, Duration timeout) {
-    const auto deadline = std::chrono::steady_clock::now() + timeout;
-    while (std::chrono::steady_clock::now() < deadline) {
+  bool wait_for_leader(HttpsClient& client, uint64_t old_term, Duration timeout) const {
+    const auto deadline = environment_.get_time() + timeout;
+    while (environment_.get_time() < deadline) {
       const Result<MemberStatus> status = fetch_member_status(client, kCallTiming);
       if (!status) return false;
       if (status->term > old_term && status->leader != 0) return true;
-      std::this_thread::sleep_for(kElectionPollInterval);
+      environment_.sleep_for(kElectionPollInterval);
     }
     return false;
   }
@@ -127,20 +128,23 @@ class ProbingWatchdog final : public LeaderWatchdog {
   const EtcdLogOptions options_;
   const std::vector<std::unique_ptr<HttpsClient>> clients_;  // By endpoint index.
   const std::function<void(size_t)> on_replaced_;
+  const WatchdogEnvironment environment_;
   std::jthread thread_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<LeaderWatchdog>> LeaderWatchdog::create(
-    const EtcdLogOptions& options, std::function<void(size_t)> on_replaced) {
+    const EtcdLogOptions& options, std::function<void(size_t)> on_replaced,
+    WatchdogEnvironment environment) {
   std::vector<std::unique_ptr<HttpsClient>> clients;
   for (const std::string& address : options.endpoints) {
-    auto client = HttpsClient::create(options.tls, {address});
+    auto client = environment.create_client(options.tls, {address});
     RETURN_IF_ERROR(client);
     clients.push_back(std::move(*client));
   }
-  return std::make_unique<ProbingWatchdog>(options, std::move(clients), std::move(on_replaced));
+  return std::make_unique<ProbingWatchdog>(options, std::move(clients), std::move(on_replaced),
+                                           std::move(environment));
 }
 
 }  // namespace buddy

@@ -2,10 +2,22 @@
 
 #include <functional>
 #include <memory>
+#include <thread>
 
 #include "etcd/client/etcd_log.h"
+#include "etcd/client/https.h"
+#include "runtime/timer_queue.h"
 
 namespace buddy {
+
+// The network and the clock, which tests replace.
+struct WatchdogEnvironment {
+  std::function<decltype(HttpsClient::create)> create_client = HttpsClient::create;
+  std::function<MonotonicTime()> get_time = read_clock;
+  std::function<void(Duration)> sleep_for = [](Duration duration) {
+    std::this_thread::sleep_for(duration);
+  };
+};
 
 // Probes etcd's leader on a thread of its own, and starts an election as soon as it stops
 // answering.
@@ -18,7 +30,8 @@ class LeaderWatchdog {
   // `on_replaced` runs on the watchdog's thread, with the index of an endpoint that follows the new
   // leader or is that leader.
   static Result<std::unique_ptr<LeaderWatchdog>> create(const EtcdLogOptions& options,
-                                                        std::function<void(size_t)> on_replaced);
+                                                        std::function<void(size_t)> on_replaced,
+                                                        WatchdogEnvironment environment = {});
   virtual ~LeaderWatchdog() = default;
 };
 
