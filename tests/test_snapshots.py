@@ -111,6 +111,7 @@ def test_restore_refills_a_clone_whose_disk_precedes_the_copy_of_its_parent(clus
     run_tool("mv", old_disk, data_directory)
     restore_control_plane(cluster, backup)
     cluster.start(*servers)
+    cluster.run("control", "confirm")
     wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "both are confirmed")
     assert_contents(cluster, expected)
     cluster.kill(cluster.get_volume("clone")["primary"])
