@@ -130,6 +130,10 @@ class Cluster:
     def resume(self, *names):
         self.send_signal(signal.SIGCONT, *names)
 
+    def disable_latency_feedback(self):
+        """On an overloaded machine, the feedback may slow the move of a busy volume to 16 KiB/s."""
+        self.run("settings", "set", "is_latency_feedback_enabled=false")
+
     def get_processes(self, role=None):
         """Returns the entries of `cluster ps` by name."""
         entries = self.run_json("cluster", "ps", "--dir", self.directory)

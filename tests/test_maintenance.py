@@ -16,6 +16,7 @@ def get_allocated_bytes(cluster):
 
 def test_added_server_receives_copies(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "4G")
+    cluster.disable_latency_feedback()
     with VerifiedLoad(cluster, create_volumes(cluster, 12, "256M")):
         cluster.up("--servers", 4)
         wait_until(lambda: cluster.get_servers()["server-4"]["copy_count"], "a copy moves", 120)
@@ -23,6 +24,7 @@ def test_added_server_receives_copies(create_cluster):
 
 
 def test_drained_server_can_be_destroyed(cluster):
+    cluster.disable_latency_feedback()
     with VerifiedLoad(cluster, create_volumes(cluster, 12)):
         name = cluster.get_volume("disk0")["primary"]
         server = cluster.run_json("server-admin", "drain", name)

@@ -46,6 +46,7 @@ def test_changes_after_backup_survive_restart_of_every_server(cluster, scratch_d
     cluster.create_volume("late", "8M")
     cluster.run("volume", "resize", "late", "--size", "16M")
     with VerifiedLoad(cluster, [*names, "late"]) as load:
+        cluster.disable_latency_feedback()
         cluster.run("server-admin", "drain", cluster.get_volume("disk0")["buddy"])
         cluster.kill(cluster.get_volume("disk0")["primary"])
         load.wait_for_progress()
