@@ -12,6 +12,11 @@ pytest.register_assert_rewrite("harness")
 from harness import MIB, Cluster  # noqa: E402
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the longest tests first, so that all workers finish at about the same time."""
+    items.sort(key=lambda item: item.path.name != "test_promises.py")
+
+
 @pytest.fixture
 def scratch_directory():
     """Unlike tmp_path, it is short enough for Unix sockets and is deleted after the test."""
