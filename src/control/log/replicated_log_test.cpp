@@ -63,13 +63,11 @@ TEST(SlowLogTest, CausesFewTakeovers) {
   EXPECT_LE(term_sum, 5 * kRunCount);
 }
 
-TEST_F(ReplicatedLogTest, TakeoversEndWhenEveryNewLeaderStallsAtFirst) {
+TEST_F(ReplicatedLogTest, TakeoversEndWhenEveryNewLeaderIsOverloadedAtFirst) {
   for (bool has_changed = true; has_changed;) {
     const uint64_t term = get_state().term;
     ASSERT_LT(term, 20U);
-    SimulatedHost& host = *controller_hosts[get_leader()];
-    host.pause();
-    world.schedule(4s, [&host] { host.resume(); });
+    world.occupy_group(controller_hosts[get_leader()]->get_event_group(), 4s);
     const auto has_new_leader = [&] { return find_leader() && get_state().term > term; };
     has_changed = world.run_until(has_new_leader, 10s);
   }
