@@ -30,6 +30,7 @@ class MeteredRuntime final : public Runtime {
 
   MonotonicTime get_time() override { return host_.get_time(); }
   WallTime get_wall_time() override { return host_.get_wall_time(); }
+  Duration get_busy_time() override { return host_.get_busy_time(); }
   uint64_t generate_random() override { return host_.generate_random(); }
   void generate_secret(std::span<std::byte> secret) override { host_.generate_secret(secret); }
   std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;

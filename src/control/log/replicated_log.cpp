@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "health/stall_bound.h"
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -9,7 +10,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kDamageRetryInterval = 1s;
-constexpr Duration kAppendTimeout = 5s;
+constexpr Duration kAppendTimeout = kStallBound;
 constexpr Duration kSnapshotSliceInterval = 2ms;
 constexpr uint64_t kSnapshotIntervalBytes = 128 * kMiB;
 
@@ -71,6 +72,10 @@ template <typename Value>
 DurableLog::Callback<Value> ReplicatedLog::bind_callback(
     std::function<void(Result<Value>)> callback) {
   return [this, count = step_down_count_, callback = std::move(callback)](Result<Value> result) {
+    const Duration previous_busy_time = std::exchange(answer_busy_time_, runtime_.get_busy_time());
+    if (append_ && result) {
+      takeover_policy_.record_busy_time(answer_busy_time_ - previous_busy_time);
+    }
     if (count == step_down_count_) callback(std::move(result));
   };
 }

@@ -108,6 +108,8 @@ class ReplicatedLog {
   // When the last successful append began and ended.
   MonotonicTime confirmation_time_{};
   MonotonicTime success_time_{};
+  // Runtime::get_busy_time at the log's last answer.
+  Duration answer_busy_time_{};
 
   std::optional<SnapshotWriter> snapshot_writer_;
   std::vector<std::function<void(const std::string&)>> snapshot_callbacks_;

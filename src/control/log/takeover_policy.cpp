@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 namespace {
 
-// The stall bound holds up to this latency of the log.
+// The stall bound holds up to this latency of the log, and up to this processor time of the leader
+// between two of the log's answers.
 constexpr Duration kMaxLogLatency = 300ms;
 constexpr Duration kMaxReadInterval = kMaxLogLatency + kLogPollInterval;
 constexpr Duration kMaxRecordInterval = 2 * kMaxLogLatency + kLivenessInterval;
@@ -21,8 +23,10 @@ constexpr Duration kIdleTimeout = 1500ms;
 // this allowance by kBackoffFactor, until a leader appends steadily for kSteadyPeriod.
 constexpr Duration kAllowancePerVolume = 1us;
 constexpr double kBackoffFactor = 3;
-constexpr Duration kMaxAllowance = 15s;
-constexpr Duration kSteadyPeriod = 5s;
+constexpr Duration kSteadyPeriod = kStallBound;
+// The back-off ends at kMaxRecordInterval, which fits the stall bound. Overloaded leaders would
+// then depose each other without end, so theirs ends at this timeout.
+constexpr Duration kMaxOverloadTimeout = 3 * kStallBound;
 
 }  // namespace
 
@@ -55,7 +59,12 @@ void TakeoverPolicy::record_append(MonotonicTime now, bool is_takeover, size_t v
   } else if (now - series_start_time_ >= kSteadyPeriod &&
              !is_bug_seeded("steady_leader_keeps_takeover_backoff")) {
     takeover_count_ = 0;
+    was_overloaded_ = false;
   }
+}
+
+void TakeoverPolicy::record_busy_time(Duration busy_time) {
+  if (busy_time > kMaxLogLatency) was_overloaded_ = true;
 }
 
 void TakeoverPolicy::restart_timeout(MonotonicTime now) {
@@ -94,11 +103,13 @@ Duration TakeoverPolicy::get_poll_interval(MonotonicTime now) const {
 }
 
 Duration TakeoverPolicy::get_timeout(Duration urgent_timeout, bool is_leader_needed) const {
-  const double allowance_seconds = to_seconds(kAllowancePerVolume * (volume_count_ + 1)) *
-                                   std::pow(kBackoffFactor, takeover_count_);
   if (is_bug_seeded("waiting_server_does_not_hasten_takeover")) is_leader_needed = false;
-  return (is_leader_needed ? urgent_timeout : kIdleTimeout) +
-         from_seconds(std::min(allowance_seconds, to_seconds(kMaxAllowance)));
+  const Duration timeout = is_leader_needed ? urgent_timeout : kIdleTimeout;
+  const Duration allowance = kAllowancePerVolume * (volume_count_ + 1);
+  const double backoff_seconds =
+      std::min(to_seconds(allowance) * std::pow(kBackoffFactor, takeover_count_),
+               to_seconds((was_overloaded_ ? kMaxOverloadTimeout : kMaxRecordInterval) - timeout));
+  return timeout + std::max(allowance, from_seconds(backoff_seconds));
 }
 
 }  // namespace buddy

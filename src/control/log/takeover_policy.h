@@ -41,6 +41,9 @@ class TakeoverPolicy {
   void record_heartbeat(MonotonicTime now);
   // A record has been applied, as a standby or as the leader. `is_takeover` if it began a term.
   void record_append(MonotonicTime now, bool is_takeover, size_t volume_count);
+  // As the leader, this controller has used `busy_time` of processor time between two answers of
+  // the log. Unlike elapsed time, that excludes pauses and partitions.
+  void record_busy_time(Duration busy_time);
   // Gives the leader a whole timeout from `now`.
   void restart_timeout(MonotonicTime now);
 
@@ -70,6 +73,8 @@ class TakeoverPolicy {
   size_t volume_count_ = 0;
   // The takeovers since a leader last appended steadily.
   uint32_t takeover_count_ = 0;
+  // Whether this controller has been an overloaded leader since then.
+  bool was_overloaded_ = false;
   // The last record, and the first of its series: one term's records without a long interval.
   MonotonicTime append_time_{};
   MonotonicTime series_start_time_{};

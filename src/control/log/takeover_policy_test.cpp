@@ -93,25 +93,38 @@ TEST_F(TakeoverPolicyTest, KeepsALeaderThatAppendsWheneverTheLogAnswers) {
   EXPECT_GT(poll_until_takeover(kWaitingFleet, /*read_latency=*/500ms), 2500);
 }
 
+TEST_F(TakeoverPolicyTest, LimitsTheBackoffWithoutAnOverload) {
+  volume_count_ = 150'000;
+  policy_.record_busy_time(300ms);
+  record_takeovers(1000);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 700, 10);
+  EXPECT_NEAR(poll_until_takeover(kIdleFleet), 1650, 50);
+}
+
 TEST_F(TakeoverPolicyTest, BacksOffSoonerWithMoreVolumes) {
+  policy_.record_busy_time(301ms);
   record_takeovers(10);
   EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
   record_takeovers(1000);
-  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 15'175, 30);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 15'000, 30);
 
   volume_count_ = 150'000;
   append_records(52, kLivenessInterval);
+  policy_.record_busy_time(301ms);
   record_takeovers(3);
   EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 4225, 30);
 }
 
 TEST_F(TakeoverPolicyTest, KeepsTheBackoffUntilALeaderAppendsSteadily) {
   volume_count_ = 150'000;
+  policy_.record_busy_time(301ms);
   record_takeovers(3);
   append_records(300, 500ms);
   EXPECT_GT(poll_until_takeover(kWaitingFleet), 3500);
   append_records(52, kLivenessInterval);
   EXPECT_LT(poll_until_takeover(kWaitingFleet), 350);
+  record_takeovers(3);
+  EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 700, 10);
 }
 
 TEST_F(TakeoverPolicyTest, ReplacesALeaderThatHearsFarFewerDisks) {

@@ -84,6 +84,27 @@ TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
   }
 }
 
+// With one volume, 14 takeovers give about the back-off of four with 150,000 volumes.
+TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers) {
+  for (Duration delay = 0ms; delay < 1500ms; delay += 30ms) {
+    for (const bool is_power_lost : {false, true}) {
+      start_cluster_near_latency_limits();
+      for (int takeover_count = 0; takeover_count < 14; ++takeover_count) {
+        SimulatedController* leader = cluster->find_leader();
+        leader->get_host().pause();
+        ASSERT_TRUE(cluster->run_until(
+            [&] { return cluster->find_leader() != nullptr && cluster->find_leader() != leader; }));
+        leader->get_host().resume();
+      }
+      cluster->run_for(delay);
+      cluster->isolate_process(*old_primary);
+      SimulatedController& leader = *cluster->find_leader();
+      is_power_lost ? leader.lose_power() : leader.get_host().pause();
+      EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+    }
+  }
+}
+
 TEST_F(StallBoundTest, LatenciesThatVaryUpToTheirLimitsCauseNoTakeover) {
   start_cluster_near_latency_limits(make_options(900, /*server_count=*/6));
   cluster->get_log().set_conditions({.maximum_latency = 290ms});
