@@ -140,6 +140,15 @@ TEST_F(ChannelMonitorTest, LatePeerIsDegradedUntilItRecovers) {
   EXPECT_EQ(monitor.get_health(), Health::kHealthy);
 }
 
+TEST_F(ChannelMonitorTest, DegradedPeerMayAnswerAfterTheMaxTimeout) {
+  round_trip = 500ms;
+  world.run_for(3s);
+  failure_count = 0;
+  round_trip = ChannelMonitor::kLimits.max_timeout * 3 / 2;
+  world.run_for(10s);
+  EXPECT_EQ(failure_count, 0);
+}
+
 TEST_F(ChannelMonitorTest, SilenceOfDegradedPeerIsDetectedInTime) {
   round_trip = 500ms;
   world.run_for(3s);
