@@ -32,7 +32,7 @@ class ChannelMonitor {
       .min_timeout = 150ms, .max_timeout = kMaxDetectionTime / 2, .max_latency = kMaxRoundTrip};
   // After this silence the owner opens a new connection, because TCP's retransmissions back off for
   // minutes.
-  static constexpr Duration kReconnectTimeout = 2s;
+  static constexpr Duration kReconnectTimeout = kMaxDetectionTime;
   // The first ping of a connection is padded beyond a jumbo frame, so that a path that drops large
   // packets stays unreachable.
   static constexpr size_t kPaddingBytes = 9216;

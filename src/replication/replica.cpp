@@ -13,8 +13,6 @@
 namespace buddy {
 namespace {
 
-// The controller repeats a directive after this time.
-constexpr Duration kDirectiveLifetime = 1s;
 // A prepare that was never committed leaves a candidate that receives no further message.
 constexpr Duration kUncommittedRoleLifetime = 1min;
 constexpr size_t kMaxUnconfirmedEpochCount = 64;
@@ -243,7 +241,7 @@ void Replica::handle_refusal(const proto::Refusal& refusal) {
 
 void Replica::handle_directive(const proto::Directive& directive) {
   if (Epoch{directive.epoch()} != view_.epoch) return;
-  directive_expiry_ = host_.get_runtime().get_time() + kDirectiveLifetime;
+  directive_expiry_ = host_.get_runtime().get_time() + kReportRepeatInterval;
   poll();
 }
 

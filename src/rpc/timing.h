@@ -3,6 +3,7 @@
 // Protocol timeouts that more than one component depends on.
 
 #include "common/units.h"
+#include "health/stall_bound.h"
 
 namespace buddy {
 
@@ -15,7 +16,10 @@ inline constexpr Duration kFailureTimeout = 700ms;
 // report.
 inline constexpr Duration kReportWindow = 500ms;
 // From a grant until its proposer gives up the prepare, and the other member may get one.
-inline constexpr Duration kAttemptTimeout = 2s;
+inline constexpr Duration kAttemptTimeout = kMaxHandshakeTime + kMaxRoundTrip;
+// A serving pair repeats its report, and the controller a directive, when it expires after this
+// time.
+inline constexpr Duration kReportRepeatInterval = 1s;
 
 // A server reports its copies to the leader: first after registering, then those that changed, and
 // at the longer interval all of them.

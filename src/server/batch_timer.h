@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "health/stall_bound.h"
 #include "rpc/control.pb.h"
 #include "runtime/runtime.h"
 
@@ -51,7 +52,7 @@ class BatchTimer {
   bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_requests_; }
 
  private:
-  static constexpr Duration kMaxReplyDelay = 400ms;
+  static constexpr Duration kMaxReplyDelay = kMaxRoundTrip;
   static constexpr Duration kMassFailoverPeriod = 1s;
   static constexpr Duration kMassFailoverDelay = 30ms;
 

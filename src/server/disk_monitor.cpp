@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "common/seeded_bug.h"
 
 namespace buddy {
 namespace {
 
 // A disk that hangs for this long releases even the roles that no complete copy can take.
-constexpr Duration kFailedIoAge = 10s;
+constexpr Duration kFailedIoAge = 2 * kStallBound;
 // The age and `now` come from separate reads of the clock.
 constexpr Duration kClockTolerance = 10ms;
 

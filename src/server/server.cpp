@@ -1,12 +1,13 @@
 #include "server/server.h"
 
 #include "common/log.h"
+#include "health/stall_bound.h"
 #include "server/disk_service.h"
 
 namespace buddy {
 namespace {
 
-constexpr Duration kHandoverTimeout = 5s;
+constexpr Duration kHandoverTimeout = kStallBound;
 constexpr Duration kHandoverCheckInterval = 20ms;
 
 // Owns the ports and the store's life cycle: open, serve, reopen when this process is fenced, and

@@ -19,9 +19,8 @@ constexpr Duration kMaxWaitRetryDelay = kHeartbeatInterval;
 constexpr int kWaitRetryDivisor = 8;
 // Bounds the rate of all those reports together.
 constexpr Duration kWaitRetryDelayPerVolume = 100us;
-// For a pair that serves. It is also the lifetime of a report, and the interval of directives.
-constexpr Duration kReportRepeatInterval = 1s;
-constexpr Duration kDirectiveLifetime = 5s;
+// A directive is repeated for this long.
+constexpr Duration kDirectiveLifetime = kStallBound;
 // A failover may be a false suspicion, so a volume's hold-down doubles only three times.
 constexpr size_t kMaxLossCount = 4;
 

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "health/channel_monitor.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -15,7 +16,7 @@ constexpr Duration kCheckInterval = 25ms;
 
 // A zone is silent after this time without any heartbeat, if most of its servers are late, and at
 // least kMinLateServerCount. Delays of single hosts do not explain that, so it is not adaptive.
-constexpr Duration kZoneTimeout = 150ms;
+constexpr Duration kZoneTimeout = ChannelMonitor::kLimits.min_timeout;
 constexpr size_t kMinLateServerCount = 3;
 
 constexpr Duration kProbationDuration = 9s;

@@ -4,12 +4,13 @@
 #include <thread>
 
 #include "common/log.h"
+#include "control/log/takeover_policy.h"
 #include "etcd/client/etcd_api.h"
 
 namespace buddy {
 namespace {
 
-constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kProbeInterval = kLogPollInterval;
 // The leader is lost after two consecutive failures, on different connections.
 constexpr CallTiming kProbeTiming{.timeout = kProbeInterval, .hedge_interval = kProbeInterval};
 // A leader must first answer this many probes. So a slow network, or controllers that reach

@@ -9,7 +9,7 @@
 namespace buddy {
 namespace {
 
-constexpr Duration kFailureLifetime = 5s;
+constexpr Duration kFailureLifetime = kStallBound;
 constexpr Duration kMinRetryDelay = 5ms;
 
 }  // namespace
