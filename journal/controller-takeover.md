@@ -256,9 +256,7 @@ namespaces, on a busy machine.
 - A leader that still sends heartbeats but cannot append is replaced after 0.7 s instead of 0.37 s.
 - Keeping the two leaders in different zones leaves etcd's election of 300 to 600 ms, as the last row of the second
   table shows.
-- The back-off still exceeds the stall bound after several takeovers in a row at 150,000 volumes. A maximum within the
-  bound would let an overloaded leader be replaced without end. Counting only leaders that survived their deposition
-  would still count pauses, so the exception would remain.
+- The back-off exceeded the stall bound after several takeovers in a row, until it was [limited](stall-conditions.md).
 
 ### Defects that a new random sequence exposed
 
