@@ -39,12 +39,28 @@ Such a retry now has no data.
 | | volumes that stalled for over 5 s, per run | worst p99, s |
 | --- | --- | --- |
 | Retries with data | 365, 510, 524, 742, 769, 885, 1,036 | 10-18 |
-| **Without data** | 140, 184, 194, 276, 320, 348, 532, 680, 709 | 7-21 |
+| **Without data** | 140, 184, 194, 276, 320, 348, 352, 449, 532, 627, 680, 709, 725 | 7-28 |
 | And pings wait behind 24 KiB instead of 768 KiB | 191, 232, 501, 529 | 8-17 |
 | And CUBIC instead of BBR | 122, 580, 1,106, 1,415 | 6-36 |
 
 TCP's back-off was a wrong guess, at least in this drill. `TCP_THIN_LINEAR_TIMEOUTS`, a minimum timeout of 50 ms and a maximum of 1 s
 gave 582 to 1,442 such volumes in eight runs, against 462 to 1,462 in four without them.
+
+## On the 204 servers
+
+One run each. The second has both changes, but still the whole delay as the signal, and unrelated changes of the same hour.
+
+| | `4f94549` | afterwards |
+| --- | --- | --- |
+| Longest stall at the cut; after the heal, s | 12.1; 29.5 | 5.4; 2.5 |
+| p99 of unaffected volumes at the cut, s | 7.6 | 2.0 |
+| Write p50 in the worst 10 s of the replays, ms | 139 | 37 |
+| Replacements for silent links after the heal | 1,886 | 4 |
+| Degraded volumes 60 s after the heal | 302 | 1,585 |
+
+That heal ended slowly: 491 volumes were left after 80 s, at 19 MB/s on empty queues. Probably jitter kept the floors down. In the
+unit test's model, one late reply in five left a flow at 24% of its rate for good. A queue now needs two late replies in a row.
+Gentler factors also helped there, but raised the median queue from under 25 to 29 ms.
 
 ## Left
 

@@ -77,8 +77,8 @@ void BackgroundWindow::record_round_trip(Duration round_trip) {
   const Duration previous = std::exchange(latest_round_trip_, round_trip);
   if (reply_count_ == 0) return;
   const bool is_loss = round_trip > std::max(previous, target_delay_) + kLossDelayIncrease;
-  // The replies that waited behind the same retransmission show no queue.
-  const Duration queue_delay = round_trip - target_delay_;
+  // Neither one late reply nor those that waited behind the same retransmission show a queue.
+  const Duration queue_delay = std::min(round_trip, previous) - target_delay_;
   const bool is_queued = queue_delay > kFloorQueueDelay && queue_delay < kLossDelayIncrease;
   const bool is_congested = is_loss || (is_queued && floor_share_ < 1);
   floor_share_ *= is_congested ? kFloorDecreaseFactor : kFloorIncreaseFactor;

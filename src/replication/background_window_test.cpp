@@ -151,6 +151,17 @@ TEST_F(BackgroundWindowTest, KeepsMostOfItsFloorWithRandomLoss) {
   EXPECT_GT(run_for(60s), 150 * kKiB);
 }
 
+TEST_F(BackgroundWindowTest, FloorRecoversFromLossesDespiteJitter) {
+  jitter = 24ms;
+  limits.min_bytes_per_second = 200 * kKiB;
+  const double usual_rate = run_for(10s);
+  loss_probability = 0.3;
+  EXPECT_LT(run_for(10s), usual_rate / 2);
+  loss_probability = 0;
+  run_for(15s);
+  EXPECT_GT(run_for(5s), 0.95 * usual_rate);
+}
+
 TEST_F(BackgroundWindowTest, StaysNearItsMaximumRateOnAnIdleLink) {
   limits.max_bytes_per_second = 10 * kMiB;
   run_for(2s);
