@@ -45,5 +45,6 @@ change behavior.
 
 ## Seeded bugs
 
-Of 165, only `congested_link_times_out` needed a new test. The script omitted `replication_test`, which detects two.
-It also ran all tests for each bug, so the detecting test of each is now recorded.
+The script ran all tests for each bug, so the detecting test of each is now recorded. Four bugs got a directed test.
+One of them, `stalled_client_asks_for_no_handover`, had begun to pass its test when clients started to report backlogs
+with the same request.

@@ -171,7 +171,9 @@ TEST_F(ClientFailoverTest, RequestsHandoverFromPrimaryThatHoldsTheOldestRequest)
   write_block(1, later_write);
   take_request(primary).reply();
   EXPECT_TRUE(buddy.requests.empty());
-  EXPECT_EQ(take_request(buddy, 210ms).operation, Operation::kHandover);
+  const ReceivedRequest handover = take_request(buddy, 210ms);
+  EXPECT_EQ(handover.operation, Operation::kHandover);
+  EXPECT_EQ(decode_health(handover.flags), Health::kBlocked);
 }
 
 TEST_F(ClientFailoverTest, OwnPauseIsNoStallOfThePrimary) {

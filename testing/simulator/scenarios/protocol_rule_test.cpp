@@ -352,6 +352,16 @@ TEST_F(ProtocolRuleTest, RolledBackPrimaryPairsOnlyWithItsBuddy) {
   }
 }
 
+TEST_F(ProtocolRuleTest, WriteWaitsForTheDiskOfEachMember) {
+  constexpr Duration kDiskLatency = 50ms;
+  for (const bool is_primary_slow : {false, true}) {
+    start_cluster();
+    set_disk_conditions(is_primary_slow ? *old_primary : *old_buddy,
+                        {.minimum_latency = kDiskLatency, .maximum_latency = kDiskLatency});
+    EXPECT_GE(measure_write(3), kDiskLatency);
+  }
+}
+
 TEST_F(ProtocolRuleTest, ReadWaitsForOverlappingUncommittedWrite) {
   ClusterOptions options = make_options();
   options.io_timeout = 500ms;

@@ -31,6 +31,22 @@ TEST_F(ReturningDiskTest, StartWithoutDiskCostsOnlyAReplay) {
   EXPECT_LT(cluster->get_fill_bytes(), kPrefilledBytes / 16);
 }
 
+TEST_F(ReturningDiskTest, DiskThatIsLostBeforeItsReplacementLacksLaterWrites) {
+  start_cluster();
+  const DiskId disk = cluster->get_volume(volume).buddy;
+  isolate_from_controllers(*old_primary);
+  const auto return_disk = cluster->displace_disk(*old_buddy, {});
+  old_buddy->start();
+  ASSERT_TRUE(cluster->run_until([&] { return is_lost(disk); }));
+  get_network().heal_partitions();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  return_disk();
+  old_buddy->start();
+  ASSERT_TRUE(cluster->run_until([&] { return !is_lost(disk); }));
+  cluster->check_all_copies();
+  expect_convergence();
+}
+
 TEST_F(ReturningDiskTest, RecordOfLostCopySurvivesControllerRestarts) {
   ClusterOptions options = make_options();
   options.snapshot_interval_records = 2;
