@@ -8,17 +8,35 @@ namespace buddy {
 ReplyChecker::ReplyChecker(Deployment& deployment) : deployment_(deployment) {
   deployment.get_frame_monitor().add_observer(
       [this](const ObservedFrame& frame) { handle_frame(frame); });
-  deployment.add_state_observer([this] { record_primaries(); });
+  deployment.add_state_observer([this] { record_epochs(); });
 }
 
-void ReplyChecker::record_primaries() {
+void ReplyChecker::record_epochs() {
   const ClusterState& state = deployment_.get_state();
+  const auto& histories = deployment_.get_observations().histories;
   for (const auto& [id, volume] : state.volumes) {
+    if (const auto history = histories.find(id); history != histories.end()) {
+      initial_write_ends_[id].try_emplace(volume.epoch,
+                                          history->second.get_acknowledged_write_end());
+    }
     const Disk* primary = state.disks.find(volume.primary);
     if (primary == nullptr || !(primary->is_lost || volume.is_complete(primary->id))) continue;
     // A process that takes over the disk at another address may not continue the epoch.
     complete_primaries_.try_emplace({id, volume.epoch}, primary->address);
   }
+}
+
+// A deposed primary may reply late, but its write precedes every write of a later epoch.
+void ReplyChecker::record_executed_write(const ClientRequest& request, Epoch epoch) {
+  auto& histories = deployment_.get_observations().histories;
+  const auto history = histories.find(request.volume);
+  if (request.operation != Operation::kWrite || history == histories.end()) return;
+  const auto& write_ends = initial_write_ends_[request.volume];
+  const auto next_epoch = write_ends.upper_bound(epoch);
+  history->second.record_executed_write(request.offset_bytes / kSectorBytes,
+                                        next_epoch != write_ends.end()
+                                            ? next_epoch->second
+                                            : history->second.get_acknowledged_write_end());
 }
 
 void ReplyChecker::handle_frame(const ObservedFrame& frame) {
@@ -35,6 +53,7 @@ void ReplyChecker::handle_frame(const ObservedFrame& frame) {
     const auto node = requests_.extract({connection, reply->request_id});
     if (!node || reply->status != ReplyStatus::kOk) return;
     deployment_.get_observations().record_result(check_reply(frame.stream, node.mapped(), *reply));
+    record_executed_write(node.mapped().request, reply->epoch);
   }
 }
 

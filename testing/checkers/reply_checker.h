@@ -23,7 +23,8 @@ class ReplyChecker {
     Epoch current_epoch{};  // When it was sent.
   };
 
-  void record_primaries();
+  void record_epochs();
+  void record_executed_write(const ClientRequest& request, Epoch epoch);
   void handle_frame(const ObservedFrame& frame);
   Result<> check_reply(const StreamIdentity& stream, const SeenRequest& seen,
                        const ClientReply& reply);
@@ -32,6 +33,8 @@ class ReplyChecker {
   double sample_probability_ = 0.1;
   // The address of each epoch's primary, once that has been complete.
   std::map<std::pair<VolumeId, Epoch>, std::string> complete_primaries_;
+  // VolumeHistory::get_acknowledged_write_end() at the start of each epoch.
+  std::map<VolumeId, std::map<Epoch, uint64_t>> initial_write_ends_;
   // By connection number and request_id.
   std::map<std::pair<uint64_t, uint64_t>, SeenRequest> requests_;
 };

@@ -11,6 +11,9 @@ namespace {
 
 using PossibleWrite = VolumeHistory::PossibleWrite;
 
+// Between the workload's first and second region.
+constexpr uint64_t kFirstTakeoverSector = 320 * kKiB / kSectorBytes;
+
 // The earliest of `writes` that explains `data`, which begins with `sector`.
 Result<PossibleWrite> match_sector(ByteSpan data, uint64_t sector,
                                    const VolumeHistory::PossibleWrites& writes) {
@@ -76,6 +79,18 @@ uint64_t VolumeHistory::begin_request(const Request& request) {
 void VolumeHistory::finish_attach(uint64_t attachment) {
   attach_end_events_[attachment] = ++attach_event_count_;
   latest_attachment_ = std::max(latest_attachment_, attachment);
+}
+
+uint64_t VolumeHistory::begin_takeover() {
+  const uint64_t sector = kFirstTakeoverSector + takeover_count_++ % kSectorsPerBlock;
+  takeover_write_ends_[sector].reset();
+  return sector;
+}
+
+void VolumeHistory::record_executed_write(uint64_t sector, uint64_t write_end) {
+  const auto takeover = takeover_write_ends_.find(sector);
+  if (takeover == takeover_write_ends_.end()) return;
+  takeover->second = std::max(takeover->second.value_or(0), write_end);
 }
 
 Result<> VolumeHistory::finish_request(uint64_t number, Buffer data) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -83,9 +84,18 @@ class VolumeHistory {
            attach_event_count_ > 2 * attach_end_events_.size();
   }
   uint64_t get_request_count() const { return checked_count_ + entries_.size(); }
-  // Whether a write with this number or a later one has succeeded.
-  bool has_acknowledged_write(uint64_t first_number) const {
-    return acknowledged_write_end_ > first_number;
+  // The highest number of a write that has succeeded, plus 1.
+  uint64_t get_acknowledged_write_end() const { return acknowledged_write_end_; }
+
+  // A takeover is a client's first write. Returns the sector for it, which no workload writes.
+  uint64_t begin_takeover();
+  // A primary has executed a write of `sector`, at the latest when get_acknowledged_write_end()
+  // was `write_end`. Its client may get the reply much later.
+  void record_executed_write(uint64_t sector, uint64_t write_end);
+  // Whether a write numbered `first_number` or higher had succeeded before the last execution of
+  // the takeover of `sector`, or before now if none was recorded.
+  bool has_write_before_takeover(uint64_t sector, uint64_t first_number) const {
+    return takeover_write_ends_.at(sector).value_or(acknowledged_write_end_) > first_number;
   }
 
   // What each sector may hold now, with unfinished writes as possibilities.
@@ -118,6 +128,8 @@ class VolumeHistory {
   SectorMap sectors_;
   uint64_t checked_count_ = 0;
   uint64_t acknowledged_write_end_ = 0;
+  uint64_t takeover_count_ = 0;
+  std::map<uint64_t, std::optional<uint64_t>> takeover_write_ends_;  // By sector.
   std::deque<Entry> entries_;
   std::vector<std::weak_ptr<ConcurrentRead>> concurrent_reads_;
 

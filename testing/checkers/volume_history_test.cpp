@@ -41,6 +41,18 @@ TEST_F(VolumeHistoryTest, RejectsLostWrite) {
   EXPECT_FALSE(read_sector(0));
 }
 
+TEST_F(VolumeHistoryTest, OrdersATakeoverByItsLastExecution) {
+  const uint64_t sector = history.begin_takeover();
+  const uint64_t unexecuted_sector = history.begin_takeover();
+  history.record_executed_write(sector, history.get_acknowledged_write_end());
+  ASSERT_TRUE(history.finish_request(begin_write(1)));
+  EXPECT_FALSE(history.has_write_before_takeover(sector, 0));
+  EXPECT_TRUE(history.has_write_before_takeover(unexecuted_sector, 0));
+  history.record_executed_write(sector, history.get_acknowledged_write_end());
+  EXPECT_TRUE(history.has_write_before_takeover(sector, 0));
+  EXPECT_FALSE(history.has_write_before_takeover(sector, 1));
+}
+
 TEST_F(VolumeHistoryTest, RejectsStaleRead) {
   ASSERT_TRUE(history.finish_request(begin_write(1)));
   ASSERT_TRUE(history.finish_request(begin_write(2)));

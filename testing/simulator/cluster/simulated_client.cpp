@@ -89,11 +89,12 @@ void SimulatedClient::attach_volume(VolumeId volume, const std::string& name, bo
 
 void SimulatedClient::start_standby_phase(VolumeId volume, std::shared_ptr<AttachedVolume> handle,
                                           const Callback& callback) {
+  const uint64_t sector = observations_.histories[volume].begin_takeover();
   const auto finish = [=, this, first_number = observations_.histories[volume].get_request_count()](
                           Result<std::shared_ptr<AttachedVolume>> writer) {
     if (writer && !observations_.handover_volumes.contains(volume) &&
         !std::get<GuestOptions>(options_).may_force &&
-        observations_.histories[volume].has_acknowledged_write(first_number)) {
+        observations_.histories[volume].has_write_before_takeover(sector, first_number)) {
       record_check(
           volume,
           make_violation(
@@ -104,7 +105,7 @@ void SimulatedClient::start_standby_phase(VolumeId volume, std::shared_ptr<Attac
   };
   attachments_.at(volume).standby_phase = std::make_unique<StandbyPhase>(
       host_, observations_, volume, std::move(handle),
-      callback ? StandbyPhase::Takeover::kAlways : StandbyPhase::Takeover::kMostly, finish);
+      callback ? StandbyPhase::Takeover::kAlways : StandbyPhase::Takeover::kMostly, sector, finish);
 }
 
 void SimulatedClient::start_reader(VolumeId volume, const std::string& name) {
@@ -117,7 +118,7 @@ void SimulatedClient::start_reader(VolumeId volume, const std::string& name) {
         const auto entry = readers_.emplace(readers_.end());
         *entry = std::make_unique<StandbyPhase>(
             host_, observations_, volume, std::move(*handle), StandbyPhase::Takeover::kNever,
-            [this, entry](const auto&) { readers_.erase(entry); });
+            /*takeover_sector=*/0, [this, entry](const auto&) { readers_.erase(entry); });
       });
 }
 

@@ -3,20 +3,20 @@
 namespace buddy {
 namespace {
 
-// Between the workload's first and second region.
-constexpr uint64_t kUnusedOffsetBytes = 320 * kKiB;
 constexpr Duration kMaxStepDelay = 600ms;
 
 }  // namespace
 
 StandbyPhase::StandbyPhase(Runtime& runtime, Observations& observations, VolumeId volume,
                            std::shared_ptr<AttachedVolume> handle, Takeover takeover,
+                           uint64_t takeover_sector,
                            Client::Callback<std::shared_ptr<AttachedVolume>> on_finished)
     : runtime_(runtime),
       observations_(observations),
       volume_(volume),
       handle_(std::move(handle)),
       takeover_(takeover),
+      takeover_sector_(takeover_sector),
       on_finished_(std::move(on_finished)),
       timer_(runtime.create_timer([this] { take_next_step(); })) {
   timer_->start(0s);
@@ -33,7 +33,7 @@ void StandbyPhase::take_next_step() {
     return finish_phase(make_error(ErrorCode::kCancelled, "the migration has failed"));
   }
   ++observations_.counters["client.takeover"];
-  handle_->write_zeroes(kUnusedOffsetBytes, kSectorBytes,
+  handle_->write_zeroes(takeover_sector_ * kSectorBytes, kSectorBytes,
                         [this](const Result<>& result) { finish_phase(result); });
 }
 

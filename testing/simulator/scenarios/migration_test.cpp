@@ -96,6 +96,31 @@ class UnforcedGatewayTest : public MigrationTest {
   UnforcedGatewayTest() { is_gateway_forced = false; }
 };
 
+TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
+  // The cluster's own guests sometimes leave a reply unread.
+  SimulatedClient& guest = cluster->get_clients().emplace_back(
+      cluster->get_world(), "local-guest",
+      GuestOptions{.gateway_addresses = {fmt::format("gateway-0:{}", kNbdPort)}},
+      cluster->get_observations());
+  guest.start();
+  bool is_write_sent = false;
+  bool is_reply_sent = false;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    const auto request = frame.decode_header<ClientRequest>();
+    is_write_sent |= request && request->operation == Operation::kWrite;
+    is_reply_sent |= is_write_sent && frame.type == ClientReply::kType;
+  });
+  std::optional<Result<>> result;
+  guest.attach_volume(volume, cluster->get_volume(volume).name,
+                      /*is_forced=*/false, [&](const Result<>& outcome) { result = outcome; });
+  ASSERT_TRUE(cluster->run_until([&] { return is_reply_sent; }));
+  for (const auto& gateway : cluster->get_gateways()) gateway.get_host().pause();
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  ASSERT_FALSE(result.has_value());
+  for (const auto& gateway : cluster->get_gateways()) gateway.get_host().resume();
+  EXPECT_TRUE(cluster->run_until([&] { return result && *result; }));
+}
+
 // The primary delays the new guest's claim while the gateway's previous process may be alive.
 TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
   const Handle writer = start_writer(0);
