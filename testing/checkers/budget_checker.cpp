@@ -99,34 +99,41 @@ Result<> BudgetChecker::count_link_bytes(const SimulatedHost& source,
 }
 
 // A host can freeze between its last check and its send, so no protocol can withdraw the frames of
-// one window. They belong to the earlier budget if that was lowered while either end was frozen,
+// one window. They belong to the highest budget that was replaced while either end was frozen,
 // until kBudgetChangeDelay has passed on the clock of that end.
 bool BudgetChecker::try_charge_earlier_budget(const SimulatedHost& source,
                                               const SimulatedHost& destination,
                                               uint64_t size_bytes) {
   const Duration now = deployment_.get_world().get_time();
-  for (size_t index = 1; index < budget_history_.size(); ++index) {
+  uint64_t lowest_later_rate = kUnlimited;
+  uint64_t total_bytes = size_bytes;
+  uint64_t max_window_bytes = 0;
+  uint64_t* charged_bytes = nullptr;
+  for (size_t index = budget_history_.size(); index-- > 1;) {
     Budgets& budgets = budget_history_[index];
+    if (now < budgets.start_time + kBudgetChangeDelay) continue;
     const uint64_t earlier_rate = std::ranges::min(budget_history_[index - 1].bytes_per_second);
     const uint64_t window_bytes = earlier_rate / 100 * kFlowWindowPercent + kMaxOneBlockFrameBytes;
-    const uint64_t rate = std::ranges::min(budgets.bytes_per_second);
+    lowest_later_rate = std::min(lowest_later_rate, std::ranges::min(budgets.bytes_per_second));
     // The leader must leave room for a window of up to a tenth of the new budget's interval.
-    if (rate >= std::min(earlier_rate, window_bytes) ||
-        now < budgets.start_time + kBudgetChangeDelay)
-      continue;
+    if (lowest_later_rate >= std::min(earlier_rate, window_bytes)) continue;
     const auto was_frozen = [&](const SimulatedHost& host) {
       const auto time = budgets.server_times.find(&host);
       return time != budgets.server_times.end() &&
              deployment_.find_server(host)->get_host().get_time() < time->second + kMinClockAdvance;
     };
     if (!was_frozen(source) && !was_frozen(destination)) continue;
-    const uint64_t loop_count = deployment_.get_options().loop_count;
     uint64_t& delayed_bytes = budgets.delayed_bytes[{&source, &destination}];
-    if (delayed_bytes + size_bytes > loop_count * loop_count * window_bytes) continue;
-    delayed_bytes += size_bytes;
-    return true;
+    total_bytes += delayed_bytes;
+    if (window_bytes <= max_window_bytes) continue;
+    max_window_bytes = window_bytes;
+    charged_bytes = &delayed_bytes;
   }
-  return false;
+  const uint64_t loop_count = deployment_.get_options().loop_count;
+  if (charged_bytes == nullptr || total_bytes > loop_count * loop_count * max_window_bytes)
+    return false;
+  *charged_bytes += size_bytes;
+  return true;
 }
 
 Result<> BudgetChecker::add_to_window(Scope scope, const std::string& name, uint64_t size_bytes) {

@@ -96,6 +96,18 @@ TEST_F(FillBudgetTest, SourceThatWasFrozenWhileRecopyWasPausedSendsOnlyItsLastFr
   EXPECT_LT(resume_source(), 2 * kBlockBytes);
 }
 
+TEST_F(FillBudgetTest, SourceThatWasFrozenThroughTwoBudgetChangesSendsOneWindowOfItsLease) {
+  start_full_copy();
+  isolate_from_controllers(*old_primary);
+  old_primary->get_host().freeze();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(kSlowBudget / 5)));
+  // Without a reply, only the window stops the source.
+  get_buddy().get_host().pause();
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  cluster->run_for(4s);
+  EXPECT_LE(resume_source(), kSlowBudget * 15 / 100);
+}
+
 struct FreezeCase {
   int source_count = 0;
   bool is_target_frozen = false;
