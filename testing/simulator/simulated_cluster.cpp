@@ -378,6 +378,11 @@ void SimulatedCluster::handle_state_change() {
   Observations& observations = get_observations();
   for (const auto& [id, disk] : get_state().disks) check_disk_record(disk);
   for (const auto& [id, volume] : get_state().volumes) {
+    if (volume.is_unconfirmed) {
+      record_forgotten_copies(volume);
+    } else if (volume.has_only_complete_members()) {
+      observations.volumes_with_forgotten_copies.erase(id);
+    }
     std::string description = describe_volume(get_state(), volume);
     if (volume_descriptions_[id] == description) continue;
     log_event(LogLevel::kInfo, "RECORD", "{}", description);

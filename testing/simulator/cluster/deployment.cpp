@@ -145,6 +145,15 @@ SimulatedServer& Deployment::add_server() {
   return server;
 }
 
+void Deployment::record_forgotten_copies(const Volume& volume) {
+  const auto is_damaged = [&](DiskId disk) { return observations_.damaged_disks.contains(disk); };
+  if (std::ranges::any_of(volume.copies, is_damaged, &Copy::disk) ||
+      std::ranges::any_of(volume.lost_copies, is_damaged, &Copy::disk) ||
+      is_damaged(volume.primary) || is_damaged(volume.buddy)) {
+    observations_.volumes_with_forgotten_copies.insert(volume.id);
+  }
+}
+
 void Deployment::wipe_control_plane(const std::function<void()>& on_log_final) {
   get_observations().was_control_plane_wiped = true;
   for (SimulatedController& controller : controllers_) {
@@ -155,15 +164,7 @@ void Deployment::wipe_control_plane(const std::function<void()>& on_log_final) {
   // Lets the appends in flight reach the old log.
   world_.run_for(log_.get_conditions().max_late_delay);
   if (on_log_final) on_log_final();
-  Observations& observations = get_observations();
-  const auto is_damaged = [&](DiskId disk) { return observations.damaged_disks.contains(disk); };
-  for (const auto& [id, volume] : get_state().volumes) {
-    if (std::ranges::any_of(volume.copies, is_damaged, &Copy::disk) ||
-        std::ranges::any_of(volume.lost_copies, is_damaged, &Copy::disk) ||
-        is_damaged(volume.primary) || is_damaged(volume.buddy)) {
-      observations.volumes_with_forgotten_copies.insert(id);
-    }
-  }
+  for (const auto& [id, volume] : get_state().volumes) record_forgotten_copies(volume);
   log_.restore_state({});
   *state_machine_ = {};
   // The old one would ignore leaders with lower terms.

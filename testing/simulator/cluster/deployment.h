@@ -74,6 +74,8 @@ class Deployment {
   // Empties the control log and the controllers' disks, and restarts them in restore mode.
   // `on_log_final` sees the last state of the old log.
   void wipe_control_plane(const std::function<void()>& on_log_final = {});
+  // See Observations::volumes_with_forgotten_copies.
+  void record_forgotten_copies(const Volume& volume);
 
   // The result of the whole control log, which no controller may have learned yet.
   const ClusterState& get_state() const;

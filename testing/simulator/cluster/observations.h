@@ -77,7 +77,8 @@ struct Observations {
   std::map<std::string, uint64_t> guest_open_counts;
   // Only then may a volume be unconfirmed, or missing from the control log without being deleted.
   bool was_control_plane_wiped = false;
-  // Those that had a copy on a damaged disk at that time, which a restore does not record.
+  // Those that had a copy on a damaged disk between then and their confirmation, which does not
+  // record it, until they have two complete members again.
   std::set<VolumeId> volumes_with_forgotten_copies;
   // No controller may lead meanwhile.
   bool is_control_log_rolled_back = false;

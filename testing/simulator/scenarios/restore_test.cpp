@@ -509,6 +509,20 @@ TEST_F(RestoreScenarioTest, OldDiskThatLacksOnlyAFillIsFilledAgain) {
   EXPECT_GE(cluster->get_fill_bytes(), 2 * kPrefilledBytes);
 }
 
+// The confirmation forgets the lost copy, and the next epoch also its disk.
+TEST_F(RestoreScenarioTest, PrimaryLosesItsDiskBeforeTheConfirmation) {
+  start_cluster(make_options(900, 6));
+  replace_buddy();
+  take_backup();
+  lose_all_power();
+  restore_backup(old_primary);
+  cluster->wipe_server(*old_primary);
+  start_last_server(*old_primary);
+  EXPECT_EQ(confirm_volume(true), "");
+  expect_convergence();
+  EXPECT_TRUE(cluster->get_observations().volumes_with_forgotten_copies.empty());
+}
+
 TEST_F(RestoreScenarioTest, FinishedFillCountsWithoutAView) {
   start_with_backup(make_options(kShortWaitSeconds, 6));
   SimulatedServer& new_buddy = replace_buddy();
