@@ -323,6 +323,12 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
       is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0 &&
       newest_.last_owner - claim.owner_limit < newest_.permit_count * kPermitStride;
   const ReplyStatus status = has_permit_claim ? ReplyStatus::kOk : check_other_writers(request);
+  // The holder was absent at the grant and has not written since, so it may have reconnected only
+  // to detach.
+  if (status == ReplyStatus::kAttachedElsewhere && !claim.is_handover() &&
+      !has_flag(request.header, kOtherWriterFlag | kWaitExpiredFlag)) {
+    return ReplyStatus::kWaitingForWriter;
+  }
   if (status != ReplyStatus::kOk) return status;
   return replace_holder(request, claim.owner);
 }

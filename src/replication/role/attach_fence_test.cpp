@@ -34,8 +34,9 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
     return decode_claim(report.span()).value();
   }
 
-  ReplyStatus submit_claim(ClientId client, const WriteClaim& claim) {
-    return submit_request(client, {.operation = Operation::kAttach}, encode_claim(claim));
+  ReplyStatus submit_claim(ClientId client, const WriteClaim& claim, uint32_t flags = 0) {
+    return submit_request(client, {.operation = Operation::kAttach, .flags = flags},
+                          encode_claim(claim));
   }
 
   ReplyStatus submit_change(ClientId client, Operation operation, uint64_t connection_number,
@@ -83,7 +84,9 @@ TEST_F(AttachFenceTest, ClaimYieldsToTheResumedOwnerAndEndsWithItsWrite) {
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   const WriteClaim other_claim = request_claim(kThirdClient);
   ASSERT_EQ(submit_claim(kClient, claim), ReplyStatus::kOk);
-  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kAttachedElsewhere);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kWaitingForWriter);
+  EXPECT_EQ(submit_claim(kThirdClient, other_claim, kWaitExpiredFlag),
+            ReplyStatus::kAttachedElsewhere);
   fence->record_write(++copy.watermark);
   ASSERT_EQ(submit_change(kClient, Operation::kDetach, 0), ReplyStatus::kOk);
   EXPECT_EQ(submit_claim(kThirdClient, other_claim), ReplyStatus::kFenced);

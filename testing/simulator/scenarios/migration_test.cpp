@@ -121,6 +121,30 @@ TEST_F(UnforcedGatewayTest, ReplyToAFirstWriteMayFollowTheNextWritersReply) {
   EXPECT_TRUE(cluster->run_until([&] { return result && *result; }));
 }
 
+TEST_F(UnforcedGatewayTest, FirstWriteWaitsForAHolderThatReturnsOnlyToDetach) {
+  const Handle holder = start_writer(0);
+  SimulatedHost& host = cluster->get_gateways()[0].get_host();
+  host.pause();
+  cluster->run_for(5s);
+  const Handle successor = open_export(1).value();
+  host.resume();
+  cluster->run_for(2s);
+  cluster->get_world().schedule(500ms, [&] { holder->detach([](const Result<>&) {}); });
+  EXPECT_TRUE(write_sector(successor, 'd'));
+}
+
+TEST_F(UnforcedGatewayTest, HolderThatReturnsBeforeAFirstWriteKeepsTheVolume) {
+  const Handle holder = start_writer(0);
+  SimulatedHost& host = cluster->get_gateways()[0].get_host();
+  host.pause();
+  cluster->run_for(5s);
+  const Handle competitor = open_export(1).value();
+  host.resume();
+  cluster->run_for(2s);
+  expect_fenced(competitor);
+  EXPECT_TRUE(write_sector(holder, 't'));
+}
+
 // The primary delays the new guest's claim while the gateway's previous process may be alive.
 TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
   const Handle writer = start_writer(0);
