@@ -247,3 +247,19 @@ for 5.1 s in a schedule, and for 5.55 s in a scenario. Logging the absence would
 yet established it. The waiting client is the only party that sees both epochs. It now adds up the time between its refusals,
 except gaps above 1 s, and after 3 s sets a flag with which only a connected writer refuses it. Fencing never depended on the
 wait. The scenario now takes under 4 s.
+
+### A holder that returns only to detach
+
+In a schedule, a guest ended while its gateway was isolated, and the next guest opened the volume elsewhere. The old gateway
+reconnected 0.55 s before its detach reached the new primary. The next guest's first write fell into that interval, and got `EPERM`.
+
+The primary cannot tell that gateway from one whose guest is alive and idle. Neither can the gateway, until `DISC` reaches it.
+
+| option | judgment |
+| --- | --- |
+| A valid claim displaces a connected holder | Fences a running VM after a pause of its gateway |
+| A holder counts only after a request for the volume | The same for an idle VM, until its gateway has the new route |
+| The first write waits as it does for an absent writer (chosen) | A correct refusal comes up to 3 s later, unless the holder writes |
+
+A detach that is later still causes `EPERM`. A wait for the claim that ended under 1 s before the write counts toward the 3 s.
+The lineage checker excuses neither case.

@@ -327,3 +327,17 @@ The independent check used budgets of 3, 5 and 6 MiB/s, and reported 65-86% use.
 cluster's budgets a thousandfold, and the verdict still passed at 75%: the volumes were too small to reach
 the limits in 10 s. At 1, 1.5 and 2 MiB/s, those unpaced counters would be at 150-225%, and paced runs
 measure 94%.
+
+## Four false violations in 384,000 schedules
+
+The seeds are those of `ae103ef`. With the new rules, each has the same events up to the former violation, and passes.
+
+| seed | what happened | new rule |
+| --- | --- | --- |
+| Held 1712105189 and 1712802528, "one writer" | The guest's first write was log entry 8 (11 in the second seed), and the other client's forced attach entry 9 (12). Only the guest's reply came after that client's writes | The write counts as executed at the primary's reply, or at the end of its epoch if that is earlier. A resent write counts by its last execution |
+| Held 1713601285, "two copies" | The primary's disk was wiped between a restore and the volume's forced confirmation, which forgets lost copies. The checker remembered only losses before the restore | It remembers losses until the confirmation. The exemption was permanent, and now ends with two complete members |
+| 1703704156, "budget" | A source froze with a lease of 234,459 B/s, and the budget fell to 65,536 B/s and then 0. It sent two frames in 65 ms of its clock. The checker allowed a window of the intermediate budget | One window in total, of the highest budget that was replaced during the freeze |
+
+Ordering the first write by its submission would have been simpler, but misses a stale write that is resent after a reconnect.
+With four ownership bugs seeded in turn, 6,000 schedules ran both one-writer rules. The new one reported three violations, and
+the old one no others.
