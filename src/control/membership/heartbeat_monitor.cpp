@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kCheckInterval = 25ms;
 
 // A zone is silent after this time without any heartbeat, if most of its servers are late, and at
-// least kMinLateServerCount. Delays of single hosts do not explain that, so it is not adaptive.
+// least kMinLateServerCount. Delays of single hosts do not explain that, so only earlier delays of
+// the whole zone lengthen it, as when its servers share a host.
 constexpr Duration kZoneTimeout = ChannelMonitor::kLimits.min_timeout;
 constexpr size_t kMinLateServerCount = 3;
 
@@ -48,6 +49,7 @@ void HeartbeatMonitor::handle_state_change(const StateChanges* changes) {
     set_reachable(entries_[index], false);
   }
   entries_.resize(state_.disks.size());
+  zones_.resize(state_.zone_names.size());
   if (changes == nullptr) {
     for (const Disk* disk : state_.disks_by_index) update_entry(*disk);
   } else {
@@ -80,8 +82,12 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
     disk_indexes_[connection] = disk->index;
   }
   const MonotonicTime now = runtime_.get_time();
-  if (entry.status.is_reachable)
-    entry.estimator.record_delay(now - entry.receive_time - kHeartbeatInterval, now);
+  if (entry.status.is_reachable) {
+    const Duration delay = now - entry.receive_time - kHeartbeatInterval;
+    entry.estimator.record_delay(delay, now);
+    Zone& zone = zones_[disk->server->zone_index];
+    zone.estimator.record_delay(zone.is_late ? std::min(delay, now - zone.progress_time) : 0s, now);
+  }
   entry.receive_time = now;
   entry.is_overdue = entry.is_zone_silent = false;
   entry.status.heartbeat_sent_time = heartbeat.sent_time();
@@ -178,28 +184,29 @@ void HeartbeatMonitor::mark_silent_zones(MonotonicTime now) {
     size_t timely_count = 0;
     size_t late_count = 0;
   };
-  std::vector<Counts> zones(state_.zone_names.size());
+  std::vector<Counts> zone_counts(zones_.size());
   Counts total;
-  zone_progress_times_.resize(zones.size());
   for (const Disk* disk : state_.disks_by_index) {
     const Entry& entry = entries_[disk->index];
     if (!entry.status.is_reachable) continue;
     const size_t zone_index = disk->server->zone_index;
-    zone_progress_times_[zone_index] =
-        std::max(zone_progress_times_[zone_index], entry.receive_time);
+    zones_[zone_index].progress_time =
+        std::max(zones_[zone_index].progress_time, entry.receive_time);
     if (disk->loop_index != 0) continue;
     const bool is_late = now - entry.receive_time > kHeartbeatInterval;
-    for (Counts* counts : {&zones[zone_index], &total})
+    for (Counts* counts : {&zone_counts[zone_index], &total})
       ++(is_late ? counts->late_count : counts->timely_count);
   }
-  for (size_t zone_index = 0; zone_index < zones.size(); ++zone_index) {
-    const Counts& zone = zones[zone_index];
+  for (size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
+    Zone& zone = zones_[zone_index];
+    const Counts& counts = zone_counts[zone_index];
     // The fault may then be in this controller's own network.
-    if (total.late_count - zone.late_count >= total.timely_count - zone.timely_count)
-      zone_progress_times_[zone_index] = now;
-    if (now - zone_progress_times_[zone_index] < kZoneTimeout ||
-        zone.late_count < std::max(zone.timely_count, kMinLateServerCount))
-      continue;
+    if (total.late_count - counts.late_count >= total.timely_count - counts.timely_count)
+      zone.progress_time = now;
+    const Duration silence = now - zone.progress_time;
+    zone.is_late = silence >= kZoneTimeout &&
+                   counts.late_count >= std::max(counts.timely_count, kMinLateServerCount);
+    if (!zone.is_late || silence < kZoneTimeout + zone.estimator.get_timeout()) continue;
     for (const Disk* disk : state_.disks_by_index) {
       Entry& entry = entries_[disk->index];
       if (disk->server->zone_index != zone_index || !entry.status.is_reachable ||

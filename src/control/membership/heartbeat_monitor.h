@@ -63,6 +63,15 @@ class HeartbeatMonitor {
   Duration get_remaining_heartbeat_time(const Disk& disk) const;
 
  private:
+  struct Zone {
+    // When it was last heard, or most servers outside it were late too.
+    MonotonicTime progress_time{};
+    // It would be silent without the timeout of `estimator`.
+    bool is_late = false;
+    // Of the delays of the heartbeats that have arrived while the zone was late.
+    HealthEstimator estimator{{.max_timeout = kFailureTimeout}};
+  };
+
   MonotonicTime get_observed_time() const;
   void update_entry(const Disk& disk);
   void set_reachable(Entry& entry, bool is_reachable);
@@ -77,8 +86,7 @@ class HeartbeatMonitor {
   std::function<void(DiskId)> on_overdue_;
   std::vector<Entry> entries_;  // By Disk::index.
   boost::unordered_map<ConnectionId, uint32_t> disk_indexes_;
-  // By zone index: when the zone was last heard, or most servers outside it were late too.
-  std::vector<MonotonicTime> zone_progress_times_;
+  std::vector<Zone> zones_;  // By Server::zone_index.
   uint32_t reachable_count_ = 0;
   bool is_leader_ = false;
   MonotonicTime check_time_;

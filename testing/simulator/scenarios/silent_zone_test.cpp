@@ -53,5 +53,29 @@ TEST_F(SilentZoneTest, ZoneThatIsCutOnlyFromTheControllersKeepsItsPairs) {
   }
 }
 
+// Its servers may share a host. Only a pause that the controller has not seen before may count.
+TEST_F(SilentZoneTest, RepeatedPausesOfAZoneCountAsSilenceAtMostOnce) {
+  bool is_zone_reported = false;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    start_cluster_after_delays(seed);
+    const std::vector<SimulatedServer*> servers = list_zone_servers(*old_primary);
+    cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+      if (frame.type != FrameType::kControllerMessage) return;
+      is_zone_reported |=
+          !frame.decode_message<proto::ControllerMessage>().silent_zone_disks().empty();
+    });
+    int detection_count = 0;
+    for (int index = 0; index < 20; ++index) {
+      is_zone_reported = false;
+      for (SimulatedServer* server : servers) server->get_host().pause();
+      cluster->run_for(140ms);
+      for (SimulatedServer* server : servers) server->get_host().resume();
+      cluster->run_for(1s + 37ms * index);
+      detection_count += is_zone_reported ? 1 : 0;
+    }
+    EXPECT_LE(detection_count, 1) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace buddy
