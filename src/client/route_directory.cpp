@@ -202,6 +202,9 @@ void RouteDirectory::send_requests() {
   if (request.ByteSizeLong() == 0) return;
   request.set_zone(zone_);
   connection_->send_to_leader(FrameType::kRouteRequest, request);
+  // A standby that has just taken over would answer these twice, since start_session repeats them.
+  request.clear_names();
+  request.clear_list_names_after();
   if (request.volumes_size() + request.unsubscribed_volumes_size() > 0)
     connection_->send_to_standbys(FrameType::kRouteRequest, request);
   if (!unsent_names_.empty() || !changed_subscriptions_.empty()) {
