@@ -100,6 +100,20 @@ TEST(ControllerTest, AnswersAWaitingVolumeBeforeAnIdleOne) {
   EXPECT_EQ(server.received.refusals(0).volume(), 2U);
 }
 
+TEST(ControllerTest, OvertakenIdleReportDoesNotRevokeTheGrantOfALaterAttempt) {
+  SingleVolumeCluster cluster;
+  cluster.buddy.stop();
+  cluster.world.run_for(10ms);
+  cluster.send(cluster.primary,
+               "partner_requests <volume: 1 known_epoch: {0} attempt: 1 {1} is_idle: true> "
+               "partner_requests <volume: 1 known_epoch: {0} attempt: 2 {1}>",
+               cluster.get_volume().epoch, FakeCluster::kUnreachablePartner);
+  ASSERT_GT(cluster.primary.received.grants_size(), 0);
+  const proto::Grant grant = cluster.primary.received.grants(0);
+  EXPECT_EQ(grant.attempt(), 2U);
+  EXPECT_TRUE(cluster.commit(cluster.primary, grant, 0));
+}
+
 TEST(ControllerTest, PartitionOfAStandbyDoesNotDoubleALaterHoldDown) {
   SingleVolumeCluster cluster;
   for (uint32_t index = 0; index < cluster.controllers.size(); ++index) {

@@ -156,6 +156,10 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
   const IssuedGrant* grant = context_.grants.find_valid_grant(id);
   if (grant != nullptr && grant->proposer == &sender) {
     if (grant->attempt == request.attempt()) return send_grant(*volume, *grant);
+    // The report of a later attempt may have overtaken this one in the work queue.
+    if (request.is_idle() && !grant->is_idle &&
+        context_.grants.find_outstanding_grant(id, kAttemptTimeout) != nullptr)
+      return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
     // A member makes one attempt at a time.
     if (!grant->is_committing()) context_.grants.revoke_grant(id);
   }
