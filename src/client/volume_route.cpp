@@ -28,8 +28,9 @@ void VolumeRoute::update(Epoch epoch, DiskId primary, DiskId buddy) {
   // An epoch has one primary, so only the guessed buddy can change within it.
   if (epoch == epoch_ && primary != primary_->get_disk()) return;
   if (primary == DiskId{}) return;
-  // A new leader repeats every route.
-  if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk()) return;
+  // The leader repeats a route after a takeover, and while the primary misses a writer.
+  if (epoch == epoch_ && buddy_ != nullptr && buddy == buddy_->get_disk())
+    return primary_->probe_server();
   release_links();
   epoch_ = epoch;
   next_handover_time_ = {};

@@ -170,12 +170,20 @@ void Primary::change_attachment(PendingRequest request) {
     return wait_for_commit({{std::move(request)}, sequence});
   }
   const ReplyStatus status = std::get<ReplyStatus>(decision);
+  if (status == ReplyStatus::kWaitingForWriter) report_contested_volume(request.header.volume);
   // A deposed primary's attachment may be outdated, and these replies are final.
   if (status != ReplyStatus::kOk && status < ReplyStatus::kAttachedElsewhere) {
     return send_refusal(request, status);
   }
   Buffer report = fence_.make_report(request);
   send_when_confirmed({std::move(request), log_.request_confirmation()}, status, std::move(report));
+}
+
+void Primary::report_contested_volume(VolumeId volume) {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  if (now < next_contest_report_time_) return;
+  next_contest_report_time_ = now + kClientPresenceTimeout / 3;
+  host_.get_control_batch().add_contested_volumes(to_integer(volume));
 }
 
 void Primary::scan_for_writes(Sequence since) {

@@ -55,6 +55,7 @@ class Primary {
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
   void change_attachment(PendingRequest request);
+  void report_contested_volume(VolumeId volume);
   void scan_for_writes(Sequence since);
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
@@ -82,6 +83,7 @@ class Primary {
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
   bool is_scanning_ = false;
+  MonotonicTime next_contest_report_time_ = MonotonicTime::min();
   std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.
 };
 

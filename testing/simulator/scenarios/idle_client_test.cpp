@@ -36,11 +36,15 @@ class IdleClientTest : public ScenarioTest {
     return outcome.value();
   }
 
-  void expect_immediate_refusal() {
-    const Duration start_time = cluster->get_world().get_time();
+  void expect_refusal() {
     const Result<> result = attach_second_client();
     ASSERT_FALSE(result);
     EXPECT_EQ(result.error().code, ErrorCode::kAttachedElsewhere);
+  }
+
+  void expect_immediate_refusal() {
+    const Duration start_time = cluster->get_world().get_time();
+    expect_refusal();
     EXPECT_LT(cluster->get_world().get_time() - start_time, 250ms);
   }
 };
@@ -64,6 +68,11 @@ TEST_F(IdleClientTest, FindsNewPrimaryWithoutControllerByNextHandoverRequest) {
     cluster->isolate_process(*old_primary);
   };
   EXPECT_LT(measure_first_write(inject, /*expects_new_primary=*/true), 250ms + kHandoverInterval);
+  // After the failover has finished, the first handover request suffices.
+  start_idle_holder();
+  inject();
+  cluster->run_for(3s);
+  EXPECT_LT(measure_write(3), 250ms);
 }
 
 // The client can confirm the cut before the primary's heartbeat is overdue.
@@ -110,6 +119,34 @@ TEST_F(IdleClientTest, HolderKeepsVolumeAfterBothMembersLosePower) {
   for (SimulatedServer* server : {old_primary, old_buddy}) server->start();
   cluster->run_for(2 * kClientPresenceTimeout);
   expect_immediate_refusal();
+}
+
+TEST_F(IdleClientTest, HolderKeepsVolumeAfterFirewallDropsItsConnections) {
+  for (const Duration delay : {0s, 4s, 10s}) {
+    start_idle_holder();
+    for (const SimulatedServer* server : {old_primary, old_buddy})
+      get_network().block_connections(get_client().get_host(), server->get_host());
+    cluster->run_for(delay);
+    expect_refusal();
+  }
+}
+
+// After 1.4 s, TCP would retransmit the probe too late.
+TEST_F(IdleClientTest, HolderKeepsVolumeIfProbeMeetsPartition) {
+  for (const Duration outage : {1500ms, 2000ms}) {
+    start_idle_holder();
+    get_network().block_connections(get_client().get_host(), old_primary->get_host());
+    partition_processes(get_client(), *old_primary);
+    cluster->get_world().schedule(outage, [this] { get_network().heal_partitions(); });
+    expect_refusal();
+  }
+}
+
+TEST_F(IdleClientTest, HolderKeepsVolumeAfterFailoverToBuddyThatLostItsConnection) {
+  start_idle_holder();
+  get_network().block_connections(get_client().get_host(), old_buddy->get_host());
+  cluster->crash_server(*old_primary);
+  expect_refusal();
 }
 
 TEST_F(IdleClientTest, SilentHolderIsReplacedAfterPresenceTimeout) {
