@@ -21,7 +21,7 @@ void AttachState::authorize_request(ClientRequest& request, MonotonicTime submit
   request.owner = standby_claim_ ? standby_claim_->owner : 0;
   request.flags |= (is_forced_ && request.operation == Operation::kAttach ? kForceFlag : 0) |
                    (is_reader_ ? kReaderFlag : 0) | (is_standby() ? kStandbyFlag : 0);
-  if (writer_wait_duration_ >= kWriterWaitTimeout && is_within_writer_wait(submit_time)) {
+  if (writer_wait_duration_ >= kClientPresenceTimeout && is_within_writer_wait(submit_time)) {
     request.flags |= kWaitExpiredFlag;
   }
 }

@@ -92,10 +92,9 @@ inline constexpr uint32_t kReaderFlag = 4;
 inline constexpr uint32_t kStandbyFlag = 8;
 // kInspect: until its next request, the reader only waits for its users to reconnect.
 inline constexpr uint32_t kIdleFlag = 16;
-// kAttach and kRequestClaim: primaries have answered kWaitingForWriter for kWriterWaitTimeout in
-// total, so only a connected writer counts. Each primary would otherwise restart the wait.
+// kAttach and kRequestClaim: primaries have answered kWaitingForWriter for kClientPresenceTimeout
+// in total, so only a connected writer counts. Each primary would otherwise restart the wait.
 inline constexpr uint32_t kWaitExpiredFlag = 32;
-inline constexpr Duration kWriterWaitTimeout = 3s;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

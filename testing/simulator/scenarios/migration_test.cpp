@@ -180,8 +180,8 @@ TEST_F(UnforcedGatewayTest, NewEpochDoesNotRestartTheWaitForAnAbsentWriter) {
     get_primary().shut_down();
   }));
   EXPECT_GT(get_epoch(), epoch);
-  EXPECT_GT(cluster->get_world().get_time() - start_time, kWriterWaitTimeout);
-  EXPECT_LT(cluster->get_world().get_time() - start_time, kWriterWaitTimeout + 1s);
+  EXPECT_GT(cluster->get_world().get_time() - start_time, kClientPresenceTimeout);
+  EXPECT_LT(cluster->get_world().get_time() - start_time, kClientPresenceTimeout + 1s);
 }
 
 TEST_F(MigrationTest, GuestResumesThroughRestartsAndAFailover) {
