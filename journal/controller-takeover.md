@@ -208,6 +208,18 @@ evidence shortens all three timeouts: heartbeats, takeover and links. They were 
 A server does not simply accept the controller's verdict, because the zone may be cut only from the controllers. It
 still needs an unanswered ping.
 
+**Wrong guess:** that the zone's timeout can be fixed. A zone on one host pauses as a whole, which also aligns its
+heartbeats, so pauses below every link's minimum timeout caused failovers. The timeout now follows the delays of the
+whole zone. These are the failovers of one idle volume in 400 simulated pauses of its primary's zone, over 20 seeds:
+
+| pause in ms | 60 | 100 | 140 | 200 | 250 |
+| --- | --- | --- | --- | --- | --- |
+| Fixed | 0 | 64 | 159 | 232 | 396 |
+| Adaptive | 0 | 7 | 20 | 23 | 33 |
+
+The first pause that a controller notices can still cause one. With the fixed timeout, the same pauses of the leader or
+of all processes, and cuts between the leader and all servers, caused no failover and no takeover.
+
 Three reference runs with that rule stalled for 0.74, 0.97 and 1.57 s:
 
 - In the first two, a leader existed after 0.2 s, and the links had failed by about 0.3 s. All but 10 and 18 of the

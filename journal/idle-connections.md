@@ -49,9 +49,15 @@ The primary probes a client when another one asks. The costs:
 
 - A client that asks 3 to 21 s after the holder's last frame waits up to 3 s, where it attached at once.
 - In that period, the first `volume show` still reports a silent holder as connected.
-- A live holder is replaced if another client asks while a firewall drops only its connection. That lasts up to
-  18 s, until the holder notices. A probe sent into a cut of more than 1.4 s is also retransmitted too late, where a
-  pinging client survived 2 s.
+
+The probe alone fenced live holders: for up to 18 s after a firewall had dropped the connection, and when TCP
+retransmitted the probe too late after a cut. The primary now also reports the volume to the leader once a second. The
+leader repeats the route, and the holder pings its primary and reconnects. With real processes in network namespaces,
+one run each, a holder had kept its volume through a cut of 1.6 s and lost it from 1.8 s. It now kept it in all five
+cuts of up to 2.8 s. A holder that gets no routes still depends on the probe.
+
+Waiting for the holder's next idle ping would delay every replacement of a dead host by up to 21 s. Repeating the route
+at each subscription would cost a volume's readers a quadratic number of messages.
 
 After a server's reboot the holder's channel is half-open, so a client pings the primary of each new epoch. One that gets
 no routes reconnects only at its next idle ping.

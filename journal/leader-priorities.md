@@ -73,3 +73,11 @@ those swaps took three reports, of which two were refused.
 | Remove `kWaitRetryDelayPerVolume` and the servers' hold of a batch | They limit incoming packets, which no queue on the leader can. Not measured. |
 | Remove `kAllowancePerVolume` | It is also the base of the takeovers' back-off, and the model's gaps still reach 0.18 s |
 | Threads or shards | Not built. The profile is flat and consists of cache misses: per volume about 2 us for the report, 0.7 for the commit, 0.9 to apply it, 1.4 for views and 0.8 for the route. Packets take another 0.25 s, a third of them heartbeats, so a thread for the sockets is the next step. |
+
+## Two faults of the new order
+
+- An idle report could get its turn after the report of the member's next attempt, and revoked that attempt's grant.
+  It is now refused.
+- Standbys received whole route requests. One that had just taken over answered the lookups and the listing, and again
+  when the new session repeated them. A client would take the second answer for that of its next request, so standbys
+  now get only subscriptions.
