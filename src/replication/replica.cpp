@@ -222,7 +222,7 @@ void Replica::start_proposal(const ReceivedGrant& grant) {
   end_role();
   waiting_prepare_.reset();
   record_role_epoch(epoch);
-  role_.emplace<Proposal>(host_, grant.message, grant.link, is_restarted_,
+  role_.emplace<Proposal>(host_, grant.message, view_, grant.link, is_restarted_,
                           requester_.get_repeated_failure_count());
 }
 
@@ -393,8 +393,7 @@ void Replica::try_accept_prepare() {
   const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
   if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 && copy != nullptr &&
       last_sequence >= prepare.keep_through &&
-      must_use_other_log(*copy, prepare, received->tail.size(),
-                         view_.is_primary_complete || view_.is_buddy_complete) &&
+      must_use_other_log(*copy, prepare, received->tail.size()) &&
       !is_bug_seeded("shorter_log_is_accepted")) {
     refuse(PrepareOutcome::kLongerLog);
     is_log_refused_ = false;

@@ -110,7 +110,9 @@ struct Prepare {
   Sequence keep_through = 0;
   Attachment attachment;
   uint32_t is_other_member = 0;
-  uint32_t is_proposer_restarted = 0;
+  uint16_t is_proposer_restarted = 0;
+  // In the proposer's view. The candidate's may be missing or outdated.
+  uint16_t has_complete_member = 0;
   RestorePoint restore_point;  // From the grant.
   // From the grant. Only this process accepts, so no two copies of a store join one epoch.
   uint64_t candidate_incarnation = 0;

@@ -56,12 +56,13 @@ inline ProposedLog make_proposed_log(const CopyState& copy) {
 // Whether the other member refuses a restarted proposer's log, and proposes its own.
 // `prepare.keep_through` is the proposer's watermark.
 inline bool must_use_other_log(const CopyState& other_copy, const Prepare& prepare,
-                               size_t entry_count, bool has_complete_member) {
+                               size_t entry_count) {
   const Sequence start_sequence = prepare.start_sequence;
   const Sequence proposed_last_sequence = start_sequence + entry_count;
   // An incomplete pair commits nothing, so that a complete retained copy can rejoin without a
   // gap. Of two equally long logs, the one whose damage raises start_sequence less is then used.
-  if (!has_complete_member && other_copy.get_last_sequence() == proposed_last_sequence &&
+  if (prepare.has_complete_member == 0 &&
+      other_copy.get_last_sequence() == proposed_last_sequence &&
       start_sequence > std::max(prepare.keep_through, choose_start_sequence(other_copy))) {
     return true;
   }

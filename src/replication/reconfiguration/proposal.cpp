@@ -14,13 +14,15 @@ constexpr uint32_t kMaxBackoffCount = 4;
 
 }  // namespace
 
-Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
-                   bool is_restarted, uint32_t repeated_failure_count)
+Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeView& view,
+                   std::shared_ptr<PeerLink> link, bool is_restarted,
+                   uint32_t repeated_failure_count)
     : host_(host),
       grant_(grant),
       volume_(VolumeId{grant.volume()}),
       link_(std::move(link)),
       is_restarted_(is_restarted),
+      has_complete_member_(view.is_primary_complete || view.is_buddy_complete),
       initial_candidate_health_(link_->get_health()),
       was_link_lagging_(link_->is_lagging()),
       backoff_(std::min(repeated_failure_count, kMaxBackoffCount) * kAttemptTimeout),
@@ -101,7 +103,8 @@ void Proposal::send_prepare() {
                       .attachment =
                           is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment,
                       .is_other_member = grant_.is_other_member() ? 1U : 0U,
-                      .is_proposer_restarted = is_restarted_ ? 1U : 0U,
+                      .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
+                      .has_complete_member = static_cast<uint16_t>(has_complete_member_),
                       .restore_point = decode_restore_point(grant_),
                       .candidate_incarnation = grant_.candidate_incarnation()},
               encode_tail(log.tail));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/replica_host.h"
+#include "replication/volume_view.h"
 #include "rpc/peer_messages.h"
 
 namespace buddy {
@@ -23,8 +24,8 @@ class Proposal {
     kCandidateHasLongerLog,
   };
 
-  Proposal(ReplicaHost& host, const proto::Grant& grant, std::shared_ptr<PeerLink> link,
-           bool is_restarted, uint32_t repeated_failure_count);
+  Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeView& view,
+           std::shared_ptr<PeerLink> link, bool is_restarted, uint32_t repeated_failure_count);
 
   Epoch get_epoch() const { return Epoch{grant_.epoch()}; }
   uint64_t get_attempt() const { return grant_.attempt(); }
@@ -46,6 +47,7 @@ class Proposal {
   const VolumeId volume_;
   const std::shared_ptr<PeerLink> link_;
   const bool is_restarted_;
+  const bool has_complete_member_;
   const Health initial_candidate_health_;
   const bool was_link_lagging_;
   const Duration backoff_;  // Added to the deadline on a congested link.

@@ -302,6 +302,19 @@ TEST_F(DamageTest, DamagedTailOfIncompletePairLeavesRetainedCopyComplete) {
   EXPECT_TRUE(read_block(kBlock));
 }
 
+TEST_F(DamageTest, BuddyWithoutAViewAcceptsDamagedTailOfCompletePrimary) {
+  start_without_scrub(/*wait_seconds=*/900);
+  cluster->isolate_process(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  isolate_from_controllers(get_buddy());
+  ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+
+  cluster->crash_server(*old_primary);
+  damage_block(*old_primary, kBlock);
+  old_primary->start();
+  EXPECT_LT(measure_write(3), 5s);
+}
+
 TEST_F(DamageTest, DamagedEntryThatOnlyOneMemberHoldsIsDropped) {
   for (const bool is_primary_first : {true, false}) {
     start_without_scrub(/*wait_seconds=*/900);
