@@ -263,3 +263,7 @@ The primary cannot tell that gateway from one whose guest is alive and idle. Nei
 
 A detach that is later still causes `EPERM`. A wait for the claim that ended under 1 s before the write counts toward the 3 s.
 The lineage checker excuses neither case.
+
+That wait first counted as evidence of the holder's absence: a holder that was disconnected for 0.6 s at its end was fenced. A primary
+now ignores the flag as such evidence for 3 s after it has made a write wait for a connected holder. A new primary does not know
+that time, so a failover together with a disconnection can still fence the holder early.

@@ -307,7 +307,7 @@ AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) 
 }
 
 AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& request,
-                                                         const WriteClaim& claim) const {
+                                                         const WriteClaim& claim) {
   if (claim.owner == newest_.owner) {
     if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
     return replace_holder(request, claim.owner);
@@ -327,6 +327,7 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   // to detach.
   if (status == ReplyStatus::kAttachedElsewhere && !claim.is_handover() &&
       !has_flag(request.header, kOtherWriterFlag | kWaitExpiredFlag)) {
+    presence_deadline_ = runtime_.get_time() + kClientPresenceTimeout;
     return ReplyStatus::kWaitingForWriter;
   }
   if (status != ReplyStatus::kOk) return status;
@@ -403,7 +404,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     if (presence == ClientPresence::kConnected) return ReplyStatus::kAttachedElsewhere;
     may_be_alive |= presence != ClientPresence::kAbsent;
   }
-  may_be_alive &= !has_flag(request.header, kWaitExpiredFlag);
+  may_be_alive &=
+      !has_flag(request.header, kWaitExpiredFlag) || runtime_.get_time() < presence_deadline_;
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
 }
 

@@ -89,7 +89,7 @@ class AttachFence {
   Decision decide_operation(const PendingRequest& request);
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_attach(const PendingRequest& request);
-  Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim) const;
+  Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
   // Makes the client the holder as `owner`, if the request expects the current generation.
   Decision replace_holder(const PendingRequest& request, uint64_t owner) const;
   Decision allow_handover(uint64_t timeout_seconds);
@@ -111,6 +111,9 @@ class AttachFence {
   Attachment newest_;  // Includes uncommitted entries.
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_deadline_;
+  // Until then kWaitExpiredFlag is no evidence of an absence, because a writer was connected during
+  // the wait.
+  MonotonicTime presence_deadline_ = MonotonicTime::min();
   uint64_t highest_connection_number_ = 0;
   // The bounds of the last write's sequence. The log does not keep the entries that it has applied.
   Sequence min_last_write_ = 0;

@@ -145,6 +145,23 @@ TEST_F(UnforcedGatewayTest, HolderThatReturnsBeforeAFirstWriteKeepsTheVolume) {
   EXPECT_TRUE(write_sector(holder, 't'));
 }
 
+TEST_F(UnforcedGatewayTest, HolderThatReconnectsAtTheEndOfAFirstWritesWaitKeepsTheVolume) {
+  const Handle holder = start_writer(0);
+  SimulatedHost& host = cluster->get_gateways()[0].get_host();
+  host.pause();
+  cluster->run_for(5s);
+  const Handle competitor = open_export(1).value();
+  host.resume();
+  cluster->run_for(2s);
+  cluster->get_world().schedule(kClientPresenceTimeout - 100ms, [&] {
+    host.pause();
+    get_network().reset_connections(host, &old_primary->get_host());
+  });
+  cluster->get_world().schedule(kClientPresenceTimeout + 500ms, [&] { host.resume(); });
+  expect_fenced(competitor);
+  EXPECT_TRUE(write_sector(holder, 't'));
+}
+
 // The primary delays the new guest's claim while the gateway's previous process may be alive.
 TEST_F(UnforcedGatewayTest, WriterResumesWhileTheClaimOfANewGuestWaits) {
   const Handle writer = start_writer(0);
