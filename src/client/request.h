@@ -65,8 +65,8 @@ struct RequestPart {
   uint64_t connection_number = 0;
   uint32_t refusal_count = 0;  // In this epoch.
   MonotonicTime send_time{};
-  bool is_probe =
-      false;  // The attempt has no data, and only asks whether the server is the primary.
+  // The attempt has no data, and only asks whether the server is the primary.
+  bool is_probe = false;
   // Set by FlowControl.
   uint64_t charged_bytes = 0;
   bool is_bulk = false;
