@@ -21,11 +21,18 @@ The first two looked like bugs of snapshots or clones, but only their workload's
 - **Closing a channel as soon as its disk has a new address.** A restored control plane can name an outdated address, and a serving
   pair must not depend on it.
 
+## A buddy without a view
+
+The refusal of a more damaged log first took the pair's completeness from the candidate's view. A new buddy that reaches no
+controller has no view, so it refused a complete primary and could not propose either: a scenario's write timed out after 50 s.
+The prepare now carries the completeness from the proposer's view, whose epoch the grant has confirmed.
+
 ## Still open
 
 If both tails of an incomplete pair are damaged, or the partner with the intact one is lost, `start_sequence` still rises. The volume
 then waits for a fill of those entries, although the retained copy has them in its own tail.
 
-The refusal of a more damaged log first took the pair's completeness from the candidate's view. A new buddy that reaches no
-controller has no view, so it refused a complete primary and could not propose either: a scenario's write timed out after 50 s.
-The prepare now carries the completeness from the proposer's view, whose epoch the grant has confirmed.
+An incomplete pair whose member with the intact tail reaches no controller waits until it does.
+
+The simulated zero-window probes are at most one retransmission timeout apart. Linux doubles their interval for as long as the window
+is full, so a real guest may notice a lost gateway later.
