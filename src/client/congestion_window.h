@@ -64,6 +64,8 @@ class CongestionWindow {
   void handle_overdue_attempt() { is_unanswered_ = true; }
   // Attempts were lost, possibly in a queue that is too long for any reply to arrive.
   void handle_loss(MonotonicTime now);
+  // Raises the size to the minimum rate of a new path with that `latency`.
+  void handle_path_change(Duration latency, MonotonicTime now);
 
  private:
   // The replies since the last timely one.

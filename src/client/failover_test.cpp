@@ -176,6 +176,14 @@ TEST_F(ClientFailoverTest, RequestsHandoverFromPrimaryThatHoldsTheOldestRequest)
   EXPECT_EQ(decode_health(handover.flags), Health::kBlocked);
 }
 
+TEST_F(ClientFailoverTest, BacklogOfAnEarlierEpochIsNotReportedAtOnce) {
+  world.run_for(kMaxDetectionTime + 100ms);
+  set_configuration(11, /*primary_disk=*/2, /*buddy_disk=*/3);
+  world.run_for(kMaxDetectionTime - 200ms);
+  EXPECT_TRUE(spare.requests.empty());
+  EXPECT_EQ(take_request(spare, 300ms).operation, Operation::kHandover);
+}
+
 TEST_F(ClientFailoverTest, OwnPauseIsNoStallOfThePrimary) {
   client_host.pause();
   world.run_for(2 * kMaxDetectionTime);

@@ -158,6 +158,13 @@ void FlowControl::handle_reply(const RequestPart& part, const ClientReply& reply
   bulk_window_.handle_sample(sample);
 }
 
+// Over a long path, growing from one block would take longer than the failover did. A write needs a
+// second round trip for the buddy.
+void FlowControl::handle_path_change(Duration round_trip) {
+  if (round_trip > kMaxRoundTrip) return;
+  overload_window_.handle_path_change(2 * round_trip, shared_.runtime.get_time());
+}
+
 bool FlowControl::is_draining(MonotonicTime now) const {
   return bulk_window_.is_congested(now) &&
          BaseDelay::is_drain_time(shared_.runtime.get_wall_time());

@@ -57,6 +57,8 @@ class FlowControl {
   void finish_attempt(RequestPart& part, const ClientReply& reply = {});
   // Follows finish_attempt.
   void handle_reply(const RequestPart& part, const ClientReply& reply, MonotonicTime now);
+  // A new epoch has begun, and the link to its primary has that `round_trip`.
+  void handle_path_change(Duration round_trip);
 
  private:
   bool is_ordinary(const VolumeRequest& request, MonotonicTime now) const;

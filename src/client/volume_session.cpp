@@ -327,6 +327,10 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
+  if (!is_bug_seeded("new_pair_inherits_backlog")) request_age_ = {};
+  const ServerLink* primary = route_->get_primary();
+  if (primary != nullptr && !is_bug_seeded("new_pair_inherits_small_window"))
+    flow_control_.handle_path_change(primary->get_round_trip());
   send_unsent_parts();
   // The log does not record standbys and readers.
   if (attach_.needs_announcement() && queue_.is_empty()) {

@@ -129,7 +129,7 @@ class VolumeSession final : public ServerLink::User,
   ReplyStatus last_refusal_ = ReplyStatus::kOk;
   // Since the primary last served the oldest of parts_. Ticks omit a pause of this process.
   int64_t stalled_tick_count_ = 0;
-  // Of the oldest request. It grows by ticks, so a pause of this process does not count.
+  // Of the oldest request, in this epoch. It grows by ticks, which omit a pause of this process.
   Duration request_age_{};
   bool has_io_timed_out_ = false;  // During those ticks.
   // They run only after a refusal and while a rate limit is reached.
