@@ -1,7 +1,7 @@
 #include "client/volume_route.h"
 
+#include "common/seeded_bug.h"
 #include "health/stall_bound.h"
-
 #include "rpc/timing.h"
 
 namespace buddy {
@@ -51,10 +51,16 @@ void VolumeRoute::request_handover(bool is_refusing, Duration request_age,
     next_handover_time_ = {};  // The last request may have been lost with its channel.
     return;
   }
+  // The pings that would show a degradation wait in the same growing queue as the requests.
+  const bool is_slow = request_age >= kMaxDetectionTime &&
+                       primary_->get_round_trip() > kMaxRoundTrip &&
+                       buddy_->get_round_trip() <= kMaxRoundTrip &&
+                       !is_bug_seeded("client_backlog_awaits_degradation");
   const Health health =
-      std::max(primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy);
+      std::max({primary_->get_health(), is_refusing ? Health::kBlocked : Health::kHealthy,
+                is_slow ? Health::kDegraded : Health::kHealthy});
   const bool is_complaint = health > buddy_->get_health() &&
-                            (health != Health::kDegraded ||
+                            (health != Health::kDegraded || is_slow ||
                              is_worth_moving(primary_->get_round_trip(), buddy_->get_round_trip()));
   if (!is_complaint && request_age < kMaxDetectionTime) return;
   const MonotonicTime now = context_.runtime.get_time();

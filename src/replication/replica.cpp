@@ -321,10 +321,17 @@ PairReport Replica::make_report() const {
   const MonotonicTime now = host_.get_runtime().get_time();
   const HandoverRequest handover = now < handover_.expiry ? handover_ : HandoverRequest{};
   const bool has_epoch_ended = !has_role() || last_role_epoch_ != view_.epoch;
+  const auto* primary = std::get_if<Primary>(&role_);
+  const bool has_backlog = primary != nullptr && !is_bug_seeded("primary_reports_no_backlog")
+                               ? primary->has_backlog()
+                               : handover.has_backlog;
   Health partner_health = Health::kUnreachable;
   if (partner_link_ && !view_.is_partner_lost) {
-    // A link that is only beginning to lag keeps a pair, but is no basis for a new one.
-    const bool is_lagging = has_epoch_ended && partner_link_->is_lagging();
+    // A link that is only beginning to lag keeps a pair, unless a client's backlog has used up the
+    // detection time. It is no basis for a new pair.
+    const bool is_lagging =
+        (has_epoch_ended || (has_backlog && !is_bug_seeded("backlog_awaits_degradation"))) &&
+        partner_link_->is_lagging();
     partner_health =
         std::max(partner_link_->get_health(), is_lagging ? Health::kDegraded : Health::kHealthy);
   }
@@ -333,8 +340,9 @@ PairReport Replica::make_report() const {
   // A swap with a primary that has just failed would wait for the link's timeout.
   const bool awaits_echo = partner_health == Health::kHealthy &&
                            partner_link_->get_echoed_number() < handover.echo_number;
-  const bool is_pair_slow =
-      std::max(partner_health, to_health(host_.get_condition())) == Health::kDegraded;
+  const bool is_path_slow =
+      std::max(partner_health, to_health(host_.get_condition())) == Health::kDegraded ||
+      (handover.health == Health::kDegraded && !is_bug_seeded("backlog_on_client_link_is_ignored"));
   return {.has_epoch_ended = has_epoch_ended,
           .partner_health = partner_health,
           .client_health = handover.health,
@@ -344,7 +352,7 @@ PairReport Replica::make_report() const {
           .has_damaged_tail = is_restarted && find_last_damaged_sequence(
                                                   *host_.get_store().find_copy(volume_)) != 0,
           .is_log_refused = is_log_refused_,
-          .has_client_backlog = is_pair_slow && handover.has_backlog,
+          .has_client_backlog = is_path_slow && has_backlog,
           .age = awaits_echo ? 0s : handover.age,
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
 }

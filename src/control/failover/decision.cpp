@@ -22,6 +22,7 @@ struct Quality {
 // A pair that one member could form. Lower is better, so equal pairs take turns after a failure.
 struct Option {
   Quality quality;
+  bool keeps_impaired_member = false;
   bool had_last_grant = false;
   uint32_t failure_rank = 0;
   bool replaces_partner = false;
@@ -101,6 +102,8 @@ std::optional<Option> find_best_option(const Member& member, const Member& partn
     if (candidate.failure_rank != 0)
       candidate.health = std::max(candidate.health, Health::kDegraded);
     const Option option{rate_pair(view_as_primary(member, partner), candidate),
+                        replaces_partner && report.has_several_impaired_links &&
+                            !is_bug_seeded("other_links_are_ignored"),
                         member.had_last_grant && !is_bug_seeded("members_take_no_turns"),
                         candidate.failure_rank,
                         replaces_partner,

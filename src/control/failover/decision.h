@@ -36,6 +36,8 @@ struct MemberReport {
   bool is_network_congested = false;
   // The best disk that the member could pair with instead of its partner.
   std::optional<Candidate> replacement;
+  // The fault is then more likely its own than its partner's.
+  bool has_several_impaired_links = false;
 };
 
 struct Member {
@@ -71,7 +73,7 @@ struct Situation {
   std::optional<Directive> directive;
   // See OverloadDetector.
   bool is_cluster_overloaded = false;
-  // From the buddy's last report of this epoch, even if that has expired.
+  // From either member's last report of this epoch, even if that has expired.
   bool has_client_backlog = false;
 };
 

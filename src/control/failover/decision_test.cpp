@@ -315,6 +315,18 @@ TEST(ComplaintTest, PrimaryReplacesFaultyBuddyThatStallsItsClient) {
   }
 }
 
+TEST(SlowLinkTest, MemberWithSeveralImpairedLinksIsReplaced) {
+  const MemberReport report{.pair = {.partner_health = Health::kDegraded},
+                            .replacement = Candidate{}};
+  Situation situation{.sender = {.is_primary = true, .report = report},
+                      .other = {.report = report}};
+  EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+  situation.sender.report->has_several_impaired_links = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
+  std::swap(situation.sender, situation.other);
+  EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+}
+
 TEST(ComplaintTest, SlowBuddyThatBlocksAClientIsReplacedDuringOverload) {
   const Situation situation{
       .sender = {.is_primary = true,

@@ -30,6 +30,8 @@ struct IssuedGrant {
 struct FailoverHistory {
   // The reserved copy that lost a role in the last failover, until the next planned change.
   DiskId displaced_disk{};
+  // Its rejoin has been granted. One that fails has stalled the volume too, and is a further loss.
+  bool is_returning = false;
   // Failovers with no planned change between them are one loss.
   std::vector<MonotonicTime> loss_times;
 };

@@ -111,18 +111,23 @@ void Reconfigurator::handle_commit_request(const Disk& sender,
 void Reconfigurator::update_history(const Volume& volume, const IssuedGrant& grant) {
   FailoverHistory& history = context_.grants.get_history(volume.id);
   const Copy* other = volume.find_copy(volume.get_other_member(grant.proposer->id));
+  const bool displaces_other =
+      grant.candidate->id != volume.buddy && other != nullptr && other->is_reserved;
+  const bool was_returning =
+      std::exchange(history.is_returning, false) && !is_bug_seeded("failed_rejoin_is_no_loss");
   if (grant.cause == Cause::kDirective) {
     history.displaced_disk = {};
-  } else if (grant.candidate->id != volume.buddy && other != nullptr && other->is_reserved) {
+  } else if (displaces_other || was_returning) {
     std::vector<MonotonicTime>& times = history.loss_times;
-    if (std::exchange(history.displaced_disk, other->disk) != DiskId{}) times.pop_back();
+    if (history.displaced_disk != DiskId{} && !was_returning) times.pop_back();
+    if (displaces_other) history.displaced_disk = other->disk;
     if (times.size() == kMaxLossCount) times.erase(times.begin());
     times.push_back(context_.runtime.get_time());
   }
 }
 
 MonotonicTime Reconfigurator::get_hold_down_end(VolumeId volume, const Disk& disk) const {
-  const auto& [displaced_disk, loss_times] = context_.grants.get_history(volume);
+  const auto& [displaced_disk, is_returning, loss_times] = context_.grants.get_history(volume);
   // A later absence has started the hold-down of the whole disk.
   if (displaced_disk != disk.id ||
       context_.monitor.get_status(disk).change_time > loss_times.back())
@@ -194,6 +199,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;
   if (replacement != nullptr) report.replacement = finder.rate_disk(*replacement);
   report.is_network_congested = finder.is_network_congested();
+  report.has_several_impaired_links = finder.has_several_impaired_links();
   report.partner_failure_rank = finder.get_failure_rank(other);
   Situation situation = describe_situation(volume, sender, report);
   const Disk* directed = find_directed_candidate(volume, sender);
@@ -250,7 +256,8 @@ Situation Reconfigurator::describe_situation(const Volume& volume, const Disk& s
   start_timer();
   const ReportPair::Entry& other_entry = is_primary ? reports.buddy : reports.primary;
   if (now < other_entry.expiry) situation.other.report = other_entry.report;
-  situation.has_client_backlog = reports.buddy.report.pair.has_client_backlog;
+  situation.has_client_backlog = reports.primary.report.pair.has_client_backlog ||
+                                 reports.buddy.report.pair.has_client_backlog;
   situation.sender.had_last_grant = reports.last_proposer == &sender;
   situation.other.had_last_grant = reports.last_proposer == &other;
 
@@ -297,7 +304,12 @@ void Reconfigurator::issue_grant(const Volume& volume, const Disk& proposer, con
                           .is_optional = change.is_optional,
                           .is_idle = request.is_idle()};
   context_.grants.put_grant(volume.id, grant);
-  if (change.cause != Cause::kDirective) context_.work.record_failover();
+  if (change.cause == Cause::kDirective) {
+    FailoverHistory& history = context_.grants.get_history(volume.id);
+    history.is_returning = candidate.id == history.displaced_disk;
+  } else {
+    context_.work.record_failover();
+  }
   if (const auto entry = reports_.find(volume.id); entry != reports_.end()) {
     entry->second.last_proposer = &proposer;
   }

@@ -39,6 +39,7 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
                                    ? std::ranges::count_if(message.unreachable_peers(), is_alive)
                                    : 0;
   lagging_link_count_ = std::ranges::count_if(message.links(), &proto::LinkReport::is_lagging);
+  has_several_impaired_links_ = lagging_link_count_ + silent_count > 1;
   is_network_congested_ = lagging_link_count_ + silent_count >
                           std::max<int64_t>(message.links_size() - lagging_link_count_, 1);
 }

@@ -23,6 +23,7 @@ class ReplacementFinder {
   // Most of the member's links to live servers are lagging, or silent while its pair is stalled.
   // The fault is then at its end or everywhere, so a new link would be no better.
   bool is_network_congested() const { return is_network_congested_; }
+  bool has_several_impaired_links() const { return has_several_impaired_links_; }
 
   uint32_t get_failure_rank(const Disk& disk) const;
 
@@ -46,6 +47,7 @@ class ReplacementFinder {
   const proto::ServerMessage& message_;
   const bool is_member_complete_;
   int64_t lagging_link_count_ = 0;
+  bool has_several_impaired_links_ = false;
   bool is_network_congested_ = false;
 };
 

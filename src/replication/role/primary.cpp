@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 #include "replication/block_range.h"
 #include "replication/lineage/snapshot_list.h"
 
@@ -115,6 +116,12 @@ void Primary::poll() {
   if (!has_requests()) return;
   advance_queues();
   refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
+}
+
+bool Primary::has_backlog() const {
+  return !commit_queue_.empty() &&
+         host_.get_runtime().get_time() >=
+             commit_queue_.front().request.arrival_time + kMaxDetectionTime;
 }
 
 void Primary::refuse_all_requests() {

@@ -25,6 +25,8 @@ class Primary {
   PeerLink& get_link() const { return log_.get_link(); }
 
   bool has_requests() const { return count_requests() > 0; }
+  // A request has waited for its commit for kMaxDetectionTime.
+  bool has_backlog() const;
 
   void handle_request(PendingRequest request);
   void handle_join_reply(const JoinReply& reply);
