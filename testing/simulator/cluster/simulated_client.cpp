@@ -30,6 +30,20 @@ std::optional<uint64_t> find_oldest_request(const SimulatedClient::Attachment& a
   return oldest;
 }
 
+// Whether requests wait for each other even within the volume's share: they overlap, or exceed a
+// guest's queue of one-block requests.
+bool has_own_queue(const SimulatedClient::Attachment& attachment) {
+  constexpr uint64_t kGuestQueueDepth = 128;
+  SequenceRanges blocks;
+  uint64_t block_count = 0;
+  for (const auto& [number, range] : attachment.request_blocks) {
+    blocks.add(range);
+    block_count += range.through - range.after;
+    if (block_count > kGuestQueueDepth) return true;
+  }
+  return blocks.count_sequences() < block_count;
+}
+
 }  // namespace
 
 std::optional<Duration> SimulatedClient::Attachment::get_stall_start_time() const {
@@ -52,7 +66,8 @@ void SimulatedClient::Attachment::exempt_blocks(SequenceRanges blocks, Duration 
 
 void SimulatedClient::Attachment::remove_request(uint64_t request_number, const Result<>& result,
                                                  Duration now) {
-  if (result && request_number == find_oldest_request(*this)) progress_time = now;
+  if (result && request_number == find_oldest_request(*this) && has_own_queue(*this))
+    progress_time = now;
   const Duration submission_time =
       std::max(submission_times.extract(request_number).mapped(), progress_time);
   request_blocks.erase(request_number);

@@ -40,7 +40,7 @@ class SimulatedClient final : public SimulatedProcess {
     std::map<uint64_t, Duration> submission_times;  // Of the unfinished requests, by number.
     std::map<uint64_t, SequenceRange> request_blocks;
     std::set<uint64_t> exempt_requests;
-    // When the oldest request last succeeded. Later ones may have been queued behind it.
+    // When the oldest request last succeeded while later ones had to queue behind it.
     Duration progress_time{};
     // The submission of the first request that has timed out since the latest success.
     std::optional<Duration> first_timeout_submission_time;
