@@ -47,4 +47,5 @@ machines the postponement lowered the replacements for a degraded link from 2,23
   affected volume, against 1.47 before the two rules on silence. Silent links caused 1,670 replacements, all within 20 s of
   the cut. After the heal the p50 was 139 ms during the replays, and one request took 29.5 s.
 - A machine that stalls for over 0.7 s silences both witnesses. Waiting longer would delay real failovers.
-- If every latency is near its limit and one server's links carry only 15 kB/s, a stall still exceeds the bound.
+- If every latency is near its limit and one server's links carry only 15 kB/s, a stall can
+  [still exceed the bound](request-backlog.md).

@@ -137,17 +137,7 @@ TEST_P(ChurnTest, BacklogOfAClientEndsThePostponement) {
     get_network().get_link(get_primary().get_host(), buddy.get_host()).conditions = {
         .bytes_per_second = kBytesPerSecond};
   }
-  Duration longest_latency{};
-  for (uint64_t block = 0; block < 200; ++block) {
-    get_client().submit_request(
-        volume, VolumeHistory::Kind::kWrite, block * kSectorsPerBlock, kSectorsPerBlock,
-        [&, start_time = cluster->get_world().get_time()](const Result<>&) {
-          longest_latency = std::max(longest_latency, cluster->get_world().get_time() - start_time);
-        });
-    cluster->run_for(100ms);
-  }
-  cluster->run_for(20s);
-  EXPECT_LT(longest_latency / 1ms, kStallBound / 1ms);
+  EXPECT_LT(measure_steady_writes(20s) / 1ms, kStallBound / 1ms);
 }
 
 TEST_P(ChurnTest, VolumesLeaveServersThatStaySlowThroughAnOverload) {
@@ -155,7 +145,11 @@ TEST_P(ChurnTest, VolumesLeaveServersThatStaySlowThroughAnOverload) {
   const std::set<size_t> indexes = {0, 3, 6, 9};
   set_slow_servers(indexes);
   // The other disks have never been late, whereas the leader has no such history of links.
-  run_load(GetParam() == "disk" ? 4s : 35s);
+  if (GetParam() == "network") {
+    run_load(25s);
+    EXPECT_GT(count_volumes_on(indexes), 10U);
+  }
+  run_load(GetParam() == "disk" ? 4s : 10s);
   EXPECT_EQ(count_volumes_on(indexes), 0U);
 }
 

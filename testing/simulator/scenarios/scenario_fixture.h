@@ -101,6 +101,22 @@ class ScenarioTest : public testing::Test {
     return cluster->get_world().get_time() - start_time;
   }
 
+  // Writes ten blocks per second without waiting for replies, and returns the longest latency.
+  Duration measure_steady_writes(Duration duration) {
+    const auto latencies = std::make_shared<std::vector<Duration>>();
+    const uint64_t block_count = duration / 100ms;
+    for (uint64_t block = 0; block < block_count; ++block) {
+      get_client().submit_request(
+          volume, VolumeHistory::Kind::kWrite, block * kSectorsPerBlock, kSectorsPerBlock,
+          [this, latencies, start_time = cluster->get_world().get_time()](const Result<>&) {
+            latencies->push_back(cluster->get_world().get_time() - start_time);
+          });
+      cluster->run_for(100ms);
+    }
+    const bool is_finished = cluster->run_until([&] { return latencies->size() == block_count; });
+    return is_finished ? std::ranges::max(*latencies) : Duration::max();
+  }
+
   [[nodiscard]] bool wait_for_fill_bytes(uint64_t total_bytes) {
     return cluster->run_until([&] { return cluster->get_fill_bytes() >= total_bytes; });
   }

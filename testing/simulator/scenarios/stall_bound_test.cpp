@@ -70,6 +70,20 @@ TEST_F(StallBoundTest, FailoverFitsWithEveryLatencyNearItsLimit) {
   }
 }
 
+TEST_F(StallBoundTest, BacklogOfAFailoverFitsWithEveryLatencyNearItsLimit) {
+  start_cluster_near_latency_limits();
+  cluster->isolate_process(*old_primary);
+  EXPECT_LT(measure_steady_writes(8s) / 1ms, kStallBound / 1ms);
+}
+
+TEST_F(StallBoundTest, CheckerCountsTheWaitBehindEarlierRequests) {
+  start_cluster_near_latency_limits();
+  cluster->isolate_process(*old_primary);
+  for (uint64_t block = 0; block < 127; ++block) submit_write(2 * block);
+  const Duration latency = measure_write(255);
+  EXPECT_GT(cluster->get_longest_stall() / 1ms, (latency - 250ms) / 1ms);
+}
+
 // A power loss also starts an election in etcd.
 TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
   for (Duration delay = 0ms; delay < 2400ms; delay += 30ms) {
