@@ -43,7 +43,11 @@ class FleetSimulation {
     model_.advance_second();
 
     recorder_.emplace(model_);
-    for (ControllerHost& controller : controllers_) controller.runtime->get_use() = {};
+    for (ControllerHost& controller : controllers_) {
+      controller.runtime->get_use() = {};
+      controller.runtime->set_costs(scenario_.is_controller_time_charged,
+                                    scenario_.controller_packet_time);
+    }
     log_.set_append_observer([this](const std::string& bytes) { record_append(bytes); });
     for (const FleetEvent& event : scenario_.events) {
       const std::vector<DiskId> disks = select_servers(event);
@@ -71,8 +75,7 @@ class FleetSimulation {
       SimulatedHost& host = world_.add_host(fmt::format("controller-{}", index));
       hosts.push_back(&host);
       addresses_.push_back(host.get_name() + ":7000");
-      controllers_.push_back({std::make_unique<MeteredRuntime>(
-          world_, host, scenario_.is_controller_time_charged, scenario_.controller_packet_time)});
+      controllers_.push_back({std::make_unique<MeteredRuntime>(world_, host)});
     }
     log_.set_member_hosts(hosts);
     for (uint32_t index = 0; index < controllers_.size(); ++index) start_controller_process(index);

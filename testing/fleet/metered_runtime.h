@@ -18,11 +18,14 @@ struct ProcessorUse {
 // simulated network's sends in place of system calls.
 class MeteredRuntime final : public Runtime {
  public:
+  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host) : world_(world), host_(host) {}
+
   // With `is_time_charged`, the host is busy for the time that it has used. It is always
   // busy for `packet_time` per packet.
-  MeteredRuntime(SimulatedWorld& world, SimulatedHost& host, bool is_time_charged,
-                 Duration packet_time)
-      : world_(world), host_(host), is_time_charged_(is_time_charged), packet_time_(packet_time) {}
+  void set_costs(bool is_time_charged, Duration packet_time) {
+    is_time_charged_ = is_time_charged;
+    packet_time_ = packet_time;
+  }
 
   SimulatedHost& get_host() { return host_; }
   ProcessorUse& get_use() { return use_; }
@@ -55,8 +58,8 @@ class MeteredRuntime final : public Runtime {
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
-  bool is_time_charged_;
-  Duration packet_time_;
+  bool is_time_charged_ = false;
+  Duration packet_time_{};
   uint64_t callback_count_ = 0;
   ProcessorUse use_;
   Duration uncharged_time_{};
