@@ -1,20 +1,32 @@
 #include "control/work_queue.h"
 
 #include <algorithm>
+#include <span>
 
 namespace buddy {
 namespace {
 
 // By WorkClass.
-constexpr std::array<Duration, 5> kClassDelays{0s, 500ms, 1s, 1500ms, 3s};
+constexpr std::array<Duration, 6> kClassDelays{0s, 500ms, 1s, 1500ms, 10s, 3s};
 // Costs are in volumes, of about 2 us each. A task also sends a packet.
 constexpr size_t kSliceCost = 1000;
 constexpr size_t kPacketCost = 8;
+// A loop iteration grows with the fleet, so a slice also runs at least this share of the tasks.
+constexpr size_t kBacklogDivisor = 16;
 constexpr Duration kBackgroundInterval = 10ms;
 // A mass failover is a burst of 2,000 volumes above 20,000 per second, and ends 300 ms after that.
 constexpr Duration kLoadPerFailover = 50us;
 constexpr Duration kMassFailoverLoad = 100ms;
 constexpr Duration kMaxLoad = 400ms;
+// An overloaded leader does not reach that rate, so this many tasks for reports and routes suffice.
+constexpr size_t kMassFailoverTaskCount = 1000;
+
+size_t count_failover_tasks(const auto& queues) {
+  size_t count = 0;
+  for (const auto& queue : std::span(queues).first(static_cast<size_t>(WorkClass::kCopyReports)))
+    count += queue.size();
+  return count;
+}
 
 }  // namespace
 
@@ -41,7 +53,8 @@ void WorkQueue::record_failover() {
 }
 
 bool WorkQueue::is_mass_failover() const {
-  return load_end_time_ > runtime_.get_time() + kMassFailoverLoad;
+  return load_end_time_ > runtime_.get_time() + kMassFailoverLoad ||
+         count_failover_tasks(queues_) >= kMassFailoverTaskCount;
 }
 
 size_t WorkQueue::run_first_task(Queue& queue) {
@@ -58,10 +71,10 @@ WorkQueue::Queue* WorkQueue::find_next_queue() {
 }
 
 void WorkQueue::run_slice() {
-  size_t cost = 0;
-  while (Queue* queue = find_next_queue()) {
+  const size_t min_task_count = count_failover_tasks(queues_) / kBacklogDivisor;
+  for (size_t cost = 0, task_count = 0; Queue *queue = find_next_queue(); ++task_count) {
     // Without a delay, the timer could run again before the loop reads its sockets.
-    if (cost >= kSliceCost) return slice_timer_->start(1ns);
+    if (cost >= kSliceCost && task_count >= min_task_count) return slice_timer_->start(1ns);
     cost += run_first_task(*queue);
   }
 }

@@ -17,6 +17,8 @@ enum class WorkClass : uint8_t {
   // No client request waits for these volumes.
   kIdleReports,
   kIdleRoutes,
+  // A new leader receives one for every copy, while it may still be failing volumes over.
+  kCopyReports,
   // Messages that nothing waits for. They are paced, and postponed during a mass failover, because
   // they would fill the leader's network link.
   kBackground,

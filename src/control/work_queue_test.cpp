@@ -30,7 +30,8 @@ class WorkQueueTest : public testing::Test {
 };
 
 TEST_F(WorkQueueTest, RunsTasksByClassAndYieldsBetweenSlices) {
-  push_task(WorkClass::kBackground, 'f');
+  push_task(WorkClass::kBackground, 'g');
+  push_task(WorkClass::kCopyReports, 'f');
   push_task(WorkClass::kIdleRoutes, 'e');
   push_task(WorkClass::kIdleReports, 'd');
   push_task(WorkClass::kRoutes, 'c');
@@ -39,7 +40,24 @@ TEST_F(WorkQueueTest, RunsTasksByClassAndYieldsBetweenSlices) {
   const auto timer = host_.create_timer([this] { order_ += '-'; });
   timer->start(0s);
   world_.run_for(20ms);
-  EXPECT_EQ(order_, "a-bcdef");
+  EXPECT_EQ(order_, "a-bcdefg");
+}
+
+TEST_F(WorkQueueTest, SliceGrowsWithTheBacklog) {
+  for (int count = 0; count < 48; ++count) push_task(WorkClass::kReports, 'a');
+  const auto timer = host_.create_timer([this] { order_ += '-'; });
+  timer->start(0s);
+  world_.run_for(1ms);
+  EXPECT_EQ(order_.find('-'), 3);
+}
+
+TEST_F(WorkQueueTest, BacklogOfReportsIsAMassFailover) {
+  for (int count = 0; count < 1000; ++count) push_task(WorkClass::kCopyReports, 'a');
+  EXPECT_FALSE(queue_.is_mass_failover());
+  for (int count = 0; count < 1000; ++count) push_task(WorkClass::kReports, 'b');
+  EXPECT_TRUE(queue_.is_mass_failover());
+  world_.run_for(1ms);
+  EXPECT_FALSE(queue_.is_mass_failover());
 }
 
 TEST_F(WorkQueueTest, OldTaskPrecedesANewOneOfAHigherClass) {

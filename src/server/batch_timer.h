@@ -37,6 +37,7 @@ class BatchTimer {
   }
 
   void record_sent_batch(const proto::ServerMessage& batch) {
+    if (!is_awaiting_reply()) request_time_ = runtime_.get_time();
     has_unanswered_reports_ |=
         !std::ranges::all_of(batch.partner_requests(), &proto::PartnerRequest::is_idle);
     has_unanswered_requests_ |= batch.partner_requests_size() + batch.commit_requests_size() > 0;
@@ -47,13 +48,19 @@ class BatchTimer {
     has_unanswered_requests_ = false;
     if (std::exchange(has_unanswered_reports_, false)) expedite();
   }
-  bool is_mass_failover() const { return runtime_.get_time() < mass_failover_end_time_; }
+  // The leader's backlog also delays its announcement, so a late reply counts as one.
+  bool is_mass_failover() const {
+    const MonotonicTime now = runtime_.get_time();
+    return now < mass_failover_end_time_ ||
+           (is_awaiting_reply() && now - request_time_ >= 2 * kMaxReplyDelay);
+  }
   // No message has arrived since a request left.
   bool is_awaiting_reply() const { return has_unanswered_reports_ || has_unanswered_requests_; }
 
  private:
   static constexpr Duration kMaxReplyDelay = kMaxRoundTrip;
-  static constexpr Duration kMassFailoverPeriod = 1s;
+  // Outlasts a report's time in the leader's queue. The next message may end it sooner.
+  static constexpr Duration kMassFailoverPeriod = 5s;
   static constexpr Duration kMassFailoverDelay = 30ms;
 
   Duration get_delay() const {
@@ -65,6 +72,8 @@ class BatchTimer {
   std::unique_ptr<Timer> timer_;
   bool has_unanswered_reports_ = false;
   bool has_unanswered_requests_ = false;
+  // Of the oldest unanswered request.
+  MonotonicTime request_time_{};
   MonotonicTime mass_failover_end_time_{};
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 // Keeps a message far below the frame limit.
 constexpr int kMaxViewsPerMessage = 10'000;
+// In a zone outage, the reports that follow this many registrations wait so long that their
+// senders would repeat them. So the reply announces a mass failover, which the views can end.
+constexpr size_t kMassRegistrationCount = 1500;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
     send_membership_views(disk);
     return;
   }
+  get_outbox(disk).set_is_mass_failover(disks_by_connection_.size() > kMassRegistrationCount);
   context_.work.push_task(WorkClass::kBackground, [this, &disk, connection] {
     return get_connection(disk) == connection ? send_membership_views(disk) : 0;
   });
@@ -129,7 +133,7 @@ void ServerSessions::flush_outboxes() {
 
 void ServerSessions::flush_outbox(Session& session) {
   *session.outbox->mutable_position() = get_log_position(context_.state);
-  session.outbox->set_is_mass_failover(context_.work.is_mass_failover());
+  if (context_.work.is_mass_failover()) session.outbox->set_is_mass_failover(true);
   context_.connections.send_message(session.connection, FrameType::kControllerMessage,
                                     *std::exchange(session.outbox, nullptr));
 }

@@ -21,14 +21,15 @@ double divide(uint64_t amount, double divisor) {
 
 }  // namespace
 
+void VolumeStatistics::record_copy_size(DiskId disk, const proto::CopyReport& report) {
+  const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
+  if (volume == nullptr || !volume->is_complete(disk)) return;
+  // An overwritten block counts twice until the store's next checkpoint.
+  entries_[volume->id].used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
+}
+
 void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessage& message,
                                    MonotonicTime now) {
-  for (const proto::CopyReport& report : message.copy_reports()) {
-    const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
-    if (volume == nullptr || !volume->is_complete(sender.id)) continue;
-    // An overwritten block counts twice until the store's next checkpoint.
-    entries_[volume->id].used_bytes = std::min(report.stored_bytes(), volume->get_reserved_bytes());
-  }
   const proto::Statistics& statistics = message.statistics();
   if (message.has_statistics()) {
     idle_expiries_.resize(state_.disks.size(), MonotonicTime::min());

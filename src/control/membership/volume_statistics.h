@@ -12,9 +12,12 @@ namespace buddy {
 // no traffic report.
 class VolumeStatistics {
  public:
-  explicit VolumeStatistics(const ClusterState& state) : state_(state) {}
+  explicit VolumeStatistics(const ClusterState& state) : state_(state) {
+    entries_.reserve(state.volumes.size());
+  }
 
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
+  void record_copy_size(DiskId disk, const proto::CopyReport& report);
   void erase_volume(VolumeId volume) { entries_.erase(volume); }
 
   // Sets used_bytes and traffic, as far as they are known.

@@ -26,7 +26,7 @@ proto::CopyChange make_copy_change(VolumeId volume, const Disk& disk) {
 
 CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
                                Placement& placement, Reconfigurator& reconfigurator,
-                               const RouteService& routes, const VolumeStatistics& statistics)
+                               const RouteService& routes, VolumeStatistics& statistics)
     : context_(context),
       sessions_(sessions),
       placement_(placement),
@@ -39,13 +39,28 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
 void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::FillResult& result : message.fill_results()) handle_fill_result(sender, result);
   for (const proto::FillReport& report : message.fill_reports()) handle_fill_report(sender, report);
-  for (const proto::CopyReport& report : message.copy_reports()) {
-    if (sender.volumes.contains(VolumeId{report.volume()})) {
+  if (!message.copy_reports().empty()) handle_copy_reports(sender, message);
+}
+
+void CopyOperations::handle_copy_reports(const Disk& sender, const proto::ServerMessage& message) {
+  std::vector<std::tuple<VolumeId, uint64_t, Sequence>> copies;
+  for (const proto::CopyReport& report : message.copy_reports())
+    copies.emplace_back(VolumeId{report.volume()}, report.stored_bytes(), report.last_sequence());
+  context_.work.push_task(WorkClass::kCopyReports, [this, &sender, copies = std::move(copies)] {
+    proto::CopyReport report;
+    for (const auto& [volume, stored_bytes, last_sequence] : copies) {
+      if (!sender.volumes.contains(volume)) {
+        release_unrecorded_copy(volume, sender);
+        continue;
+      }
+      report.set_volume(to_integer(volume));
+      report.set_stored_bytes(stored_bytes);
+      report.set_last_sequence(last_sequence);
       planner_->on_copy_report(sender.id, report);
-    } else {
-      release_unrecorded_copy(VolumeId{report.volume()}, sender);
+      statistics_.record_copy_size(sender.id, report);
     }
-  }
+    return copies.size();
+  });
 }
 
 void CopyOperations::handle_session_change(const Disk& disk) {

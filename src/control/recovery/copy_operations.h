@@ -22,7 +22,7 @@ class CopyOperations final : public RecoveryContext {
  public:
   CopyOperations(LeaderContext& context, ServerSessions& sessions, Placement& placement,
                  Reconfigurator& reconfigurator, const RouteService& routes,
-                 const VolumeStatistics& statistics);
+                 VolumeStatistics& statistics);
 
   RecoveryPlanner& get_planner() const { return *planner_; }
 
@@ -78,6 +78,7 @@ class CopyOperations final : public RecoveryContext {
   std::optional<Fill> check_history_fill(const Volume& volume, const FillPlan& plan) const;
   std::optional<Fill> check_parent_copy(const Volume& clone, const FillPlan& plan) const;
   void finish_parent_copy(const FillKey& key);
+  void handle_copy_reports(const Disk& sender, const proto::ServerMessage& message);
   void handle_fill_result(const Disk& sender, const proto::FillResult& result);
   void handle_fill_report(const Disk& sender, const proto::FillReport& report);
   void send_fill_order(const Volume& volume, Epoch number, const Fill& fill, const FillPlan& plan);
@@ -97,7 +98,7 @@ class CopyOperations final : public RecoveryContext {
   Placement& placement_;
   Reconfigurator& reconfigurator_;
   const RouteService& routes_;
-  const VolumeStatistics& statistics_;
+  VolumeStatistics& statistics_;
 
   std::map<FillKey, Fill> fills_;
   std::set<std::pair<DiskId, FillKey>> fills_by_disk_;

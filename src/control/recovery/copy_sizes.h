@@ -18,6 +18,8 @@ inline bool has_base_data(const Copy& copy) {
 // no safety decision depends on them.
 class CopySizes {
  public:
+  // Avoids rehashing, which would delay the appends of a new leader.
+  void reserve_volumes(size_t count) { volumes_.reserve(count); }
   void record_report(const Volume& volume, DiskId disk, const proto::CopyReport& report);
   void record_full_copy_progress(const Volume& volume, DiskId target, uint64_t added_bytes);
   void erase_volume(VolumeId volume) { volumes_.erase(volume); }

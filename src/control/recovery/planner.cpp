@@ -55,6 +55,7 @@ class Planner final : public RecoveryPlanner {
         reporter_({context, disks_, sizes_}, executor_, queue_, allocator_, usage_, schedule_),
         timer_(context.get_runtime().create_timer([this] { run_tick(); })) {
     for (const Disk* disk : state_.disks_by_index) changed_disks_.push(disk->id);
+    sizes_.reserve_volumes(state_.volumes.size());
     disks_.update(get_time());
     Planner::on_settings_changed();
     inherit_leases();

@@ -42,7 +42,9 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
   }
 
   const uint64_t session = host_.get_control_session();
-  if (session == 0 || (session == sent_session_ && now < next_send_time_)) return std::nullopt;
+  // In a mass failover the request is still in the leader's queue, which a repeat would lengthen.
+  const bool is_repeat_due = now >= next_send_time_ && !host_.is_mass_failover();
+  if (session == 0 || (session == sent_session_ && !is_repeat_due)) return std::nullopt;
   sent_session_ = session;
   sent_report_ = report;
   next_send_time_ = now + add_jitter(runtime, kAttemptTimeout);

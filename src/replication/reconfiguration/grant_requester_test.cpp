@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/client_messages.h"
+#include "rpc/timing.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {
@@ -13,6 +14,10 @@ class GrantRequesterTest : public testing::Test, ControlSender {
   // Reports a lost partner in a new session. Returns PartnerRequest::is_idle, if one is sent.
   std::optional<bool> send_report(Demand demand, Health client_health = Health::kHealthy) {
     ++session_;
+    return repeat_report(demand, client_health);
+  }
+  // The same in the current session.
+  std::optional<bool> repeat_report(Demand demand, Health client_health = Health::kHealthy) {
     batch_.Clear();
     requester_.send_request_if_due(
         {.partner_health = Health::kUnreachable, .client_health = client_health}, Epoch{1}, demand);
@@ -40,6 +45,15 @@ TEST_F(GrantRequesterTest, IdlePrimaryReportsAtOnceOnlyInAMassFailover) {
   is_mass_failover_ = true;
   EXPECT_EQ(send_report(Demand::kNone), true);
   EXPECT_EQ(send_report(Demand::kWaiting), false);
+}
+
+TEST_F(GrantRequesterTest, UnansweredReportIsRepeatedOnlyAfterAMassFailover) {
+  is_mass_failover_ = true;
+  EXPECT_EQ(send_report(Demand::kWaiting), false);
+  world_.run_for(kAttemptTimeout);
+  EXPECT_EQ(repeat_report(Demand::kWaiting), std::nullopt);
+  is_mass_failover_ = false;
+  EXPECT_EQ(repeat_report(Demand::kWaiting), false);
 }
 
 TEST_F(GrantRequesterTest, BuddyIsIdleOnceAClientHasHadTimeToComplain) {
