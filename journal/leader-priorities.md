@@ -55,8 +55,47 @@ Without gateways or packet time, at a load average of 50 to 160. An idle machine
 | Survives | 6.6 | 3.5, 4.1 | 0.47 | 0.11, 0.12 |
 | Lost | 6.7 | **7.5, 7.6** | 0.65 | 0.47, **1.13** |
 
-The second row is not explained. The suspects are reports that servers repeat after 2 s in the queue, and background
-tasks whose 3 s have passed.
+### Why it collapsed
+
+A timeline of the leader's counters showed one takeover and about one grant per volume, so neither repeated takeovers nor
+attempt timeouts were the cause. The second and third rows below also delayed background tasks by 10 s, which
+exceeds the stall bound and was reverted.
+
+1. **Copy reports.** Every server lists its copies 1.5 to 3 s after it registers. A smaller fleet has failed over by
+   then. Here the leader handled a million of them on arrival, and issued 15,000 grants in 2.9 s.
+2. **A fixed slice.** The queue got about 3 ms per loop iteration, and iterations took up to 0.5 s. The grants then
+   fell below the rate of a mass failover, so planning resumed and servers stopped batching.
+3. **Repeats.** Servers repeated each queued report every 1 to 2 s. The repeats outranked the routes.
+
+Each row includes those above it. A figure is the p99 stall in seconds with seed 1, at a load average of 45 to 90.
+The last row has seeds 1 to 3, and the lowest load.
+
+| change | leader lost, no packets | lost, with gateways and packets | its repeats | survives, with both |
+| --- | --- | --- | --- | --- |
+| Before | 7.3 | 20% committed at 9 s | 1,700,000 | |
+| Copy sizes are queued last, and their tables are reserved | 4.9 | 37% at 6 s | 1,050,000 | |
+| No repeats in a mass failover, or while a reply is late | 4.6 | 12.6 | 340,000 | 8.0 |
+| A slice runs a sixteenth of the tasks; a backlog is a mass failover | 4.6 | Unfinished at 10.5 | 280,000 | 7.2 |
+| Servers remember a mass failover for 5 s instead of 1 s | | Unfinished at 8.5 | 270,000 | 7.2 |
+| Replies to registrations announce one; unrecorded copies are queued too | 3.9-4.3 | 7.9 | 1,500-7,400 | 5.8-6.3 |
+
+- From the second row on, the setup is not charged, and the takeover came after 0.9 s instead of 1.3 to 1.5 s. That is no gain
+  of the product. Probably the creation's long callbacks had raised the standbys' timeout.
+- The fifth row cut the surviving leader's repeats from 159,000 to 3,000, without a gain in time.
+- **Cost:** the longest gap between appends is 0.45 to 0.55 s with packets, against a takeover timeout of 0.9 s. A report that
+  the leader drops, because it has deferred the sender's registration, is repeated only after the mass failover.
+
+### What remains
+
+Each second brings 33,000 heartbeats, 15,000 announcements and 5,000 gateway reports, which take 47% of even a standby's
+thread. Five times the work on half a thread explains the ratio to 2,000 servers. `kAllowancePerVolume` is 0.75 s of the takeover.
+The estimates are from the packet counts, and from 2,570 samples of the three controllers in the fifth row.
+
+| idea | estimated gain | why it is not built |
+| --- | --- | --- |
+| Sockets on other threads | 40%: about 60,000 packets per second at 7 us. That leaves 3.7 and 5.1 s. | Channels and the simulator assume one thread, so it is not small |
+| Decide once per pair of disks | 5%: `evaluate_partner_request` has 4.2% of the samples | Too little |
+| No scan of all servers in `detect_mass_outage` | 5%: it has 4.5% | Too little |
 
 ## Creating a volume
 
