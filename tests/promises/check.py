@@ -185,10 +185,12 @@ def has_lost_volume(history, request, start):
 def has_void_claim(history, request):
     """Whether the session has never written, and another client may have since its attach."""
     volume, session = request["volume"], request["session"]
-    (attach,) = (attach for attach in history.attaches[volume] if attach.get("session") == session)
+    # Each worker that shares a tagged session records an attach.
+    attach_start = min(attach["start"] for attach in history.attaches[volume]
+                       if attach.get("session") == session)
     writes = [write for write in history.requests[volume]
               if write["kind"] != "read" and write.get("error") != "EPERM"
-              and overlaps(write, attach["start"], request["end"])]
+              and overlaps(write, attach_start, request["end"])]
     return (any(write["header"]["client"] != request["header"]["client"] for write in writes)
             and not any(write["session"] == session and is_acknowledged_write(write)
                         for write in writes))

@@ -239,6 +239,7 @@ def test_snapshot_holds_a_prefix_of_the_writes_and_never_changes(write_record, c
 
 @pytest.mark.parametrize("own_entry, other_entry, is_expected", [
     (make_read(3, 4, 0), make_write(5, 6, 7), True),
+    ({"kind": "attach", "start": 3, "end": 4, "size": 2048}, make_write(5, 6, 7), True),
     (make_read(3, 4, 7), make_write(1, 2, 7), False),
     (make_read(3, 4, 0), make_read(5, 6, 0), False),
     (make_read(3, 4, 0), make_write(5, 6, 7, error="EPERM"), False),
