@@ -1,0 +1,22 @@
+# The duration of the tests, and tests in real time
+
+A run of `scripts/test` on a new machine with 32 cores took 930 s. The stages ran in sequence, and the end-to-end stage
+mostly waited for 454 s.
+
+| change | reason |
+| --- | --- |
+| The sanitizer build, the seeded bugs, clang-tidy and the models run at idle priority during the end-to-end tests | They need over 4,300 s of CPU time, and have no timeouts. The unit tests have timeouts, so they run afterwards |
+| Workers take single tests, the three promise checks first | Those take about 110 s each, and were the last three tests |
+| 5 workers instead of 4 | |
+
+At a load average of 40 to 80 and with a partly filled compiler cache, the stages then took 1,195 s in total, and the run
+771 s. The changes were not timed separately.
+
+## Tests that depended on the load
+
+- **The etcd leader watchdog** acts only after 40 consecutive probes with a timeout of 50 ms, which a loaded machine need not
+  answer. A long election timeout did not help with that. Its decisions now run against mock members in virtual time, which
+  detected each of six mutations. One test with real etcd multiplies the watchdog's timeouts by 100. All passed 24 of 24 runs,
+  four at a time on two loaded cores.
+- **A move of a busy volume** fell to about 16 KiB/s per fill at a load average of 90, as the latency feedback allows, and missed
+  a test's timeout of 120 s. The three tests of such moves now disable the feedback.
