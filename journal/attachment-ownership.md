@@ -267,3 +267,18 @@ The lineage checker excuses neither case.
 That wait first counted as evidence of the holder's absence: a holder that was disconnected for 0.6 s at its end was fenced. A primary
 now ignores the flag as such evidence for 3 s after it has made a write wait for a connected holder. A new primary does not know
 that time, so a failover together with a disconnection can still fence the holder early.
+
+### A disconnect that rejects a reconnect
+
+An end-to-end test failed once on a loaded machine. Probably the gateway was killed before it had stored its guest's role as
+a writer. After another client's write, that guest's reconnect got a read-only export. **Wrong guess:** that any command shows
+that a client has accepted a connection. QEMU rejects changed flags with `DISC`, which ended the session. It reconnected 46 ms
+later as a new client, and overwrote the data. A guest that had never written reproduced this in 4 of 4 runs.
+
+| option | result |
+| --- | --- |
+| `DISC` as a reconnect's first command keeps the session | Safe, but QEMU reconnected without a delay, and its write had not failed after 10 minutes |
+| Refuse every reconnect with a void claim | Not built: it would end readers, which NBD cannot tell from writers |
+| Keep the session, and refuse it after such a `DISC` (chosen) | The write fails after QEMU's `reconnect-delay` |
+
+The simulated guest does not send this `DISC`, so no schedule found it.

@@ -71,6 +71,15 @@ def check_repeated_write_is_refused(cluster, gateway):
     assert read_byte(cluster) == 0x22
 
 
+def test_guest_that_rejects_a_read_only_reconnect_does_not_become_a_new_client(cluster, gateway):
+    with start_qemu(gateway) as qemu:
+        gateway.kill()
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the volume is free")
+        gateway.start()
+        assert not qemu.write(0x33)
+    assert cluster.read_volume("disk", 512) == b"\x22" * 512
+
+
 @pytest.mark.parametrize("stop_method", ["stop", "kill"])
 def test_client_resumes_after_restart_unless_another_has_written(cluster, gateway, stop_method):
     with start_qemu(gateway, reconnect_seconds=5) as qemu:

@@ -55,6 +55,11 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (!session_->is_broken) return context_.sessions.remove_session(*session_);
 
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
+  // The client has rejected a read-only export. QEMU retries without a delay unless it is refused.
+  if (record.is_abandoned && is_unconfirmed_resume_ && record.role == SessionRole::kClaimant &&
+      !may_write()) {
+    record.role = SessionRole::kRevoked;
+  }
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
 }

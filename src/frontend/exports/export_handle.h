@@ -36,7 +36,7 @@ class ExportHandle {
   // The client must get no further data, because another may have replaced it as the writer.
   bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
 
-  // The client has sent a command, so it has accepted this connection.
+  // The client has sent a command other than a disconnect, so it has accepted this connection.
   void confirm_connection() {
     if (std::exchange(is_unconfirmed_resume_, false)) replace_broken_connection();
   }
