@@ -55,8 +55,8 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   const Disk* sender = sessions_.find_disk(connection);
   if (sender == nullptr) return;
   reconfigurator_.handle_message(*sender, message);
-  confirmer_.handle_message(*sender, message);
   damage_.handle_message(*sender, message);
+  confirmer_.handle_message(*sender, message);
   verifier_.handle_message(*sender, message);
   copies_.handle_message(*sender, message);
   lineages_.handle_message(*sender, message);

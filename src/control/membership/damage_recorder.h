@@ -13,7 +13,7 @@ class DamageRecorder {
   DamageRecorder(LeaderContext& context, ServerSessions& sessions)
       : context_(context), sessions_(sessions) {}
 
-  // Call it before handling the message's fill results, which may depend on the report.
+  // Call it before handling fill results and copy reports, whose effects may depend on the report.
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
 
  private:

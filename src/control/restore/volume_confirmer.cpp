@@ -169,11 +169,10 @@ bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
 }
 
 void VolumeConfirmer::keep_absent_copies(const Volume& reported, Volume& volume) const {
-  const SequenceRanges redundant = context_.state.get_redundant_coverage(volume);
   for (Copy copy : reported.copies) {
     const Disk* disk = context_.state.disks.find(copy.disk);
     if (disk == nullptr || volume.is_member(copy.disk) ||
-        reports_.at(volume.id).has_report(copy.disk) || redundant.contains(copy.coverage)) {
+        reports_.at(volume.id).has_report(copy.disk)) {
       continue;
     }
     if (!copy.restored_watermark_limit &&

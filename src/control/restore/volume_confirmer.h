@@ -32,8 +32,8 @@ class VolumeConfirmer {
   Volume get_latest_volume(VolumeId id) const;
   Result<> try_confirmation(Volume volume, bool is_forced);
   bool is_copy_usable(const Volume& volume, DiskId disk) const;
-  // Adds the non-members of `reported` that have not reported and that `volume` still needs. They
-  // are unused until CopyVerifier has their reports.
+  // Adds the non-members of `reported` that have not reported. They are unused until CopyVerifier
+  // has their reports, and the planner releases the redundant ones.
   void keep_absent_copies(const Volume& reported, Volume& volume) const;
   Result<> check_member(const Volume& volume, DiskId member, bool is_forced) const;
   Result<> check_required_reports(const Volume& volume) const;

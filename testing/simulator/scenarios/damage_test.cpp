@@ -131,6 +131,22 @@ TEST_F(DamageTest, RemovedDiskRepairsTheMembersAfterARestore) {
   expect_convergence();
 }
 
+TEST_F(DamageTest, CopyThatIsAbsentDuringARestoreRepairsTheMembers) {
+  start_without_scrub();
+  proto::AdminRequest request;
+  request.mutable_read_backup();
+  *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  rebuild_around_damage();
+  cluster->run_for(2s);
+  cluster->wipe_control_plane();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->execute_request(request));
+  cluster->run_for(20s);
+  ASSERT_FALSE(cluster->get_volume(volume).is_unconfirmed);
+  EXPECT_NE(find_copy(*old_buddy), nullptr);
+  expect_convergence();
+}
+
 TEST_F(DamageTest, CheckerExcusesOnlyTheMarkersThatAFillHasSent) {
   start_without_scrub();
   rebuild_around_damage();
