@@ -69,7 +69,8 @@ void HeartbeatMonitor::update_entry(const Disk& disk) {
              .id = disk.id,
              .last_earlier_connection = entry.last_earlier_connection};
   }
-  entry.incarnation = disk.incarnation;
+  // Another leader may have admitted the new process below a position that was only heard here.
+  if (std::exchange(entry.incarnation, disk.incarnation) != disk.incarnation) entry.position = 0;
 }
 
 void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,

@@ -30,7 +30,7 @@ class HeartbeatMonitor {
     bool is_overdue = false;
     // Its zone has been silent since its last heartbeat, which makes the next one overdue at once.
     bool is_zone_silent = false;
-    // The highest durable store position heard of, recorded or not.
+    // The highest durable store position of `incarnation`, recorded or not.
     uint64_t position = 0;
     // Of the time by which heartbeats exceed their interval.
     HealthEstimator estimator{{.min_timeout = 25ms, .max_timeout = kFailureTimeout}};

@@ -39,6 +39,18 @@ TEST_F(RegistrationTest, AcceptsRestartAtRecordedPosition) {
   EXPECT_EQ(call("get_status <>").status().volumes().unavailable(), 1U);
 }
 
+TEST_F(RegistrationTest, IgnoresPositionThatAStandbyHeardFromAnEarlierProcess) {
+  world.get_network().block_link(buddy.host, *controller_hosts[get_leader()]);
+  buddy.heartbeat.set_durable_position(50);
+  world.run_for(2 * kHeartbeatInterval);
+  world.get_network().reset_connections(buddy.host);
+  buddy.stop();
+  world.get_network().heal_partitions();
+  ASSERT_EQ(restart(buddy, 40), proto::REGISTRATION_ACCEPTED);
+  replace_leader();
+  EXPECT_EQ(restart(buddy, 45), proto::REGISTRATION_ACCEPTED);
+}
+
 TEST_F(RegistrationTest, PositionOfCommitInFlightRevealsOldDisk) {
   const proto::Grant grant = request_grant(primary, kRenewal);
   log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
