@@ -165,6 +165,24 @@ TEST_F(ClientAttachTest, LookupDistinguishesUnknownNameFromOutage) {
   EXPECT_EQ(unanswered.get_error_code(), ErrorCode::kTimeout);
 }
 
+TEST_F(ClientAttachTest, LookupIgnoresLateAnswerToExpiredLookup) {
+  client =
+      create_client(client_host, {.controller_addresses = {"controller:1"}, .io_timeout = 500ms});
+  world.run_for(50ms);
+  network.block_link(controller_host, client_host);
+  Outcome<VolumeInfo> expired;
+  client->look_up_volume("disk", expired.make_callback());
+  world.run_for(600ms);
+  ASSERT_EQ(expired.get_error_code(), ErrorCode::kTimeout);
+
+  route.set_volume(8);
+  Outcome<VolumeInfo> current;
+  client->look_up_volume("disk", current.make_callback());
+  network.heal_partitions();
+  world.run_for(500ms);
+  EXPECT_EQ(current.get_value().id, VolumeId{8});
+}
+
 TEST_F(ClientAttachTest, ListsAllPages) {
   for (const char* name : {"a", "b", "e", "f"}) controller.routes[name] = route;
   std::array<Outcome<std::vector<std::string>>, 2> listings;

@@ -82,7 +82,8 @@ class ClientFixture : public testing::Test {
   ScriptedServer primary{primary_host};
   ScriptedServer buddy{world.add_host("server-2")};
   ScriptedServer spare{world.add_host("server-3")};
-  ScriptedController controller{world.add_host("controller")};
+  SimulatedHost& controller_host = world.add_host("controller");
+  ScriptedController controller{controller_host};
   proto::Route& route = controller.routes["disk"];
   std::unique_ptr<Client> client =
       create_client(client_host, {.controller_addresses = {"controller:1"}});

@@ -96,6 +96,7 @@ void RouteDirectory::expire_lookups() {
     if (lookup.deadline <= now) expired_names.push_back(name);
   }
   for (const std::string& name : expired_names) {
+    if (!unsent_names_.contains(name)) expired_requests_.insert(name);
     finish_lookup(name, tl::unexpected(make_lookup_error()));
   }
   while (!listings_.empty() && listings_.front().deadline <= now) {
@@ -117,6 +118,7 @@ void RouteDirectory::send_subscriptions(Channel& channel) {
 
 void RouteDirectory::start_session() {
   for (const auto& [name, lookup] : lookups_) unsent_names_.insert(name);
+  expired_requests_.clear();
   is_page_requested_ = false;
   is_page_obsolete_ = false;
   send_timer_->start(Duration::zero());
@@ -130,7 +132,7 @@ void RouteDirectory::handle_frame(Frame& frame) {
   for (const proto::DiskAddress& address : update.addresses()) handlers_.on_address(address);
   for (const proto::Route& route : update.routes()) handle_route(route);
   for (const std::string& name : update.unknown_names()) {
-    finish_lookup(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
+    handle_answer(name, make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name));
   }
   for (const uint64_t volume : update.deleted_volumes()) handlers_.on_deleted(VolumeId{volume});
   if (update.has_name_page() && is_page_requested_) handle_name_page(update.name_page());
@@ -138,11 +140,15 @@ void RouteDirectory::handle_frame(Frame& frame) {
 
 void RouteDirectory::handle_route(const proto::Route& route) {
   const VolumeId volume{route.volume()};
-  if (!route.name().empty()) finish_lookup(route.name(), route);
+  if (!route.name().empty()) handle_answer(route.name(), route);
   if (route.has_snapshot()) return;
   if (subscriptions_.contains(volume)) return handlers_.on_route(route);
   // A lookup has subscribed the session. An attach subscribes again.
   mark_changed(volume);
+}
+
+void RouteDirectory::handle_answer(const std::string& name, const Result<proto::Route>& answer) {
+  if (expired_requests_.extract(name).empty()) finish_lookup(name, answer);
 }
 
 void RouteDirectory::handle_name_page(const proto::NamePage& page) {

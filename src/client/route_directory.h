@@ -48,6 +48,7 @@ class RouteDirectory final : public RouteSource {
   void start_session();
   void handle_frame(Frame& frame);
   void handle_route(const proto::Route& route);
+  void handle_answer(const std::string& name, const Result<proto::Route>& answer);
   void handle_name_page(const proto::NamePage& page);
   void finish_lookup(const std::string& name, const Result<proto::Route>& result);
   void finish_listing(Result<std::vector<std::string>> result);
@@ -63,6 +64,8 @@ class RouteDirectory final : public RouteSource {
 
   absl::btree_set<VolumeId> subscriptions_;
   std::map<std::string, Lookup> lookups_;
+  // One for each request of this session whose lookup has timed out. Answers arrive in order.
+  std::multiset<std::string> expired_requests_;
   // Only the first is in progress.
   std::list<Listing> listings_;
 
