@@ -372,6 +372,8 @@ void Replica::advance_proposal(Proposal& proposal) {
     case Proposal::Step::kCandidateHasLongerLog:
       is_log_refused_ = !is_bug_seeded("refused_log_is_not_reported");
       return end_role();
+    case Proposal::Step::kSuperseded:
+      return end_role();
     default:
       return;
   }

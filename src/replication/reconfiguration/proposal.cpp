@@ -51,6 +51,7 @@ void Proposal::handle_prepare_reply(const PrepareReply& reply) {
 }
 
 void Proposal::advance() {
+  if (host_.get_store().find_copy(volume_)->watermark > start_sequence_) step_ = Step::kSuperseded;
   const MonotonicTime now = host_.get_runtime().get_time();
   if (step_ == Step::kPreparing) {
     // In an overload, a lost segment of a tail explains a short silence. On a link that was

@@ -22,6 +22,8 @@ class Proposal {
     kCommitting,
     kCandidateFailed,
     kCandidateHasLongerLog,
+    // A fill or a repair has applied the tail through the keep_through of another configuration.
+    kSuperseded,
   };
 
   Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeView& view,

@@ -76,7 +76,8 @@ void Primary::handle_request(PendingRequest request) {
   if (is_query(request.header.operation)) {
     const LogEntry* entry =
         find_last_overlapping_entry(log_.get_copy(), get_block_range(request.header));
-    Waiter waiter{std::move(request), log_.request_confirmation()};
+    Waiter waiter{std::move(request), log_.request_confirmation(),
+                  log_.get_copy().attachment.generation};
     if (entry == nullptr || is_bug_seeded("read_ignores_uncommitted_entries")) {
       return start_query(std::move(waiter));
     }
@@ -284,6 +285,10 @@ void Primary::finish_query(uint64_t query_number, ReplyStatus status, Buffer pay
     const ReplyStatus validity = check_snapshot(snapshot);
     if (validity != ReplyStatus::kOk) return send_refusal(request, validity);
     return host_.send_reply(request, make_reply(request, status), std::move(payload));
+  }
+  // The result may include a later holder's writes, so the fence must check the request again.
+  if (query.mapped().attach_generation != log_.get_copy().attachment.generation) {
+    return send_refusal(request, ReplyStatus::kUnavailable);
   }
   send_when_confirmed(std::move(query.mapped()), status, std::move(payload));
 }

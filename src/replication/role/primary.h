@@ -42,6 +42,7 @@ class Primary {
     PendingRequest request;
     // See PrimaryLog::request_confirmation. Only a request without a log entry has one.
     uint64_t confirmation_number = 0;
+    uint64_t attach_generation = 0;  // Of a query: the committed one at its arrival.
   };
 
   struct CommitWaiter : Waiter {

@@ -200,6 +200,22 @@ TEST_F(ProtocolRuleTest, BuddyThatJoinedLaterRejectsFencedClient) {
   EXPECT_TRUE(cluster->read_written_blocks(volume, /*client_index=*/1));
 }
 
+TEST_F(ProtocolRuleTest, QueuedReadOfFencedClientReturnsNoLaterWrite) {
+  start_cluster();
+  set_disk_conditions(*old_primary, {.operations_per_second = 2000});
+  std::vector<Result<>> results;
+  constexpr size_t kReadCount = 256;
+  for (size_t count = 0; count < kReadCount; ++count) {
+    get_client().submit_request(volume, Kind::kRead, 0, kSectorsPerBlock,
+                                [&](const Result<>& result) { results.push_back(result); });
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return !results.empty(); }));
+  ASSERT_TRUE(cluster->execute_io(volume, Kind::kWrite, 0, kSectorsPerBlock, /*client_index=*/1));
+  ASSERT_TRUE(cluster->run_until([&] { return results.size() == kReadCount; }));
+  ASSERT_FALSE(results.back());
+  EXPECT_EQ(results.back().error().code, ErrorCode::kFenced);
+}
+
 TEST_F(ProtocolRuleTest, SecondClientIsRefusedUntilFirstIsGone) {
   start_cluster();
   const Result<> result = cluster->attach_volume(volume, /*client_index=*/1, /*is_forced=*/false);
@@ -295,6 +311,29 @@ TEST_F(ProtocolRuleTest, ProposerDoesNotResumeItsEpochWhenLinkHeals) {
   get_network().unblock_link(old_buddy->get_host(), old_primary->get_host());
   submit_write(3);
   cluster->run_for(1500ms);
+  expect_convergence();
+}
+
+TEST_F(ProtocolRuleTest, FillOrderEndsProposalOfReplacedMember) {
+  start_cluster(make_options(kShortWaitSeconds));
+  isolate_from_controllers(*old_primary);
+  ASSERT_TRUE(cluster->write_blocks(volume, 5));
+  // The primary's watermark includes that write, and the buddy's does not.
+  partition_processes(*old_primary, *old_buddy);
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kGrant));
+  set_disk_conditions(*old_buddy, {.is_hung = true, .are_reads_exempt = true});
+  ASSERT_TRUE(cluster->run_until_step(ProtocolStep::kPrepareReply));
+  cluster->run_for(10ms);
+  get_network().heal_partitions();
+  cluster->isolate_process(*old_buddy);
+  get_network().reset_connections(old_buddy->get_host());
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+  get_network().heal_partitions();
+  isolate_from_controllers(*old_primary);
+  const CopyState& copy = *old_buddy->list_stores().front()->find_copy(volume);
+  const Sequence start_sequence = copy.watermark;
+  ASSERT_TRUE(cluster->run_until([&] { return copy.watermark > start_sequence; }));
+  set_disk_conditions(*old_buddy, {});
   expect_convergence();
 }
 
