@@ -313,6 +313,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
     if (copy_entry.has_watermark_limit()) disk->watermark_limits[id] = copy_entry.watermark_limit();
     disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
+  if (!volume.is_unconfirmed) erase_unneeded_lost_copies(volume);
   return {};
 }
 

@@ -592,6 +592,19 @@ TEST_F(RestoreScenarioTest, RetainedCopyThatIsAbsentAtTheConfirmationIsUsedLater
   }
 }
 
+TEST_F(RestoreScenarioTest, IntactPairKeepsNoLostCopy) {
+  start_cluster();
+  replace_buddy();
+  cluster->crash_server(*old_buddy);
+  remove_server(*old_buddy);
+  ASSERT_EQ(cluster->get_volume(volume).lost_copies.size(), 1U);
+  take_backup();
+  ASSERT_TRUE(wait_until_synchronized());
+  restore_backup(old_buddy);
+  ASSERT_TRUE(is_confirmed());
+  EXPECT_TRUE(cluster->get_volume(volume).lost_copies.empty());
+}
+
 TEST_F(RestoreScenarioTest, RetainedCopyThatReturnsWithoutItsCoverageLosesItsRecord) {
   start_with_backup();
   const auto old_files = old_buddy->get_host().get_disk().take_snapshot();
