@@ -1,4 +1,4 @@
-# Six rare schedules
+# Rare schedules
 
 Each fix was applied to the commit at which its seed failed. The four held traces first differ at the faulty step.
 
@@ -26,6 +26,23 @@ The first two looked like bugs of snapshots or clones, but only their workload's
 The refusal of a more damaged log first took the pair's completeness from the candidate's view. A new buddy that reaches no
 controller has no view, so it refused a complete primary and could not propose either: a scenario's write timed out after 50 s.
 The prepare now carries the completeness from the proposer's view, whose epoch the grant has confirmed.
+
+## State that outlived its check
+
+These seeds failed at `7250474`. All were product bugs, and no checker changed.
+
+| seed | cause | rule |
+| --- | --- | --- |
+| 1738201489 | A read was fenced only on arrival. It waited for the disk through a forced attach, and returned the new holder's write | A query is refused as retryable if the generation has changed |
+| Held 1755905155 | A confirmation dropped an absent copy whose coverage was redundant. It had the only intact version of a block | Every absent copy is kept, and the usual rules remove it |
+| Held 1755203817 | A replaced member's proposal waited for a hung disk. A fill applied its tail, and the commit failed a `CHECK` | A watermark above `start_sequence` ends the proposal |
+| Held 1760001638 and 1756106914 | One controller had heard a position, and another admitted the disk after a rollback below it. The first later led, and retired the disk at its next restart | An unrecorded position lasts until the next admission |
+| 1735401545 | The answer to an expired lookup finished a later lookup, after the name had been reused | The client discards one answer for each expired request |
+
+- Repeating the whole fence check at the end of a read would also refuse slow reads whose client has since raised its connection number.
+- A confirmation cannot test for damage itself, because the damage reports may still be queued for the log.
+- Keeping every absent copy at first also kept lost copies of intact pairs, so a clone never became independent (1 of 3,600 restore
+  schedules). Applying the confirmation now erases them.
 
 ## Still open
 
