@@ -95,10 +95,46 @@ class CloneCommand : public SnapshotCommand {
 
 class ListCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
-    options.add("VOLUME", name_, "The volume's name").set_required();
+    options.add("VOLUME", name_, "The volume's name [default: the totals of each volume]");
   }
 
-  Result<> execute() override {
+  Result<> execute() override { return name_.empty() ? print_totals() : print_snapshots(); }
+
+  // Lists the volumes whose snapshots reserve space, largest first.
+  Result<> print_totals() {
+    std::vector<proto::VolumeDescription> volumes;
+    proto::AdminRequest request;
+    proto::ListVolumes& query = *request.mutable_list_volumes();
+    do {
+      const auto reply = call(request);
+      RETURN_IF_ERROR(reply);
+      for (const auto& volume : reply->volume_page().volumes()) {
+        if (volume.snapshot_reserved_bytes() > 0) volumes.push_back(volume);
+      }
+      query.set_after_name(reply->volume_page().next_after_name());
+    } while (!query.after_name().empty());
+    std::ranges::stable_sort(volumes, std::greater(),
+                             &proto::VolumeDescription::snapshot_reserved_bytes);
+
+    auto entries = nlohmann::ordered_json::array();
+    std::vector<TableRow> rows = {{"VOLUME", "SIZE", "HELD", "RESERVED", "PRIMARY", "BUDDY"}};
+    for (const auto& volume : volumes) {
+      entries.push_back({{"volume", volume.name()},
+                         {"size_bytes", volume.size_bytes()},
+                         {"held_bytes", volume.snapshot_held_bytes()},
+                         {"reserved_bytes", volume.snapshot_reserved_bytes()},
+                         {"primary", volume.primary()},
+                         {"buddy", volume.buddy()}});
+      rows.push_back({volume.name(), format_size(volume.size_bytes()),
+                      format_size(volume.snapshot_held_bytes()),
+                      format_size(volume.snapshot_reserved_bytes()), volume.primary(),
+                      volume.buddy()});
+    }
+    is_json() ? print_json(entries) : print_table(rows);
+    return {};
+  }
+
+  Result<> print_snapshots() {
     proto::AdminRequest request;
     request.mutable_show_volume()->set_name(name_);
     const auto reply = call(request);
@@ -125,7 +161,8 @@ class ListCommand : public AdminCommand {
 const GroupRegistration kGroup("snapshot", "Create, list and delete snapshots of volumes");
 const CommandRegistration<CreateCommand> kCreate(
     "snapshot create", "Take a crash-consistent snapshot, also of an attached volume");
-const CommandRegistration<ListCommand> kList("snapshot list", "List a volume's snapshots");
+const CommandRegistration<ListCommand> kList(
+    "snapshot list", "List a volume's snapshots, or the space that all snapshots hold");
 const CommandRegistration<DeleteCommand> kDelete(
     "snapshot delete", "Delete a snapshot; its space returns in the background");
 const CommandRegistration<CloneCommand> kClone("volume clone",

@@ -94,9 +94,10 @@ void print_volume(const proto::VolumeDescription& volume,
   rows.insert(rows.end(), attachment_rows.begin(), attachment_rows.end());
   std::ranges::move(format_usage_rows(volume), std::back_inserter(rows));
   if (!volume.snapshots().empty()) {
-    rows.push_back(
-        {"Snapshots:", fmt::format("{}, which reserve {} on each server", volume.snapshots_size(),
-                                   format_size(volume.snapshot_reserved_bytes()))});
+    rows.push_back({"Snapshots:",
+                    fmt::format("{}, which hold {} and reserve {} on each server",
+                                volume.snapshots_size(), format_size(volume.snapshot_held_bytes()),
+                                format_size(volume.snapshot_reserved_bytes()))});
   }
   if (!volume.parent().empty())
     rows.push_back({"Parent:", volume.parent() + ", until it is copied"});
@@ -263,9 +264,9 @@ class ListCommand : public AdminCommand {
     }
     auto& entry = entries_.emplace_back(convert_to_json(volume));
     // Only `volume show` has these.
-    for (const char* key :
-         {"fill_estimated_bytes", "fill_sent_bytes", "copies", "seconds_to_heal", "waiting_for",
-          "snapshots", "snapshot_reserved_bytes", "parent", "rollback_snapshot"}) {
+    for (const char* key : {"fill_estimated_bytes", "fill_sent_bytes", "copies", "seconds_to_heal",
+                            "waiting_for", "snapshots", "snapshot_reserved_bytes",
+                            "snapshot_held_bytes", "parent", "rollback_snapshot"}) {
       entry.erase(key);
     }
   }

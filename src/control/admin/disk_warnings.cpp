@@ -1,8 +1,11 @@
 #include "control/admin/disk_warnings.h"
 
 #include "common/name_list.h"
+#include "common/quantities.h"
 #include "control/admin/verdict.h"
 #include "control/admin/volume_health.h"
+#include "control/lineage/lineage_queries.h"
+#include "control/placement/placement.h"
 #include "control/restore/reported_volume.h"
 #include "rpc/validation.h"
 
@@ -110,6 +113,34 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
   report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
                  "volumes continued without their last writes, which were acknowledged only if a "
                  "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");
+}
+
+void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
+                             proto::ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  for (const Disk* disk : state.disks_by_index) {
+    if (disk->is_lost) continue;
+    const DiskStatus& disk_status = monitor.get_status(*disk);
+    const uint64_t reservable_bytes = compute_reservable_bytes(state.settings, *disk, disk_status);
+    bool is_low = is_nearly_full(state.settings, *disk, disk_status);
+    if (!is_low && disk->snapshot_bytes < reservable_bytes) continue;
+    std::pair<uint64_t, std::string_view> largest;
+    for (const VolumeId id : disk->volumes) {
+      const Volume& volume = *state.volumes.find(id);
+      const uint64_t bytes = volume.get_lineage().snapshot_bytes();
+      if (bytes == 0 || !volume.find_copy(disk->id)->is_reserved) continue;
+      is_low |= estimate_new_snapshot_bytes(volume, volume.get_lineage().held_bytes()) >=
+                reservable_bytes;
+      largest = std::max(largest, {bytes, volume.name});
+    }
+    if (!is_low || disk->snapshot_bytes == 0) continue;
+    warnings.push_back(fmt::format(
+        "server {} is nearly full, and snapshots reserve {} there, most for volume {} ({}): delete "
+        "snapshots (see `buddy snapshot list`) or add servers",
+        disk->server->name, format_size(disk->snapshot_bytes), largest.second,
+        format_size(largest.first)));
+  }
+  add_warnings("snapshot_space_low", warnings, status);
 }
 
 void describe_refusals(const Registrar& registrar, proto::ClusterStatus& status) {

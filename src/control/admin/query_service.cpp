@@ -181,6 +181,8 @@ proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
   description.mutable_limits()->set_max_operations_per_second(volume.max_operations_per_second);
   description.mutable_limits()->set_max_bytes_per_second(volume.max_bytes_per_second);
   description.set_preferred_zone(volume.preferred_zone);
+  description.set_snapshot_reserved_bytes(volume.get_lineage().snapshot_bytes());
+  description.set_snapshot_held_bytes(volume.get_lineage().held_bytes());
   if (leader_ != nullptr)
     leader_->volumes.describe_volume(volume, runtime_.get_time(), description);
   return description;
@@ -323,6 +325,7 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_recopy()->set_full_copy_bytes(state_.full_copy_bytes);
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
+  describe_snapshot_space(state_, monitor_, status);
   describe_restarts(state_, status);
 
   if (leader_ != nullptr) {

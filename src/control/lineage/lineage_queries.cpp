@@ -86,7 +86,6 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
       described.add_clones(std::move(name));
     }
   }
-  description.set_snapshot_reserved_bytes(lineage.snapshot_bytes());
   const proto::SnapshotReference& pinned = get_pinned_snapshot(lineage);
   if (const Volume* parent = state.volumes.find(VolumeId{pinned.volume()})) {
     description.set_parent(parent->name + "@" + get_snapshot_name(*parent, pinned.sequence()));
@@ -94,6 +93,12 @@ void describe_lineage(const ClusterState& state, const Volume& volume,
   if (lineage.has_rollback()) {
     description.set_rollback_snapshot(get_snapshot_name(volume, lineage.rollback().sequence()));
   }
+}
+
+uint64_t estimate_new_snapshot_bytes(const Volume& volume, uint64_t held_bytes) {
+  const auto snapshot_count = static_cast<uint64_t>(
+      std::ranges::count_if(volume.get_lineage().snapshots(), std::not_fn(is_pending)));
+  return held_bytes / std::max<uint64_t>(snapshot_count, 1);
 }
 
 }  // namespace buddy

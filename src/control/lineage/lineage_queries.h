@@ -27,4 +27,7 @@ std::vector<std::string> list_clones(const ClusterState& state, VolumeId volume,
 void describe_lineage(const ClusterState& state, const Volume& volume,
                       proto::VolumeDescription& description);
 
+// A new snapshot is expected to hold the mean of the existing ones, which hold `held_bytes`.
+uint64_t estimate_new_snapshot_bytes(const Volume& volume, uint64_t held_bytes);
+
 }  // namespace buddy

@@ -58,6 +58,23 @@ uint64_t bound_snapshot_bytes(const proto::Lineage& lineage, uint64_t stored_byt
   return std::min(total_size_bytes, stored_bytes + lineage.parent().size_bytes());
 }
 
+// report.held_bytes omits the replaced blocks that the store's background work has yet to find.
+uint64_t estimate_held_bytes(const Volume& volume, const proto::LineageReport& report) {
+  return std::max(report.held_bytes(),
+                  subtract_saturating(report.stored_bytes(), volume.size_bytes));
+}
+
+// Charges the volume for what its snapshots hold, plus `headroom_bytes` for their growth.
+void charge_snapshots(const Volume& volume, const proto::LineageReport& report,
+                      uint64_t headroom_bytes, proto::Lineage& lineage) {
+  const uint64_t held_bytes = estimate_held_bytes(volume, report);
+  // The primary reports no smaller change.
+  const uint64_t min_headroom_bytes = report.stored_bytes() / 100;
+  lineage.set_held_bytes(report.held_bytes());
+  lineage.set_snapshot_bytes(std::min(held_bytes + std::max(headroom_bytes, min_headroom_bytes),
+                                      bound_snapshot_bytes(lineage, report.stored_bytes())));
+}
+
 template <typename Predicate>
 void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
   auto& snapshots = *lineage.mutable_snapshots();
@@ -66,7 +83,8 @@ void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
 
 // Names the entry at lineage.decided_sequence. Its blocks exist, so a lack of space cannot refuse
 // it.
-void add_recovered_snapshot(const Volume& volume, uint64_t stored_bytes, proto::Lineage& lineage) {
+void add_recovered_snapshot(const Volume& volume, const proto::LineageReport& report,
+                            proto::Lineage& lineage) {
   std::string name = fmt::format("recovered-{}", lineage.decided_sequence());
   for (int suffix = 1; find_snapshot(lineage, name, &Snapshot::name) != nullptr; ++suffix) {
     name = fmt::format("recovered-{}-{}", lineage.decided_sequence(), suffix);
@@ -79,7 +97,7 @@ void add_recovered_snapshot(const Volume& volume, uint64_t stored_bytes, proto::
   snapshot.set_size_bytes(volume.size_bytes);
   std::rotate(std::find_if(snapshots.begin(), snapshots.end() - 1, is_pending), snapshots.end() - 1,
               snapshots.end());
-  lineage.set_snapshot_bytes(bound_snapshot_bytes(lineage, stored_bytes));
+  charge_snapshots(volume, report, /*headroom_bytes=*/0, lineage);
 }
 
 // Records that a pending request has failed with `code`.
@@ -93,8 +111,9 @@ proto::LogEntry make_failure_entry(uint64_t request_id, ErrorCode code) {
 
 Error make_failure(ErrorCode code, const std::string& volume_name) {
   if (code == ErrorCode::kNoSpace) {
-    return {code, fmt::format("no space for a snapshot of volume '{}': each of its servers must "
-                              "reserve the volume's used bytes in addition to its size",
+    return {code, fmt::format("no space for a snapshot of volume '{}': one of its servers is "
+                              "nearly full, or could not store an overwrite of all its data; "
+                              "delete snapshots (see `buddy snapshot list`) or add servers",
                               volume_name)};
   }
   if (code == ErrorCode::kAttachedElsewhere) {
@@ -178,6 +197,7 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
   erase_snapshots(lineage, [&](const Snapshot& other) { return other.name() == name; });
   lineage.set_snapshot_bytes(
       std::min(lineage.snapshot_bytes(), bound_snapshot_bytes(lineage, lineage.snapshot_bytes())));
+  lineage.set_held_bytes(std::min(lineage.held_bytes(), lineage.snapshot_bytes()));
   log_event(LogLevel::kInfo, "snapshot_deleted", "volume={} snapshot={}", volume.name, name);
   queue_lineage(context_, volume, std::move(lineage), std::move(entry));
   return {};
@@ -260,9 +280,13 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
                                  static_cast<ErrorCode>(report.rollback_error_code()))
             : proto::LogEntry());
   }
-  const uint64_t bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
-  if (bytes >= lineage.snapshot_bytes()) return;
-  lineage.set_snapshot_bytes(bytes);
+  if (report.held_bytes() == lineage.held_bytes()) return;
+  // Growth consumes the headroom first. The blocks exist, so a lack of space cannot refuse them.
+  charge_snapshots(
+      *volume, report,
+      subtract_saturating(lineage.snapshot_bytes(),
+                          std::max(estimate_held_bytes(*volume, report), lineage.held_bytes())),
+      lineage);
   queue_lineage(context_, *volume, std::move(lineage));
 }
 
@@ -277,7 +301,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   if (last == nullptr || !is_pending(*last)) {
     if (sequence <= lineage.restored_sequence() &&
         !is_bug_seeded("restore_drops_unnamed_snapshot")) {
-      add_recovered_snapshot(volume, report.stored_bytes(), lineage);
+      add_recovered_snapshot(volume, report, lineage);
     }
     return queue_lineage(context_, volume, std::move(lineage));
   }
@@ -291,12 +315,17 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     request_ids.push_back(snapshot.request_id());
     if (&snapshot == last) break;
   }
-  const uint64_t bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
-  if (try_reserve_space(volume, subtract_saturating(bytes, lineage.snapshot_bytes()))) {
-    lineage.set_snapshot_bytes(bytes);
+  charge_snapshots(volume, report, estimate_new_snapshot_bytes(volume, report.held_bytes()),
+                   lineage);
+  const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
+  const uint64_t max_bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
+  if (try_reserve_space(volume, subtract_saturating(lineage.snapshot_bytes(), previous_bytes),
+                        subtract_saturating(max_bytes, previous_bytes))) {
     log_event(LogLevel::kInfo, "snapshot_created", "volume={} snapshot={} sequence={}", volume.name,
               last->name(), sequence);
   } else {
+    lineage.set_snapshot_bytes(previous_bytes);
+    lineage.set_held_bytes(volume.get_lineage().held_bytes());
     erase_snapshots(lineage,
                     [&](const Snapshot& snapshot) { return snapshot.sequence() == sequence; });
     for (const uint64_t id : request_ids) {
@@ -326,10 +355,12 @@ void LineageService::handle_stored_lineage(const Disk& sender, const proto::Stor
   if (is_changed) queue_lineage(context_, *volume, std::move(lineage));
 }
 
-bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes) {
+bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes,
+                                       uint64_t max_growth_bytes) {
   const auto lacks_space = [&](const Copy& copy) {
-    return copy.is_reserved &&
-           placement_.get_reservable_bytes(context_.get_disk(copy.disk)) < growth_bytes;
+    const Disk& disk = context_.get_disk(copy.disk);
+    return copy.is_reserved && (placement_.get_reservable_bytes(disk) <= growth_bytes ||
+                                placement_.get_free_bytes(disk) < max_growth_bytes);
   };
   if (std::ranges::any_of(volume.copies, lacks_space)) return false;
   for (const Copy& copy : volume.copies) {

@@ -7,6 +7,7 @@ namespace buddy {
 namespace {
 
 constexpr size_t kSampleCount = 32;
+constexpr uint32_t kNearlyFullMarginPercent = 5;
 // A lost disk is replaced as slowly as the partner that shares most with it can send. So for a new
 // volume, the bytes that a partner shares with the first member add to its load with this weight.
 constexpr uint64_t kSharedBytesWeight = 4;
@@ -43,13 +44,36 @@ uint64_t get_percentage(uint64_t value, uint32_t percent) {
   return value * percent / 100;
 }
 
+uint64_t compute_free_bytes(const Disk& disk, const DiskStatus& status) {
+  return subtract_saturating(disk.capacity_bytes, std::max(disk.reserved_bytes, status.used_bytes));
+}
+
+// The part of `disk` that a reservation must leave free.
+uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
+                              bool is_repair) {
+  const uint32_t reserve_percent = settings.space_reserve_percent();
+  return disk.capacity_bytes -
+         get_percentage(disk.capacity_bytes,
+                        100 - settings.space_floor_percent() - reserve_percent) -
+         (is_repair ? get_percentage(disk.capacity_bytes, reserve_percent) / 2 : 0);
+}
+
+bool lacks_second_copy(const Volume& volume) {
+  return !volume.is_complete(volume.primary) || !volume.is_complete(volume.buddy);
+}
+
 }  // namespace
 
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                                   const DiskStatus& status) {
-  const uint64_t limit_bytes = get_percentage(
-      disk.capacity_bytes, 100 - settings.space_floor_percent() - settings.space_reserve_percent());
-  return subtract_saturating(limit_bytes, std::max(disk.reserved_bytes, status.used_bytes));
+  return subtract_saturating(compute_free_bytes(disk, status),
+                             compute_margin_bytes(settings, disk, /*is_repair=*/false));
+}
+
+bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
+                    const DiskStatus& status) {
+  return compute_reservable_bytes(settings, disk, status) <
+         get_percentage(disk.capacity_bytes, kNearlyFullMarginPercent);
 }
 
 const std::vector<DiskId>& Placement::get_partners(const Disk& disk) {
@@ -73,10 +97,15 @@ Placement::PendingLoad& Placement::get_pending_load(const Disk& disk) {
   return pending_loads_[disk.index];
 }
 
-uint64_t Placement::get_reservable_bytes(const Disk& disk) {
-  return subtract_saturating(
-      compute_reservable_bytes(context_.state.settings, disk, context_.monitor.get_status(disk)),
-      get_pending_load(disk).reserved_bytes);
+uint64_t Placement::get_free_bytes(const Disk& disk) {
+  return subtract_saturating(compute_free_bytes(disk, context_.monitor.get_status(disk)),
+                             get_pending_load(disk).reserved_bytes);
+}
+
+uint64_t Placement::get_reservable_bytes(const Disk& disk, const Volume* volume) {
+  const bool is_repair = volume != nullptr && lacks_second_copy(*volume);
+  return subtract_saturating(get_free_bytes(disk),
+                             compute_margin_bytes(context_.state.settings, disk, is_repair));
 }
 
 void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {
@@ -119,9 +148,10 @@ const Disk* Placement::choose_partner(const Disk& member, const Scorer& get_scor
   return best.disk;
 }
 
-std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes) {
+std::optional<double> Placement::get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
+                                                          const Volume* volume) {
   if (disk.server->mode != proto::MODE_ACTIVE || is_on_probation(disk) ||
-      get_reservable_bytes(disk) < size_bytes) {
+      get_reservable_bytes(disk, volume) < size_bytes) {
     return std::nullopt;
   }
   const uint64_t reserved_bytes =
@@ -136,7 +166,7 @@ const Disk* Placement::choose_reserved_partner(
     if (disk.server == member.server) return std::nullopt;
     if (volume != nullptr && (volume->find_copy(disk.id) != nullptr || disk.is_unverified(*volume)))
       return std::nullopt;
-    const std::optional<double> load = get_load_after_reserving(disk, size_bytes);
+    const std::optional<double> load = get_load_after_reserving(disk, size_bytes, volume);
     if (!load) return std::nullopt;
     return Score{get_separation_penalty(*disk.server, *member.server),
                  *load + static_cast<double>(get_bias_bytes(disk)) /

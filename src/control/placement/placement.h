@@ -21,6 +21,10 @@ namespace buddy {
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                                   const DiskStatus& status);
 
+// Whether `disk` is within 5% of its capacity of refusing new volumes and snapshots.
+bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
+                    const DiskStatus& status);
+
 class Placement {
  public:
   struct Pair {
@@ -39,8 +43,11 @@ class Placement {
   bool is_usable(const Disk& disk);
   // See DiskStatus::placement_exclusion_deadline.
   bool is_on_probation(const Disk& disk) const;
-  // compute_reservable_bytes, less the reservations that are still queued.
-  uint64_t get_reservable_bytes(const Disk& disk);
+  // compute_reservable_bytes, less the reservations that are still queued. A `volume` that lacks
+  // its second copy may also use half of the reserve.
+  uint64_t get_reservable_bytes(const Disk& disk, const Volume* volume = nullptr);
+  // The same, including the floor and the reserve.
+  uint64_t get_free_bytes(const Disk& disk);
   // Counts `size_bytes` on `disk` until the changes queued so far have been applied.
   void hold_space(const Disk& disk, uint64_t size_bytes);
 
@@ -80,7 +87,8 @@ class Placement {
   const Disk* choose_partner(const Disk& member, const Scorer& get_score, int good_penalty);
   // Whether one of several event loops is hung, or is rejected by `is_allowed`.
   bool has_failing_loop(const ServerRecord& server, const DiskFilter& is_allowed) const;
-  std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes);
+  std::optional<double> get_load_after_reserving(const Disk& disk, uint64_t size_bytes,
+                                                 const Volume* volume = nullptr);
   // `get_bias_bytes` adds to a disk's load.
   const Disk* choose_reserved_partner(const Disk& member, uint64_t size_bytes, const Volume* volume,
                                       const std::function<uint64_t(const Disk&)>& get_bias_bytes);

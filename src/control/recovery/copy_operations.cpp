@@ -108,8 +108,8 @@ bool CopyOperations::are_disks_idle(VolumeId volume) const {
   return statistics_.are_disks_idle(volume, context_.runtime.get_time());
 }
 
-uint64_t CopyOperations::get_reservable_bytes(DiskId disk) const {
-  return placement_.get_reservable_bytes(context_.get_disk(disk));
+uint64_t CopyOperations::get_reservable_bytes(DiskId disk, const Volume* volume) const {
+  return placement_.get_reservable_bytes(context_.get_disk(disk), volume);
 }
 
 const std::vector<DiskId>& CopyOperations::get_partners(DiskId disk) const {
@@ -128,7 +128,7 @@ bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   const Copy* copy = volume.find_copy(disk_id);
   const uint64_t size_bytes =
       copy != nullptr && copy->is_reserved ? 0 : volume.get_reserved_bytes();
-  if (placement_.get_reservable_bytes(disk) < size_bytes) return false;
+  if (placement_.get_reservable_bytes(disk, &volume) < size_bytes) return false;
   proto::LogEntry entry;
   *entry.mutable_reserve_copy() = make_copy_change(id, disk);
   context_.add_volume_entry(id, std::move(entry));

@@ -42,7 +42,7 @@ class CopyOperations final : public RecoveryContext {
   double get_request_rate(VolumeId volume) const override;
   double get_busiest_volume_rate(DiskId disk) const override;
   bool are_disks_idle(VolumeId volume) const override;
-  uint64_t get_reservable_bytes(DiskId disk) const override;
+  uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const override;
   const std::vector<DiskId>& get_partners(DiskId disk) const override;
   DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;
   bool reserve_copy(VolumeId volume, DiskId disk) override;

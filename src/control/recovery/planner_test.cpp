@@ -383,6 +383,21 @@ TEST_F(PlannerTest, RebalancingMoveEndsIfAFailoverTakesItsTarget) {
   EXPECT_THAT(list_copies(), UnorderedElementsAre(kB, kC));
 }
 
+TEST_F(PlannerTest, NearlyFullDiskMovesACopyForASmallerDifference) {
+  const auto set_reserved_percent = [&](uint64_t percent) {
+    for (const DiskId id : all_disks) {
+      Disk& disk = state.disks[id];
+      disk.reserved_bytes = disk.capacity_bytes / 100 * (id == kB ? percent : percent - 5);
+    }
+  };
+  set_reserved_percent(84);
+  run_for(1min);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kB));
+  set_reserved_percent(86);
+  run_for(2s);
+  EXPECT_EQ(list_copies().size(), 3U);
+}
+
 // Seed 30421096 of the simulator: two volumes displaced each other for ever.
 TEST_F(PlannerTest, UnfinishedMoveDoesNotDisplaceAnotherVolumeFromItsTarget) {
   const Volume& other = add_volume(kC, kE);

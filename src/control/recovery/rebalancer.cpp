@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/placement/placement.h"
+
 namespace buddy {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr size_t kMaxRestorationsPerCall = 40;
 constexpr int64_t kMaxIncomingMoves = 4;
 // A volume moves only to a disk whose reserved share of its capacity is lower by more than this.
 constexpr double kUtilizationThreshold = 0.1;
+constexpr double kNearlyFullUtilizationThreshold = 0.02;
 // Roles swap only if the members' numbers of primaries, beyond half their copies, differ by more.
 constexpr int64_t kPrimaryThreshold = 4;
 
@@ -109,6 +112,13 @@ double Rebalancer::get_max_utilization(const Disk& disk, int64_t added_bytes) co
   return compute_utilization(disk, added_bytes);
 }
 
+double Rebalancer::get_target_utilization_limit(const Disk& source) const {
+  const bool is_urgent =
+      is_nearly_full(context_.get_state().settings, source, context_.get_disk_status(source.id));
+  return get_min_utilization(source) -
+         (is_urgent ? kNearlyFullUtilizationThreshold : kUtilizationThreshold);
+}
+
 void Rebalancer::examine_volumes() {
   const auto& volumes = context_.get_state().volumes;
   std::map<DiskId, int64_t> primary_changes;
@@ -174,14 +184,14 @@ bool Rebalancer::should_restore_primary(const Volume& volume) const {
 // Looks for a volume for the next disk that is much emptier than the fullest.
 void Rebalancer::examine_disks() {
   const std::vector<const Disk*>& disks = context_.get_state().disks_by_index;
-  double highest_utilization = 0;
+  double highest_limit = 0;
   for (const Disk* disk : disks) {
     if (!disks_.get_availability(disk->id).accepts_copies) continue;
-    highest_utilization = std::max(highest_utilization, get_min_utilization(*disk));
+    highest_limit = std::max(highest_limit, get_target_utilization_limit(*disk));
   }
   for (size_t count = 0; count < disks.size(); ++count) {
     const Disk& disk = *disks[next_disk_index_++ % disks.size()];
-    if (get_max_utilization(disk) + kUtilizationThreshold >= highest_utilization) continue;
+    if (get_max_utilization(disk) >= highest_limit) continue;
     if (!can_receive(disk.id)) continue;
     move_volume_to(disk);
     return;
@@ -192,8 +202,8 @@ void Rebalancer::examine_disks() {
 // already shares one.
 void Rebalancer::move_volume_to(const Disk& target) {
   const ClusterState& state = context_.get_state();
-  const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id);
-  double best_utilization = get_max_utilization(target) + kUtilizationThreshold;
+  const uint64_t reservable_bytes = context_.get_reservable_bytes(target.id, nullptr);
+  double best_limit = get_max_utilization(target);
   const Volume* best_volume = nullptr;
   DiskId best_outgoing_disk{};
   for (const DiskId partner_id : context_.get_partners(target.id)) {
@@ -203,8 +213,8 @@ void Rebalancer::move_volume_to(const Disk& target) {
       const Volume& volume = *state.volumes.find(volume_id);
       if (!volume.is_member(partner_id) || volume.get_reserved_bytes() > reservable_bytes) continue;
       const Disk& outgoing_disk = *state.disks.find(volume.get_other_member(partner_id));
-      const double utilization = get_min_utilization(outgoing_disk);
-      if (utilization <= best_utilization || !is_movable(volume)) continue;
+      const double limit = get_target_utilization_limit(outgoing_disk);
+      if (limit <= best_limit || !is_movable(volume)) continue;
 
       const auto size_bytes = static_cast<int64_t>(volume.get_reserved_bytes());
       if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
@@ -218,7 +228,7 @@ void Rebalancer::move_volume_to(const Disk& target) {
       if (outgoing_disk.server->zone == preferred_zone && target.server->zone != preferred_zone) {
         continue;
       }
-      best_utilization = utilization;
+      best_limit = limit;
       best_volume = &volume;
       best_outgoing_disk = outgoing_disk.id;
     }

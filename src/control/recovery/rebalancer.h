@@ -49,6 +49,8 @@ class Rebalancer {
   // in the reservations yet. A source uses the lower bound and a target the upper one.
   double get_min_utilization(const Disk& disk, int64_t removed_bytes = 0) const;
   double get_max_utilization(const Disk& disk, int64_t added_bytes = 0) const;
+  // A copy on `source` moves only to a disk whose reserved share is below the result.
+  double get_target_utilization_limit(const Disk& source) const;
   void start_move(const Volume& volume, Move move);
   void add_pending_change(const ActiveMove& active, int64_t sign);
   void examine_volumes();

@@ -73,8 +73,8 @@ class RecoveryContext {
   // Every disk with a copy of `volume` has just reported that it serves no requests of any volume.
   virtual bool are_disks_idle(VolumeId volume) const = 0;
 
-  // What full copies and new volumes may still reserve there, above the floor and the reserve.
-  virtual uint64_t get_reservable_bytes(DiskId disk) const = 0;
+  // See Placement::get_reservable_bytes. `volume` may be null.
+  virtual uint64_t get_reservable_bytes(DiskId disk, const Volume* volume) const = 0;
   // The warm links of `disk`. The relation is symmetric.
   virtual const std::vector<DiskId>& get_partners(DiskId disk) const = 0;
   // The best disk for a new whole copy that will pair with `remaining_member`: usable, with space,

@@ -135,7 +135,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
   double get_busiest_volume_rate(DiskId /*disk*/) const override { return busiest_volume_rate; }
   bool are_disks_idle(VolumeId /*volume*/) const override { return false; }
   bool is_volume_busy(VolumeId /*volume*/) const override { return false; }
-  uint64_t get_reservable_bytes(DiskId disk) const override {
+  uint64_t get_reservable_bytes(DiskId disk, const Volume* /*volume*/) const override {
     return full_disks.contains(disk) ? 0 : kTiB;
   }
   const std::vector<DiskId>& get_partners(DiskId /*disk*/) const override { return all_disks; }

@@ -75,7 +75,8 @@ class VolumePlanner {
   }
 
   bool has_space(DiskId disk) const {
-    return is_reserved(disk) || context_.get_reservable_bytes(disk) >= volume_.get_reserved_bytes();
+    return is_reserved(disk) ||
+           context_.get_reservable_bytes(disk, &volume_) >= volume_.get_reserved_bytes();
   }
 
   // The sequences that a fill may bring to `disk` in this configuration.

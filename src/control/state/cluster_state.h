@@ -140,6 +140,7 @@ struct Disk {
   // Derived from the volumes.
   absl::btree_set<VolumeId> volumes;  // Those with a copy here.
   uint64_t reserved_bytes = 0;
+  uint64_t snapshot_bytes = 0;  // The part of reserved_bytes that is for snapshots.
   uint64_t primary_count = 0;
   absl::btree_set<VolumeId> lost_volumes;  // Those with a lost copy here.
 

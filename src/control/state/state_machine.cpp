@@ -351,7 +351,9 @@ void StateMachine::set_lineage(Volume& volume, const proto::Lineage& lineage) {
   const proto::Lineage& previous = volume.get_lineage();
   for (const Copy& copy : volume.copies) {
     if (!copy.is_reserved) continue;
-    state_.disks[copy.disk].reserved_bytes += lineage.snapshot_bytes() - previous.snapshot_bytes();
+    Disk& disk = state_.disks[copy.disk];
+    disk.reserved_bytes += lineage.snapshot_bytes() - previous.snapshot_bytes();
+    disk.snapshot_bytes += lineage.snapshot_bytes() - previous.snapshot_bytes();
   }
   state_.clones.erase({VolumeId{get_pinned_snapshot(previous).volume()}, volume.id});
   const VolumeId parent{get_pinned_snapshot(lineage).volume()};
@@ -530,7 +532,10 @@ Copy& StateMachine::get_or_add_copy(Volume& volume, Disk& disk) {
 }
 
 void StateMachine::reserve_copy(const Volume& volume, Copy& copy, Disk& disk) {
-  if (!std::exchange(copy.is_reserved, true)) disk.reserved_bytes += volume.get_reserved_bytes();
+  if (!std::exchange(copy.is_reserved, true)) {
+    disk.reserved_bytes += volume.get_reserved_bytes();
+    disk.snapshot_bytes += volume.get_lineage().snapshot_bytes();
+  }
 }
 
 void StateMachine::add_coverage(Volume& volume, Disk& disk, const SequenceRanges& ranges) {
@@ -549,7 +554,10 @@ void StateMachine::erase_copy(Volume& volume, DiskId disk_id) {
   const auto copy = std::ranges::find(volume.copies, disk_id, &Copy::disk);
   if (copy == volume.copies.end()) return;
   Disk& disk = state_.disks[disk_id];
-  if (copy->is_reserved) disk.reserved_bytes -= volume.get_reserved_bytes();
+  if (copy->is_reserved) {
+    disk.reserved_bytes -= volume.get_reserved_bytes();
+    disk.snapshot_bytes -= volume.get_lineage().snapshot_bytes();
+  }
   disk.volumes.erase(volume.id);
   volume.copies.erase(copy);
 }

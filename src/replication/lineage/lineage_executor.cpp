@@ -101,15 +101,17 @@ void LineageExecutor::send_report() {
                                   rollback_outcome_.request_id == lineage.rollback().request_id() &&
                                   rollback_outcome_.sequence <= copy.watermark;
   // Each change is an append to the control log, so small ones are not worth it.
-  const bool has_spare_reservation =
-      !lineage.has_parent() && copy.stored_bytes < lineage.snapshot_bytes() / 8 * 7;
-  if (!has_undecided_snapshot && !has_rollback_ended && !has_spare_reservation) return;
+  const auto [min_bytes, max_bytes] = std::minmax({copy.snapshot_bytes, lineage.held_bytes()});
+  const bool has_outdated_charge =
+      !lineage.snapshots().empty() && max_bytes - min_bytes > copy.stored_bytes / 100;
+  if (!has_undecided_snapshot && !has_rollback_ended && !has_outdated_charge) return;
 
   is_reported_ = true;
   proto::LineageReport& report = *host_.get_control_batch().add_lineage_reports();
   report.set_volume(to_integer(log_.get_volume()));
   report.set_epoch(to_integer(log_.get_epoch()));
   report.set_stored_bytes(copy.stored_bytes);
+  report.set_held_bytes(copy.snapshot_bytes);
   if (has_undecided_snapshot) {
     report.set_snapshot_sequence(*undecided);
     if (*undecided == snapshot_sequence_) report.set_snapshot_request_id(snapshot_request_id_);
