@@ -271,7 +271,9 @@ def test_deletion_returns_the_space(cluster):
         cluster.write_volume("disk", os.urandom(32 * MIB))
         cluster.run("snapshot", "create", f"disk@{name}")
     wait_until(lambda: get_used_bytes() >= 128 * MIB, "both versions count on both servers")
-    assert cluster.get_volume("disk")["snapshot_reserved_bytes"] >= 64 * MIB
+    cluster.write_volume("disk", os.urandom(32 * MIB))
+    wait_until(lambda: cluster.get_volume("disk")["snapshot_reserved_bytes"] >= 64 * MIB,
+               "both snapshots are charged")
     for name in ("first", "second"):
         cluster.run("snapshot", "delete", f"disk@{name}")
     assert cluster.get_volume("disk")["snapshot_reserved_bytes"] == 0
