@@ -375,6 +375,34 @@ TEST_F(RestoreTest, ProposerContinuesIfItsPartnerWasReleasedAndItsCandidateIsLos
   EXPECT_TRUE(get_volume().is_complete(primary.get_disk()));
 }
 
+TEST_F(RestoreTest, PrepareBeyondARestoredLimitShowsThatAReleasedCopyWasChecked) {
+  FakeServer& new_buddy = replace_buddy(900);
+  const uint64_t epoch = to_integer(get_volume().epoch);
+  buddy.start();
+  restore_backup();
+  proto::VolumeView& view = new_buddy.views.at(1);
+  view.clear_retained();
+  add_irregular_copy({buddy.get_disk(), {{0, 900}}, 900}, view).set_watermark_limit(910);
+  report_copy(new_buddy, 1, epoch + 1, true);
+  report_copy(buddy, 1, epoch, false);
+  world.run_for(1s);
+  proto::VolumeView& later_view = primary.views.at(1);
+  later_view.set_epoch(epoch + 1);
+  later_view.set_is_buddy_complete(true);
+  later_view.clear_retained();
+  report_copy(primary, 1, epoch + 1, true);
+  world.run_for(100ms);
+  ASSERT_FALSE(get_volume().is_unconfirmed);
+  ASSERT_EQ(get_volume().find_copy(buddy.get_disk()), nullptr);
+  const Disk& disk = *get_state().disks.find(buddy.get_disk());
+  ASSERT_FALSE(disk.watermark_limits.empty());
+  send(buddy,
+       "copy_reports <volume: 1 promise: {} last_sequence: 950 "
+       "missing_ranges <after: 900 through: 950>>",
+       epoch);
+  EXPECT_TRUE(disk.watermark_limits.empty());
+}
+
 class RetainedCopyRestoreTest : public RestoreTest {
  protected:
   // Returns the coverage after a restore of a copy that was retained with (900, 920].

@@ -17,9 +17,9 @@ bool is_restored(const Volume* volume) {
 }
 
 // A backup or a view can predate a copy's check. Only a checked copy gets a fill or a prepare that
-// goes beyond its limit.
+// goes beyond its limit. Without a record, a limit of 0 marks a copy that has diverged.
 bool is_limit_outdated(const Copy* record, const proto::CopyReport& report, Sequence limit) {
-  if (record == nullptr || limit == kMaxSequence) return false;
+  if ((record == nullptr && limit == 0) || limit == kMaxSequence) return false;
   SequenceRanges ranges =
       decode_ranges(report.missing_ranges()).intersect({{0, report.last_sequence()}});
   ranges.add(decode_ranges(report.filled_ranges()));
