@@ -11,6 +11,7 @@ GrantTable::GrantTable(Runtime& runtime, const ClusterState& state)
 void GrantTable::put_grant(VolumeId volume, const IssuedGrant& grant) {
   Entry& entry = entries_[volume];
   entry.grant = grant;
+  entry.interruption_time = MonotonicTime::min();
   entry.lacks_candidate = false;
   last_epoch_ = grant.epoch;
 }
@@ -42,6 +43,15 @@ const IssuedGrant* GrantTable::find_outstanding_grant(VolumeId volume, Duration 
   const IssuedGrant* grant = find_valid_grant(volume);
   const bool is_recent = grant != nullptr && runtime_.get_time() - grant->issue_time < max_age;
   return is_recent ? grant : nullptr;
+}
+
+void GrantTable::record_interruption(VolumeId volume) {
+  entries_[volume].interruption_time = runtime_.get_time();
+}
+
+bool GrantTable::is_interrupted(VolumeId volume, Duration max_age) const {
+  const Entry* entry = find_entry(volume);
+  return entry != nullptr && runtime_.get_time() < entry->interruption_time + max_age;
 }
 
 bool GrantTable::is_idle(VolumeId volume, Epoch epoch) const {

@@ -54,6 +54,10 @@ class GrantTable {
   // The same, unless it was issued `max_age` ago or earlier.
   const IssuedGrant* find_outstanding_grant(VolumeId volume, Duration max_age) const;
 
+  // The leader has refused a commit to release a copy first. The volume's next grant clears this.
+  void record_interruption(VolumeId volume);
+  bool is_interrupted(VolumeId volume, Duration max_age) const;
+
   FailoverHistory& get_history(VolumeId volume) { return entries_[volume].history; }
   // Whether the volume's last grant answered an idle report and has the epoch `epoch`.
   bool is_idle(VolumeId volume, Epoch epoch) const;
@@ -69,6 +73,7 @@ class GrantTable {
   struct Entry {
     IssuedGrant grant;  // Its epoch is 0 if there is none.
     FailoverHistory history;
+    MonotonicTime interruption_time = MonotonicTime::min();
     bool lacks_candidate = false;
   };
 

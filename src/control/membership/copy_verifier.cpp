@@ -48,9 +48,10 @@ bool CopyVerifier::prepare_replacement(const Volume& volume, const Disk& propose
         is_bug_seeded("restarted_member_keeps_pre_copy")) {
       continue;
     }
-    context_.grants.revoke_grant(volume.id);
     if (!disk.is_unverified(volume)) set_limit(volume.id, disk, kMaxSequence);
+    context_.grants.revoke_grant(volume.id);
     copies_.release_copy(volume.id, disk.id);
+    context_.grants.record_interruption(volume.id);
     check_copy_when_applied(disk, volume.id);
     return false;
   }

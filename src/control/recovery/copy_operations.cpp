@@ -124,6 +124,8 @@ DiskId CopyOperations::choose_copy_target(const Volume& volume, DiskId remaining
 bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   const Disk& disk = context_.get_disk(disk_id);
   if (is_volume_busy(id) || disk.is_lost || disk.watermark_limits.contains(id)) return false;
+  // The repeated attempt would have to release this copy too.
+  if (context_.grants.is_interrupted(id, kAttemptTimeout)) return false;
   const Volume& volume = *context_.state.volumes.find(id);
   const Copy* copy = volume.find_copy(disk_id);
   const uint64_t size_bytes =

@@ -135,6 +135,25 @@ TEST_F(RestartedMemberTest, DrainKeepsBlockWhoseOverwriteAnOldDiskLost) {
   }
 }
 
+TEST_F(RestartedMemberTest, DrainOfThePartnerDoesNotPreventItsReplacement) {
+  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/3));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+  cluster->run_for(1s);
+  cluster->crash_server(*old_primary);
+  cluster->crash_server(*old_buddy);
+  get_network().set_conditions({.minimum_delay = 5ms, .maximum_delay = 5ms});
+  partition_processes(*old_primary, *old_buddy);
+  old_primary->start();
+  submit_write(3);
+  cluster->run_for(3s);
+  const auto waiting_disks = list_waiting_disks();
+  old_buddy->start();
+  cluster->run_for(1min);
+  ASSERT_TRUE(vouch_for_disks(waiting_disks));
+  EXPECT_LT(measure_write(4) / 1ms, 1000);
+}
+
 TEST_F(RestartedMemberTest, IntactCopyOutlastsOldDiskThatThenFails) {
   start_cluster();
   const SimulatedDisk::Snapshot snapshot = commit_unacknowledged_write(3);
