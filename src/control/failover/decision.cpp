@@ -211,6 +211,14 @@ bool is_postponed_by_overload(const Situation& situation) {
          !is_bug_seeded("overload_is_ignored");
 }
 
+// The timely link of a congested member may only be idle. A pair with a backlog tries it if the
+// partner cannot serve instead.
+void trust_measured_replacement(std::optional<MemberReport>& report, const Member& partner) {
+  if (partner.is_complete) return;
+  if (report && report->replacement && report->replacement->is_measured_healthy)
+    report->replacement->health = Health::kHealthy;
+}
+
 // Removes what an absent member has reported, and an attempt that has timed out.
 void discard_outdated_facts(Situation& situation) {
   if (is_other_absent(situation)) {
@@ -234,6 +242,10 @@ Decision choose_configuration(Situation situation) {
   const bool is_serving =
       is_pair_serving(situation) &&
       (!situation.has_client_backlog || is_bug_seeded("client_backlog_is_ignored"));
+  if (situation.has_client_backlog) {
+    trust_measured_replacement(situation.sender.report, situation.other);
+    trust_measured_replacement(situation.other.report, situation.sender);
+  }
   ignore_explained_complaint(situation);
   const Member& other = situation.other;
   const std::optional<Option> option = find_best_option(

@@ -27,6 +27,8 @@ struct Candidate {
   bool is_link_slow = false;
   // One of its operations was late within kOverloadWindow.
   bool has_disk_lagged = false;
+  // Its disk and the member's link to it are timely, whatever the member's other links suggest.
+  bool is_measured_healthy = false;
 };
 
 struct MemberReport {

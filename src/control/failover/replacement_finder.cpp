@@ -85,8 +85,15 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   const bool is_complete =
       copy != nullptr &&
       SequenceRanges{{0, volume_.start_sequence}}.subtract(copy->coverage).empty();
-  return {health, is_complete, get_failure_rank(disk), is_link_slow(disk),
-          status.last_lag_time + kOverloadWindow > context_.runtime.get_time()};
+  const bool is_measured_healthy = health != Health::kUnreachable &&
+                                   to_health(status.condition) == Health::kHealthy &&
+                                   !status.is_lagging && link != nullptr && !is_link_slow(disk);
+  return {health,
+          is_complete,
+          get_failure_rank(disk),
+          is_link_slow(disk),
+          status.last_lag_time + kOverloadWindow > context_.runtime.get_time(),
+          is_measured_healthy};
 }
 
 const proto::LinkReport* ReplacementFinder::find_link(const Disk& disk) const {

@@ -98,6 +98,31 @@ TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAtAnyTime) {
   }
 }
 
+TEST_F(StallBoundTest, OnlyCompleteMemberWithABacklogUsesItsOnlyTimelyLink) {
+  start_cluster(make_options(/*wait_seconds=*/900, /*server_count=*/7));
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  const SimulatedServer& buddy = cluster->get_server(cluster->get_volume(volume).buddy);
+  const SimulatedServer& timely_server = *std::ranges::find_if(
+      cluster->get_servers(),
+      [&](const SimulatedServer& server) { return !is_member(server) && &server != old_buddy; });
+  for (const Duration round_trip : {120ms, 450ms}) {
+    set_round_trip_between_servers(round_trip);
+    cluster->run_for(4s);
+  }
+  set_round_trip(*old_primary, timely_server, 1ms);
+  set_round_trip(*old_primary, buddy, 800ms);
+  cluster->run_for(5s);
+  ASSERT_TRUE(is_member(buddy));
+  // Each request waits for the previous one.
+  for (int index = 0; index < 10; ++index) {
+    submit_write(3);
+    submit_request(VolumeHistory::Kind::kRead, 3);
+  }
+  EXPECT_LT(measure_write(3) / 1ms, kStallBound / 1ms);
+  EXPECT_TRUE(is_member(timely_server));
+}
+
 // With one volume, 14 takeovers give about the back-off of four with 150,000 volumes.
 TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers) {
   for (Duration delay = 0ms; delay < 1500ms; delay += 30ms) {
