@@ -62,6 +62,8 @@ void Replica::handle_request(PendingRequest request) {
     if (starts_stall) poll();
     return;
   }
+  auto* proposal = find_role<Proposal>();
+  if (proposal != nullptr && proposal->try_hold_request(request)) return;
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
   if (is_handover && view_.buddy == disk_ && partner_link_) {
@@ -117,7 +119,8 @@ void Replica::end_role() {
     primary->get_link().send_urgent(leave);
   } else if (const auto* buddy = find_role<BuddyLog>()) {
     if (!is_bug_seeded("buddy_leaves_silently")) buddy->get_link().send_urgent(leave);
-  } else if (const auto* proposal = find_role<Proposal>()) {
+  } else if (auto* proposal = find_role<Proposal>()) {
+    refuse_held_requests(*proposal);
     proposal->get_link().send_urgent(leave);
     if (proposal->get_step() != Proposal::Step::kCommitting) abandon_grant(leave.epoch);
   }
@@ -176,15 +179,17 @@ void Replica::handle_view(const proto::VolumeView& message) {
     unconfirmed_epochs_.clear();
   }
 
-  const auto* proposal = find_role<Proposal>();
+  auto* proposal = find_role<Proposal>();
   if (proposal != nullptr && proposal->get_epoch() == view_.epoch && !is_deleted) {
     CHECK(proposal->get_step() == Proposal::Step::kCommitting);
     CHECK_EQ(view_.primary, disk_);
     CHECK_EQ(view_.buddy, proposal->get_link().get_peer());
     const uint64_t joined_session = proposal->get_joined_session();
+    std::vector<PendingRequest> requests = proposal->take_requests();
     role_.emplace<Primary>(host_, volume_, view_, partner_link_, joined_session);
     log_event(LogLevel::kInfo, "primary_started", "volume={} epoch={} buddy={:016x} complete={}",
               volume_, view_.epoch, view_.buddy, view_.is_primary_complete);
+    for (PendingRequest& request : requests) handle_request(std::move(request));
   } else if (is_deleted || get_role_epoch() < view_.epoch ||
              (proposal != nullptr && (is_new_epoch || !is_member()))) {
     end_role();
@@ -361,6 +366,7 @@ void Replica::advance_proposal(Proposal& proposal) {
   proposal.advance();
   switch (proposal.get_step()) {
     case Proposal::Step::kCommitting:
+      if (proposal.is_view_overdue()) refuse_held_requests(proposal);
       // In a planned handover, the commit is most of the stall.
       if (partner_link_ && partner_link_->is_reachable()) host_.expedite_control_batch();
       return;
@@ -377,6 +383,11 @@ void Replica::advance_proposal(Proposal& proposal) {
     default:
       return;
   }
+}
+
+void Replica::refuse_held_requests(Proposal& proposal) {
+  for (const PendingRequest& request : proposal.take_requests())
+    host_.send_reply(request, {0, ReplyStatus::kNotPrimary, view_.epoch}, {});
 }
 
 void Replica::abandon_grant(Epoch epoch) {

@@ -108,6 +108,7 @@ class Replica {
   PairReport make_report() const;
   void start_proposal(const ReceivedGrant& grant);
   void advance_proposal(Proposal& proposal);
+  void refuse_held_requests(Proposal& proposal);
   void abandon_grant(Epoch epoch);
 
   void try_accept_prepare();

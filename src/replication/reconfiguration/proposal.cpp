@@ -37,6 +37,16 @@ Proposal::Proposal(ReplicaHost& host, const proto::Grant& grant, const VolumeVie
   host_.notify_when_durable(volume_);
 }
 
+bool Proposal::try_hold_request(PendingRequest& request) {
+  if (request.header.epoch != get_epoch() || is_view_overdue() ||
+      held_requests_.size() == kMaxRequestsInFlight) {
+    return false;
+  }
+  view_deadline_ = std::min(view_deadline_, request.arrival_time + kMaxRoundTrip);
+  held_requests_.push_back(std::move(request));
+  return true;
+}
+
 void Proposal::handle_prepare_reply(const PrepareReply& reply) {
   if (step_ != Step::kPreparing) return;
   link_wait_.set_active(false);

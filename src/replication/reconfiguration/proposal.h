@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "replication/replica_host.h"
@@ -36,6 +37,12 @@ class Proposal {
   const std::shared_ptr<PeerLink>& get_shared_link() const { return link_; }
   uint64_t get_joined_session() const { return joined_session_; }
 
+  // A request with this epoch shows that its route has overtaken the view of the commit. Moves it
+  // into a queue and returns true, unless that view is overdue.
+  bool try_hold_request(PendingRequest& request);
+  bool is_view_overdue() const { return host_.get_runtime().get_time() >= view_deadline_; }
+  std::vector<PendingRequest> take_requests() { return std::exchange(held_requests_, {}); }
+
   void handle_prepare_reply(const PrepareReply& reply);
   // Takes every step that is possible now.
   void advance();
@@ -65,6 +72,8 @@ class Proposal {
   MonotonicTime reachable_time_{};
   // When the prepare is abandoned, or the commit repeated.
   MonotonicTime deadline_;
+  MonotonicTime view_deadline_ = MonotonicTime::max();
+  std::vector<PendingRequest> held_requests_;
 };
 
 }  // namespace buddy

@@ -123,6 +123,23 @@ TEST_F(StallBoundTest, OnlyCompleteMemberWithABacklogUsesItsOnlyTimelyLink) {
   EXPECT_TRUE(is_member(timely_server));
 }
 
+TEST_F(StallBoundTest, NewPrimaryServesARequestThatOvertakesItsView) {
+  start_cluster();
+  set_round_trip(*old_buddy, *cluster->find_leader(), 60ms);
+  cluster->run_for(2s);
+  int attempt_count = 0;
+  cluster->get_frame_monitor().add_observer([&](const ObservedFrame& frame) {
+    const auto request = frame.decode_header<ClientRequest>();
+    if (request && request->operation == Operation::kWrite &&
+        &frame.stream.destination == &old_buddy->get_host()) {
+      ++attempt_count;
+    }
+  });
+  cluster->isolate_process(*old_primary);
+  ASSERT_TRUE(cluster->write_blocks(volume, 3));
+  EXPECT_EQ(attempt_count, 1);
+}
+
 // With one volume, 14 takeovers give about the back-off of four with 150,000 volumes.
 TEST_F(StallBoundTest, FailureOfPrimaryAndLeaderFitsAfterRepeatedTakeovers) {
   for (Duration delay = 0ms; delay < 1500ms; delay += 30ms) {
