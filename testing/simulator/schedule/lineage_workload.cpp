@@ -54,9 +54,10 @@ Result<> LineageWorkload::wait_until(std::string_view subject,
   return make_violation("convergence: {} never finishes", subject);
 }
 
-Result<> LineageWorkload::pause() {
+Result<> LineageWorkload::pause(const std::function<void()>& on_poll) {
   step_event_.stop();
-  RETURN_IF_ERROR(wait_until("a request on a snapshot or a clone", [this] {
+  RETURN_IF_ERROR(wait_until("a request on a snapshot or a clone", [&] {
+    if (on_poll) on_poll();
     publish_snapshots();
     return is_idle();
   }));

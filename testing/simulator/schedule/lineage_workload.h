@@ -20,7 +20,7 @@ class LineageWorkload {
   // Creates the first volume. The cluster has no fault.
   Result<> start();
   // Waits for the requests, and detaches every volume. The cluster has no fault, and a budget.
-  Result<> pause();
+  Result<> pause(const std::function<void()>& on_poll = {});
   void resume() { step_event_.start(0s); }
   // Pauses, waits until every clone is independent, and reads all volumes and snapshots. The
   // cluster has no fault, and a budget.

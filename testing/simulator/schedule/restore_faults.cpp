@@ -82,7 +82,18 @@ class ControlPlaneRestore {
     lineage_->resume();
     run_for_up_to(10s);
     workload_.stop();
-    RETURN_IF_ERROR(lineage_->pause());
+    // A volume without a complete member serves its requests only after a fill.
+    const auto needs_fill = [](const auto& entry) {
+      const Volume& volume = entry.second;
+      return !volume.is_complete(volume.primary) && !volume.is_complete(volume.buddy);
+    };
+    bool is_recopy_paused = true;
+    RETURN_IF_ERROR(lineage_->pause([&] {
+      if (!is_recopy_paused || std::ranges::none_of(cluster_.get_state().volumes, needs_fill))
+        return;
+      is_recopy_paused = false;
+      cluster_.get_administrator().submit_request(make_budget_request(budget));
+    }));
     run_for_up_to(3s);
     if (observations_.displaced_server.empty())
       old_files_ = old_server_->get_host().get_disk().take_snapshot();
