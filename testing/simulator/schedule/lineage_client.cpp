@@ -1,5 +1,7 @@
 #include "simulator/schedule/lineage_client.h"
 
+#include <ranges>
+
 #include "checkers/violation.h"
 #include "rpc/lineage.h"
 
@@ -46,9 +48,12 @@ LineageSession::LineageSession(LineageClient& client, std::string name, VolumeId
     : client_(client),
       world_(client.get_cluster().get_world()),
       name_(std::move(name)),
-      volume_(volume) {}
+      volume_(volume) {
+  client.get_sessions().push_back(this);
+}
 
 LineageSession::~LineageSession() {
+  std::erase(client_.get_sessions(), this);
   client_.get_cluster().get_observations().lineage_waits.erase(name_);
 }
 
@@ -170,6 +175,7 @@ void LineageSession::drop_handles() {
 
 void LineageSession::finish_request(uint64_t number) {
   client_.count_event(is_guest_ ? "guest_request" : "native_request");
+  record_shared_progress(requests_.at(number).send_time.value_or(Duration::max()));
   end_attempt(number);
   requests_.erase(number);
   advance();
@@ -188,6 +194,30 @@ void LineageSession::end_attempt(uint64_t number) {
   std::optional<Duration>& send_time = requests_.at(number).send_time;
   if (send_time == find_oldest_send_time()) progress_time_ = world_.get_time();
   send_time.reset();
+}
+
+// The native handles of one volume's snapshots have one queue. While it exceeds the volume's share,
+// the success of its oldest request is progress for all of them.
+void LineageSession::record_shared_progress(Duration send_time) {
+  constexpr uint64_t kMaxSectorsWithinShare = 128 * kSectorsPerBlock;
+  const auto uses_queue = [this](const LineageSession* session) {
+    return session->volume_ == volume_ && !session->is_guest_ && is_snapshot_path(session->name_);
+  };
+  if (!uses_queue(this)) return;
+  auto sessions = std::views::filter(client_.get_sessions(), uses_queue);
+  uint64_t sector_count = 0;
+  for (const LineageSession* session : sessions) {
+    for (const auto& [number, request] : session->requests_) {
+      if (!request.send_time) continue;
+      if (*request.send_time < send_time) return;
+      sector_count += request.range.get_end_sector() - request.range.first_sector;
+    }
+  }
+  if (sector_count <= kMaxSectorsWithinShare) return;
+  for (LineageSession* session : sessions) {
+    session->progress_time_ = world_.get_time();
+    session->report_wait();
+  }
 }
 
 // An attach has a short timeout, and an earlier guest or standby may still hold the volume.

@@ -10,6 +10,8 @@
 
 namespace buddy {
 
+class LineageSession;
+
 // The process of LineageWorkload. Faults reach its links and the gateways, but never kill it.
 class LineageClient final : public SimulatedProcess {
  public:
@@ -22,6 +24,8 @@ class LineageClient final : public SimulatedProcess {
   // Null without gateways.
   Client* find_guest() const { return guest_.get(); }
 
+  std::vector<LineageSession*>& get_sessions() { return sessions_; }
+
   void count_event(std::string_view name) const;
   void record_result(std::string_view subject, const Result<>& result) const;
 
@@ -33,6 +37,7 @@ class LineageClient final : public SimulatedProcess {
   std::array<std::unique_ptr<Client>, 2> native_clients_;
   std::unique_ptr<SnapshotClient> snapshot_client_;
   std::unique_ptr<Client> guest_;
+  std::vector<LineageSession*> sessions_;
 };
 
 // Runs concurrent requests on one volume or snapshot, natively or through a gateway. It repeats
@@ -98,6 +103,7 @@ class LineageSession {
   void finish_request(uint64_t number);
   void fail_request(uint64_t number, const Error& error);
   void end_attempt(uint64_t number);
+  void record_shared_progress(Duration send_time);
   void check_attachment_error(const Error& error) const;
   void check_request_error(const Error& error) const;
   std::optional<Duration> find_oldest_send_time() const;
