@@ -44,6 +44,27 @@ These seeds failed at `7250474`. All were product bugs, and no checker changed.
 - Keeping every absent copy at first also kept lost copies of intact pairs, so a clone never became independent (1 of 3,600 restore
   schedules). Applying the confirmation now erases them.
 
+## Seven failures at 7250474
+
+| seed | cause | rule | afterwards |
+| --- | --- | --- | --- |
+| Held 1759506302 | A restarted member's commit first releases a redundant copy. The planner reserved that copy again before every repetition, without a bound | No reservation until the next grant, for at most one attempt timeout | 0.8 s |
+| Held 1754003977 | Four of the primary's six links were slow, so its 0.3 ms link counted as no better than the pair's 1 s | With a backlog and an incomplete partner, a measured timely link counts as healthy | 1.2 s |
+| Held 1755904439 | After four failed or useless attempts, the writes reached the new primary 3 ms before its view. The refusal and a probe cost two more round trips | The proposer holds requests of its epoch for up to one maximal round trip | 4.9 s, with the rule in that epoch only |
+| Restore 1779000178 | An old view brought back the limit of a copy that had since been checked, prepared and released. The copy then counted as diverged | A later prepare outdates a limit without a record too, except the limit 0 that marks a divergence | Released |
+| Held 1753906492 | Checker: five snapshots of one volume share a queue. It served 1.9 MiB over a jittery link, and each handle was timed alone | Above 128 queued blocks, the oldest request's success is progress for all of them | 2.5 s |
+| Held 1759503932 | Schedule: it waited for requests under a budget of 0, after a late wipe had left no complete member | It resumes re-copy for such a volume | Converges |
+| 1733603422 | Checker: a killed gateway's attach for an anonymous guest's first write arrived after that guest's next handshake. The documented refusal was therefore `EPERM` | Accepted if no write of that guest has succeeded | Passes |
+
+The first guess for 1753906492 was that the delay to the buddy had shrunk the snapshots' window. Ignoring that delay left the
+trace unchanged: the jitter was on the client's own link.
+
+In 1755904439, one attempt failed because a link with a round trip of about 300 ms counted as silent after 160 ms. That remains.
+
+Trusting a timely link beside a complete partner failed `FailoverAndFailedRejoinFitTheStallBound` and
+`BurstOnSaturatedNetworkFinishes`. The second also failed with the trust limited to a congested partner, or to one without a timely
+link. So if both members are complete and most links of both are slow, a backlog can still miss the bound.
+
 ## Still open
 
 If both tails of an incomplete pair are damaged, or the partner with the intact one is lost, `start_sequence` still rises. The volume
