@@ -33,7 +33,7 @@ std::vector<std::shared_ptr<SortedRun>> select_reclaimed_runs(Engine& engine) {
   for (const auto& [volume, copy] : engine.copies.get_copies()) {
     if (!copy.frozen.is_reset()) continue;
     for (const Shard& shard : *copy.shards)
-      dropped.insert(dropped.end(), shard.runs.begin(), shard.runs.end());
+      std::ranges::copy(shard.list_all_runs(), std::back_inserter(dropped));
   }
   std::vector<std::shared_ptr<SortedRun>> selected;
   for (uint64_t page_count = 0;

@@ -43,12 +43,25 @@ std::string_view get_text(const Operation& operation) {
   return {reinterpret_cast<const char*>(operation.arguments.data()), operation.text_bytes};
 }
 
+// The store's overhead covers the records of data blocks, and one page for each of Shard::runs.
+uint64_t count_tombstone_pages(const Shard& shard) {
+  uint64_t page_count = sum_runs(shard.tombstone_runs, &RunSummary::page_count);
+  for (const auto& run : shard.runs) {
+    const RunSummary& summary = run->get_summary();
+    page_count += (summary.page_count - 1) * (summary.record_count - summary.data_block_count) /
+                  std::max<uint64_t>(summary.record_count, 1);
+  }
+  return page_count;
+}
+
 }  // namespace
 
 void Copy::update_stored_bytes() {
   const bool has_runs = !frozen.is_reset() && !active.is_reset();
-  state.snapshot_bytes = has_runs ? snapshot_block_count * kBlockBytes : 0;
-  uint64_t block_count = has_runs ? data_block_count : 0;
+  const uint64_t snapshot_blocks =
+      snapshot_block_count + (state.snapshots.empty() ? 0 : tombstone_block_count);
+  state.snapshot_bytes = has_runs ? snapshot_blocks * kBlockBytes : 0;
+  uint64_t block_count = has_runs ? data_block_count + tombstone_block_count : 0;
   block_count = active.is_reset() ? 0 : block_count + frozen.get_block_count();
   state.stored_bytes = (block_count + active.get_block_count()) * kBlockBytes;
 }
@@ -361,10 +374,11 @@ void CopyTable::finish_restoring() {
 void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
   for (auto& [volume, shards] : indexes) {
     Copy& copy = copies_[volume];
-    copy.data_block_count = copy.snapshot_block_count = 0;
+    copy.data_block_count = copy.snapshot_block_count = copy.tombstone_block_count = 0;
     for (const Shard& shard : shards) {
       copy.data_block_count += sum_runs(shard.runs, &RunSummary::data_block_count);
       copy.snapshot_block_count += sum_runs(shard.runs, &RunSummary::snapshot_block_count);
+      copy.tombstone_block_count += count_tombstone_pages(shard) * kMetadataCopies;
     }
     copy.shards = std::make_shared<const Shards>(std::move(shards));
     copy.frozen = {};
@@ -375,7 +389,8 @@ void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
 uint64_t CopyTable::count_index_pages() const {
   uint64_t count = 0;
   for (const auto& [volume, copy] : copies_) {
-    for (const Shard& shard : *copy.shards) count += sum_runs(shard.runs, &RunSummary::page_count);
+    for (const Shard& shard : *copy.shards)
+      count += sum_runs(shard.list_all_runs(), &RunSummary::page_count);
   }
   return count;
 }

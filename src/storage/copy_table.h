@@ -24,6 +24,7 @@ struct Copy {
   // Sums over the runs.
   uint64_t data_block_count = 0;
   uint64_t snapshot_block_count = 0;
+  uint64_t tombstone_block_count = 0;  // The index blocks that tombstones occupy.
 
   void update_stored_bytes();
 };

@@ -26,7 +26,7 @@ std::vector<Element> take_elements(std::span<const Element>& elements, uint64_t 
 void describe_index(const StoredIndex& index, Manifest& manifest) {
   for (const auto& [volume, shards] : index.copies) {
     for (const Shard& shard : shards) {
-      for (const auto& run : shard.runs) describe_run(volume, shard, *run, manifest);
+      for (const auto& run : shard.list_all_runs()) describe_run(volume, shard, *run, manifest);
     }
   }
   const Shard no_shard;
@@ -57,6 +57,7 @@ Result<StoredIndex> restore_index(const Manifest& manifest) {
     if (stored.shard_first_block > shards.back().first_block) {
       shards.push_back({stored.shard_first_block});
     }
+    if (!run->has_filter()) shards.back().tombstone_runs = std::exchange(shards.back().runs, {});
     shards.back().runs.push_back(std::move(run));
     shards.back().has_removed_snapshot = stored.has_removed_snapshot != 0;
   }

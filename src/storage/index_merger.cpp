@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxParallelJobs = 16;
 constexpr double kMaxSmallJobWork = 8 * kWorkPerPage;
 constexpr size_t kChangesPerStep = 2048;
+constexpr size_t kMaxRecordsPerStep = 131072;
 constexpr size_t kBlocksPerMove = 64;
 // A range is moved as a whole if its fragments are shorter than this on average.
 constexpr uint64_t kMinFragmentBlocks = 8;
@@ -88,14 +89,16 @@ Task<> IndexMerger::run_jobs(MergePlan& plan) {
 
 Task<Shards> IndexMerger::run_job(MergeJob job) {
   JobProgress progress(progress_, job.work);
-  const size_t run_count = job.shard.runs.size();
-  for (size_t index = 0; index < run_count; ++index) {
-    if (index < run_count - job.run_count && !job.is_cleaning) continue;
-    SortedRun& run = *job.shard.runs[index];
+  const std::vector<std::shared_ptr<SortedRun>> runs = job.shard.list_all_runs();
+  for (size_t index = 0; index < runs.size(); ++index) {
+    // The lowest job.run_count that includes this run.
+    const size_t run_count = std::min(runs.size() - index, job.shard.runs.size());
+    if (job.run_count < run_count && !job.is_cleaning) continue;
+    SortedRun& run = *runs[index];
     co_await run.load_directory(output_.cache, IoPriority::kBackground);
-    if (index >= run_count - job.run_count) continue;
+    if (job.run_count >= run_count) continue;
     const bool has_victims = co_await refers_to_victims(run, progress);
-    if (has_victims) job.run_count = run_count - index;
+    if (has_victims) job.run_count = run_count;
   }
   Shards shards(1, job.shard);
   if (job.change_count > 0 || job.run_count > 0) shards = co_await merge_runs(job, progress);
@@ -130,7 +133,9 @@ Task<bool> IndexMerger::refers_to_victims(const SortedRun& run, JobProgress& pro
 
 Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
   SegmentTable& table = output_.table;
-  const auto runs = std::span(job.shard.runs).last(job.run_count);
+  const bool merges_base = job.run_count == job.shard.runs.size();
+  std::vector<std::shared_ptr<SortedRun>> runs = job.shard.list_all_runs();
+  if (!merges_base) runs.erase(runs.begin(), runs.end() - job.run_count);
   const Snapshots snapshots = job.copy->frozen_snapshots;
   const uint64_t input_count = job.change_count + sum_runs(runs, &RunSummary::record_count);
   const double record_work = progress.get_remaining_work() / input_count;
@@ -138,11 +143,12 @@ Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
   const bool is_defragmenting = job.defragmented_blocks > 0;
   std::optional<ShardWriter> base_writer;
   std::optional<RunWriter> upper_writer;
-  if (job.run_count == job.shard.runs.size()) {
+  if (merges_base) {
     const uint64_t shard_count =
         input_count / output_.geometry.get_shard_records(table.get_live_blocks());
     base_writer.emplace(output_, job.shard.first_block,
-                        shard_count < 2 ? kNoBlock : divide_rounding_up(input_count, shard_count));
+                        shard_count < 2 ? kNoBlock : divide_rounding_up(input_count, shard_count),
+                        snapshots);
   } else {
     upper_writer.emplace(output_, /*has_filter=*/true);
   }
@@ -155,19 +161,28 @@ Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
                 .end_block = job.end_block,
                 .snapshots = snapshots,
                 .max_records = kChangesPerStep};
+    std::vector<RecordSpan> inputs;
     for (RunCursor& cursor : cursors) {
       co_await cursor.buffer_beyond(block);
       step.end_block = std::min(step.end_block, cursor.get_buffered_end());
+      inputs.push_back(cursor.get_buffered_records());
     }
+    limit_merged_records(inputs, kMaxRecordsPerStep, step);
     Records records = job.copy->frozen.find_records(step);
     for (const Record& record : records) {
       if (record.entry.has_data()) table.add_references(record.entry.get_location(), 1);
     }
     uint64_t step_count = records.size();
     std::vector<Location> dropped;
+    std::vector<Records> layers;
     for (RunCursor& cursor : cursors) {
-      Records earlier = cursor.take_records(step.end_block);
-      step_count += earlier.size();
+      step_count += layers.emplace_back(cursor.take_records(step.end_block)).size();
+    }
+    if (layers.size() > job.run_count) {
+      layers[job.run_count] = merge_tombstones(std::span(layers).subspan(job.run_count), snapshots);
+      layers.resize(job.run_count + 1);
+    }
+    for (Records& earlier : layers) {
       records = merge_records(std::move(earlier), std::move(records), snapshots, &dropped);
     }
     for (const Location location : dropped) table.remove_references(location, 1);
@@ -175,7 +190,7 @@ Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
     co_await move_blocks(select_moved_records(records, job), progress, step_count * record_work);
     co_await output_.writer.wait_for_capacity();
     base_writer ? base_writer->append_records(records) : upper_writer->append_records(records);
-    co_await device_.yield_periodically(step_count);
+    co_await device_.yield_periodically(std::max(step_count, records.size()));
     block = step.end_block;
   }
   for (RunCursor& cursor : cursors) co_await cursor.finish_reading();

@@ -9,6 +9,7 @@ constexpr size_t kMaxPagesPerRun = 64;
 // Reads and dense scans end within this many pages. Longer searches then read several at once.
 constexpr size_t kSinglyReadPages = 2;
 constexpr size_t kPrefetchedPages = 16;
+constexpr size_t kMaxSplitRecords = 8192;
 
 // Returns the lowest version in the lookup's range, or 0 if `records` leave a gap in it.
 Sequence get_lowest_version(const Records& records, const Lookup& lookup) {
@@ -44,14 +45,13 @@ Task<> prefetch_pages(PageCache& cache, const SortedRun& run, const Lookup& look
 }
 
 Task<Records> search_run(PageCache& cache, const SortedRun& run, Lookup& lookup) {
-  const bool is_bounded = lookup.max_records != Lookup().max_records;
   Records records;
   size_t page_count = 0;
   for (size_t index = find_needed_page(run, lookup, run.find_page(lookup.first_block));
        index < run.get_page_count();
        index = find_needed_page(run, lookup, index + 1), ++page_count) {
     const uint64_t first_block = run.get_page(index).first_block;
-    if (is_bounded && first_block > lookup.first_block &&
+    if (lookup.is_bounded() && first_block > lookup.first_block &&
         (records.size() >= lookup.max_records || page_count >= kMaxPagesPerRun)) {
       lookup.end_block = first_block;
       break;
@@ -65,6 +65,35 @@ Task<Records> search_run(PageCache& cache, const SortedRun& run, Lookup& lookup)
     decode_index_page(page.span(), lookup, records);
   }
   co_return records;
+}
+
+// `run` is loaded.
+bool is_excluded_by_filter(const SortedRun& run, const Lookup& lookup) {
+  return lookup.end_block - lookup.first_block <= kMaxEntryBlocks &&
+         !run.may_contain(lookup.first_block, lookup.end_block);
+}
+
+// Merges the shard's tombstone runs into `records`. Returns the runs and records that it visited.
+Task<size_t> search_tombstone_runs(PageCache& cache, const Shard& shard, Lookup& lookup,
+                                   Records& records) {
+  size_t visit_count = 0;
+  std::vector<Records> layers;
+  for (const auto& run : shard.tombstone_runs) {
+    if (run->get_summary().max_version < lookup.min_version) continue;
+    if (!run->is_loaded()) co_await run->load_directory(cache, IoPriority::kForeground);
+    if (is_excluded_by_filter(*run, lookup)) continue;
+    layers.push_back(co_await search_run(cache, *run, lookup));
+    visit_count += 1 + layers.back().size();
+  }
+  if (lookup.is_bounded() && !lookup.snapshots.empty()) {
+    std::vector<RecordSpan> inputs(layers.begin(), layers.end());
+    inputs.emplace_back(records);
+    limit_merged_records(inputs, kMaxSplitRecords, lookup);
+  }
+  for (Records& layer : layers) truncate_records(layer, lookup.end_block);
+  records = merge_records(std::move(records), merge_tombstones(layers, lookup.snapshots),
+                          lookup.snapshots);
+  co_return visit_count;
 }
 
 }  // namespace
@@ -92,13 +121,17 @@ Task<Records> search_index(PageCache& cache, const Copy& copy, Lookup& lookup) {
       }
       if (run.get_summary().max_version < part.min_version) continue;
       if (!run.is_loaded()) co_await run.load_directory(cache, IoPriority::kForeground);
-      if (part.end_block - part.first_block <= kMaxEntryBlocks &&
-          !run.may_contain(part.first_block, part.end_block)) {
-        continue;
-      }
+      if (is_excluded_by_filter(run, part)) continue;
       Records found = co_await search_run(cache, run, part);
       found_count += 1 + found.size();
       records = merge_records(std::move(found), std::move(records), lookup.snapshots);
+    }
+    // The base has a higher version of every block in the tombstone runs.
+    if (!shard.tombstone_runs.empty() &&
+        (!lookup.snapshots.empty() ||
+         lookup.max_version < shard.runs[0]->get_summary().max_version)) {
+      const size_t visit_count = co_await search_tombstone_runs(cache, shard, part, records);
+      found_count += visit_count;
     }
     if (part.end_block < end_block || found_count >= lookup.max_records) {
       lookup.end_block = part.end_block;

@@ -104,6 +104,28 @@ Records merge_records(Records earlier, Records later, Snapshots snapshots,
   }
 }
 
+Records merge_tombstones(std::span<Records> inputs, Snapshots snapshots) {
+  if (inputs.empty()) return {};
+  if (inputs.size() == 1) return std::move(inputs[0]);
+  const size_t middle = inputs.size() / 2;
+  return merge_records(merge_tombstones(inputs.first(middle), snapshots),
+                       merge_tombstones(inputs.subspan(middle), snapshots), snapshots);
+}
+
+void limit_merged_records(std::span<const RecordSpan> inputs, size_t max_record_count,
+                          Lookup& lookup) {
+  while (true) {
+    size_t boundary_count = 0;
+    for (const RecordSpan input : inputs) {
+      boundary_count +=
+          std::ranges::lower_bound(input, lookup.end_block, {}, &Record::first_block) -
+          std::ranges::upper_bound(input, lookup.first_block, {}, &Record::first_block);
+    }
+    if (boundary_count * inputs.size() <= max_record_count) return;
+    lookup.end_block -= (lookup.end_block - lookup.first_block) / 2;
+  }
+}
+
 void truncate_records(Records& records, uint64_t end_block) {
   while (!records.empty() && records.back().first_block >= end_block) records.pop_back();
   for (auto last = records.rbegin(); last != records.rend() && last->end_block > end_block;

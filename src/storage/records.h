@@ -32,6 +32,7 @@ struct Lookup {
   bool includes_version(Sequence version) const {
     return version >= min_version && version <= max_version;
   }
+  bool is_bounded() const { return max_records != std::numeric_limits<size_t>::max(); }
 
   uint64_t first_block = 0;
   uint64_t end_block = 0;
@@ -69,6 +70,15 @@ bool extend_last_group(std::span<Record> records, RecordSpan group);
 // locations of the other entries' data to `dropped`, unless it is null.
 Records merge_records(Records earlier, Records later, Snapshots snapshots,
                       std::vector<Location>* dropped = nullptr);
+
+// Merges any number of inputs without data records.
+Records merge_tombstones(std::span<Records> inputs, Snapshots snapshots);
+
+// Each record of one input may split a tombstone of every other. Lowers lookup.end_block, but never
+// to first_block, until merging that range of `inputs` gives at most about max_record_count
+// records.
+void limit_merged_records(std::span<const RecordSpan> inputs, size_t max_record_count,
+                          Lookup& lookup);
 
 // Removes everything from end_block on.
 void truncate_records(Records& records, uint64_t end_block);

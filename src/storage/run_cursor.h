@@ -13,6 +13,7 @@ class RunCursor {
   Task<size_t> buffer_beyond(uint64_t block);
   // All records below this block have been buffered; kMaxVolumeBlocks at the run's end.
   uint64_t get_buffered_end() const;
+  RecordSpan get_buffered_records() const { return RecordSpan(records_).subspan(taken_count_); }
   // Removes and returns what lies below end_block, which is at most get_buffered_end().
   Records take_records(uint64_t end_block);
   // Await it before destroying a cursor that has not reached the run's end.

@@ -5,6 +5,8 @@ namespace {
 
 // A page's seed is its run's seed plus its index.
 constexpr uint64_t kSeedsPerRun = uint64_t{1} << 24;
+// Per block. A volume that is rarely trimmed then has no Shard::tombstone_runs.
+constexpr int kMaxBaseTombstones = 2;
 
 }  // namespace
 
@@ -26,7 +28,6 @@ void RunWriter::append_records(RecordSpan records) {
 void RunWriter::append_group(RecordSpan group) {
   const Record& latest = group.back();
   summary_.spanned_block_count += (latest.end_block - latest.first_block) * group.size();
-  if (filter_) filter_->add_range(latest.first_block, latest.end_block);
   if (latest.entry.is_zero() && extend_last_group(page_.get_records(), group)) return;
 
   summary_.record_count += group.size();
@@ -55,7 +56,11 @@ void RunWriter::write_page() {
   const RecordSpan records = page_.get_records();
   if (records.empty()) return;
   SortedRun::Page description{.first_block = records[0].first_block};
+  uint64_t previous_block = kNoBlock;
   for (const Record& record : records) {
+    if (filter_ && std::exchange(previous_block, record.first_block) != record.first_block) {
+      filter_->add_range(record.first_block, record.end_block);
+    }
     description.max_version = std::max(description.max_version, record.entry.get_version());
   }
   const Buffer page = page_.take_page(summary_.checksum_seed + pages_.size());
@@ -86,28 +91,57 @@ std::shared_ptr<SortedRun> RunWriter::finish_run() {
   return std::make_shared<SortedRun>(summary_, std::move(directory_pages), std::move(directory));
 }
 
-ShardWriter::ShardWriter(RunOutput& output, uint64_t first_block, uint64_t shard_record_count)
-    : output_(output), shard_record_count_(shard_record_count), shards_(1, {first_block}) {
+ShardWriter::ShardWriter(RunOutput& output, uint64_t first_block, uint64_t shard_record_count,
+                         Snapshots snapshots)
+    : output_(output),
+      shard_record_count_(shard_record_count),
+      snapshots_(snapshots),
+      shards_(1, {first_block}) {
   writer_.emplace(output_, /*has_filter=*/false);
 }
 
 void ShardWriter::append_records(RecordSpan records) {
   while (!records.empty()) {
-    if (writer_->get_record_count() >= shard_record_count_) {
+    if (writer_->get_record_count() + tombstone_record_count_ >= shard_record_count_) {
       finish_shard();
       shards_.push_back({records[0].first_block});
       writer_.emplace(output_, /*has_filter=*/false);
     }
-    const size_t last_index =
-        std::min<uint64_t>(records.size(), shard_record_count_ - writer_->get_record_count()) - 1;
-    const size_t count = last_index + get_first_group(records.subspan(last_index)).size();
-    writer_->append_records(records.first(count));
-    records = records.subspan(count);
+    const RecordSpan group = get_first_group(records);
+    append_group(group);
+    records = records.subspan(group.size());
   }
+}
+
+void ShardWriter::append_group(RecordSpan group) {
+  auto tombstone_count = std::ranges::count_if(group, &BlockEntry::is_zero, &Record::entry);
+  if (tombstone_count <= kMaxBaseTombstones) return writer_->append_group(group);
+  Records base_group;
+  for (const Record& record : group) {
+    if (!record.entry.is_zero() || tombstone_count == kMaxBaseTombstones) {
+      base_group.push_back(record);
+      continue;
+    }
+    --tombstone_count;
+    const size_t interval_index =
+        std::ranges::lower_bound(snapshots_, record.entry.get_version()) - snapshots_.begin();
+    RunWriter& writer =
+        tombstone_writers_.try_emplace(interval_index, output_, /*has_filter=*/true).first->second;
+    const uint64_t previous_count = writer.get_record_count();
+    writer.append_group({&record, 1});
+    // Splitting the shard would only repeat a run's first record.
+    if (previous_count > 0) tombstone_record_count_ += writer.get_record_count() - previous_count;
+  }
+  writer_->append_group(base_group);
 }
 
 void ShardWriter::finish_shard() {
   if (auto run = writer_->finish_run()) shards_.back().runs.push_back(std::move(run));
+  for (auto& [interval_index, writer] : tombstone_writers_) {
+    shards_.back().tombstone_runs.push_back(writer.finish_run());
+  }
+  tombstone_writers_.clear();
+  tombstone_record_count_ = 0;
 }
 
 Shards ShardWriter::finish_shards() {

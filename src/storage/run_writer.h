@@ -26,12 +26,12 @@ class RunWriter {
 
   // The records continue the earlier ones, and consist of whole groups.
   void append_records(RecordSpan records);
+  void append_group(RecordSpan group);
   uint64_t get_record_count() const { return summary_.record_count; }
   // Returns null if there are no records. The run is readable once the segment writer has flushed.
   std::shared_ptr<SortedRun> finish_run();
 
  private:
-  void append_group(RecordSpan group);
   void write_page();
 
   RunOutput& output_;
@@ -42,23 +42,29 @@ class RunWriter {
   Record latest_data_;  // Of the previous group.
 };
 
-// Writes records as shards of one run each.
+// Writes records as shards without upper runs.
 class ShardWriter {
  public:
   // A new shard starts after every shard_record_count records.
-  ShardWriter(RunOutput& output, uint64_t first_block, uint64_t shard_record_count);
+  ShardWriter(RunOutput& output, uint64_t first_block, uint64_t shard_record_count,
+              Snapshots snapshots = {});
 
   // As in RunWriter.
   void append_records(RecordSpan records);
   Shards finish_shards();
 
  private:
+  void append_group(RecordSpan group);
   void finish_shard();
 
   RunOutput& output_;
   uint64_t shard_record_count_;
+  Snapshots snapshots_;
   Shards shards_;
   std::optional<RunWriter> writer_;
+  // By the index of the snapshot interval.
+  std::map<size_t, RunWriter> tombstone_writers_;
+  uint64_t tombstone_record_count_ = 0;
 };
 
 }  // namespace buddy::storage

@@ -30,6 +30,10 @@ class SortedRun {
   // Empty if the manifest holds the directory.
   const std::vector<BlockPointer>& get_directory_pages() const { return directory_pages_; }
 
+  bool has_filter() const {
+    return summary_.directory_word_count > summary_.page_count * kDirectoryWordsPerPage;
+  }
+
   bool is_loaded() const { return !directory_.empty(); }
   Task<> load_directory(PageCache& cache, IoPriority priority);
 
@@ -59,10 +63,20 @@ struct Shard {
   std::span<const std::shared_ptr<SortedRun>> get_upper_runs() const {
     return std::span(runs).subspan(runs.empty() ? 0 : 1);
   }
+  // In the manifest's order: tombstone_runs, then `runs`.
+  std::vector<std::shared_ptr<SortedRun>> list_all_runs() const {
+    std::vector<std::shared_ptr<SortedRun>> all = tombstone_runs;
+    all.insert(all.end(), runs.begin(), runs.end());
+    return all;
+  }
 
   uint64_t first_block = 0;
-  // The earliest first. Each is much smaller than the one before.
+  // The earliest first. Each is much smaller than the one before. Only the base has no filter.
   std::vector<std::shared_ptr<SortedRun>> runs;
+  // Within a run, a tombstone is split at every record that it overlaps. So the base has only each
+  // block's highest tombstones, and these have the others, one run per snapshot interval. They are
+  // written and merged together with the base.
+  std::vector<std::shared_ptr<SortedRun>> tombstone_runs;
   // A snapshot has been removed since all runs were last merged.
   bool has_removed_snapshot = false;
   // The last defragmentation ran out of budget. This and the count are not stored.

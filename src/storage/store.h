@@ -81,10 +81,11 @@ struct CopyState {
   FillProgress fill_progress;
   // Ascending. See set_snapshots.
   std::vector<Sequence> snapshots;
-  // Bytes of data blocks held, of all kept versions. A replaced block still counts until background
-  // work has found it.
+  // Bytes of data blocks held, of all kept versions, and of the index pages that tombstones fill. A
+  // replaced block still counts until background work has found it.
   uint64_t stored_bytes = 0;
   // The part of stored_bytes that only snapshots keep, as far as background work has found it.
+  // While the copy has snapshots, it includes all tombstones.
   uint64_t snapshot_bytes = 0;
   // Opaque to the store. See set_copy_record.
   std::string record;

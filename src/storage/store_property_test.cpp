@@ -70,10 +70,14 @@ class Schedule : public StoreFixture {
     uint64_t lost_mutation_count = 0;
   };
 
-  Schedule(uint64_t seed, Coverage& coverage) : StoreFixture(seed), coverage_(coverage) {
+  Schedule(uint64_t seed, bool is_trim_heavy, Coverage& coverage)
+      : StoreFixture(seed), is_trim_heavy_(is_trim_heavy), coverage_(coverage) {
     options.capacity_bytes = (16 * kMiB) << random_.generate_below(4);
     options.cache_bytes = (16 * kKiB) << random_.generate_below(12);
     options.max_index_page_records = 2 << random_.generate_below(9);
+    // With smaller pages, a record takes as much space as a data block, and trims exceed the
+    // capacity.
+    if (is_trim_heavy) options.max_index_page_records = 16 << random_.generate_below(6);
     max_snapshot_count_ = random_.generate_below(4) * 3;
     region_blocks_ = 80 << random_.generate_below(3);
     conditions_.maximum_latency = 300us * (1 + 30 * random_.generate_below(2));
@@ -97,6 +101,7 @@ class Schedule : public StoreFixture {
     if (!model_[volume].state.exists) return create_copy(volume);
     const uint64_t choice = random_.generate_below(1000);
     if (choice < 450) return append_entry(volume);
+    if (choice >= 980 && is_trim_heavy_) return trim_between_snapshots(volume);
     // The first volume keeps its tail for long, so that checkpoints and the cleaner meet it.
     if (choice < 650 && (volume != VolumeId{1} || choice < 455)) return advance_watermark(volume);
     if (choice < 700) return start_read(volume);
@@ -187,6 +192,22 @@ class Schedule : public StoreFixture {
     if (!wait_until_writable(entry.data.size())) return;
     store->append_entry(volume, entry);
     record_mutation(volume, [entry](ReferenceCopy& copy) { copy.state.tail.push_back(entry); });
+  }
+
+  void trim_between_snapshots(VolumeId volume) {
+    const ReferenceCopy& copy = model_[volume];
+    if (copy.state.snapshots.size() > 24 || copy.state.tail.size() > 40) return;
+    for (uint64_t count = random_.generate_below(10); count > 0 && wait_until_writable(0);
+         --count) {
+      const Sequence sequence = copy.state.get_last_sequence() + 1;
+      const LogEntry entry =
+          count % 2 == 0 && sequence > copy.max_version
+              ? LogEntry{sequence, EntryKind::kSnapshot}
+              : LogEntry{sequence, EntryKind::kZero, random_.generate_below(40), region_blocks_};
+      store->append_entry(volume, entry);
+      record_mutation(volume,
+                      [entry](ReferenceCopy& target) { target.state.tail.push_back(entry); });
+    }
   }
 
   void advance_watermark(VolumeId volume) {
@@ -369,7 +390,7 @@ class Schedule : public StoreFixture {
   }
 
   void toggle_full_file_system() {
-    conditions_.is_full = !conditions_.is_full && random_.generate_bool(0.5);
+    conditions_.is_full = !conditions_.is_full && (is_trim_heavy_ || random_.generate_bool(0.5));
     get_disk().set_conditions(conditions_);
   }
 
@@ -443,6 +464,8 @@ class Schedule : public StoreFixture {
     EXPECT_LE(get_metric("live_bytes"), 2 * kMetadataCopies * kBlockBytes);
   }
 
+  // Adds overlapping trims between snapshots, and fills the file system more often.
+  bool is_trim_heavy_;
   Coverage& coverage_;
   Random& random_ = world.get_random();
   DiskConditions conditions_;
@@ -456,7 +479,7 @@ class Schedule : public StoreFixture {
   std::vector<Step> steps_;
 };
 
-TEST(StorePropertyTest, MatchesReferenceModel) {
+void run_schedules(bool is_trim_heavy) {
   uint64_t first_seed = 1;
   uint64_t seed_count = 12;
   if (const char* seeds = std::getenv("BUDDY_STORAGE_SEEDS")) {
@@ -465,14 +488,23 @@ TEST(StorePropertyTest, MatchesReferenceModel) {
     seed_count = *separator == ':' ? std::strtoull(separator + 1, nullptr, 10) : 1;
   }
   Schedule::Coverage coverage;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("BUDDY_STORAGE_SEEDS={}", seed));
-    Schedule(seed, coverage).run_steps(1500);
+    Schedule(seed, is_trim_heavy, coverage).run_steps(1500);
   }
   if (seed_count == 1) return;
   EXPECT_GT(coverage.checkpoint_count, seed_count);
   EXPECT_GT(coverage.moved_bytes, 0U);
   EXPECT_GT(coverage.lost_mutation_count, seed_count);
+}
+
+TEST(StorePropertyTest, MatchesReferenceModel) {
+  run_schedules(/*is_trim_heavy=*/false);
+}
+
+TEST(StorePropertyTest, MatchesReferenceModelWithRepeatedTrims) {
+  run_schedules(/*is_trim_heavy=*/true);
 }
 
 }  // namespace

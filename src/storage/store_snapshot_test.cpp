@@ -68,6 +68,59 @@ TEST_F(StoreSnapshotTest, SnapshotsAddNoDeviceReadToColdRead) {
   EXPECT_EQ(get_disk().get_counters().read_count, read_count + 4);
 }
 
+// The whole volume is trimmed before each of its snapshots.
+class StoreRepeatedTrimTest : public StoreSnapshotTest {
+ protected:
+  static constexpr uint64_t kBlockCount = 4096;
+  static constexpr uint64_t kSnapshotCount = 64;
+
+  StoreRepeatedTrimTest() {
+    format_store(128 * kMiB);
+    for (uint64_t count = 0; count < kSnapshotCount; ++count) {
+      commit_entry(kVolume, EntryKind::kZero, 0, kBlockCount);
+      commit_entry(kVolume, EntryKind::kSnapshot);
+    }
+  }
+
+  // A record for each block and snapshot would take over 4 MiB.
+  void expect_small_index(uint64_t data_bytes) {
+    run_checkpoint();
+    restart_after_power_loss();
+    EXPECT_LT(get_metric("live_bytes"), data_bytes + kMiB);
+    EXPECT_LT(get_metric("live_bytes"), get_copy().stored_bytes + 128 * kKiB);
+    EXPECT_EQ(get_copy().stored_bytes - get_copy().snapshot_bytes, data_bytes);
+    const ScanRequest request{SequenceRanges::make_complete(), 100, 101};
+    EXPECT_EQ(scan_blocks(kVolume, request).size(), kSnapshotCount + 1);
+  }
+};
+
+TEST_F(StoreRepeatedTrimTest, WritesDoNotSplitTombstonesOfEverySnapshot) {
+  write_range(0, kBlockCount);
+  expect_small_index(kBlockCount * kBlockBytes);
+  const uint64_t read_count = get_disk().get_counters().read_count;
+  expect_blocks(kVolume, kBlockCount - 1, 1, get_copy().watermark);
+  EXPECT_EQ(get_disk().get_counters().read_count, read_count + 2);
+}
+
+TEST_F(StoreRepeatedTrimTest, SmallTrimsDoNotSplitTombstonesOfEverySnapshot) {
+  for (uint64_t block = 0; block < kBlockCount; block += 2) {
+    commit_entry(kVolume, EntryKind::kZero, block, 1);
+  }
+  expect_small_index(0);
+}
+
+// This is why a tombstone that follows another one cannot be dropped.
+TEST_F(StoreSnapshotTest, RepeatedTombstoneHidesLowerVersionThatIsFilledLater) {
+  store->set_snapshots(kVolume, {10, 20, 30, 40});
+  for (const Sequence version : {5, 15, 25, 35, 45}) {
+    store->write_extents(kVolume, Epoch{1}, {{ExtentKind::kZero, 0, 64, version}}, {});
+  }
+  run_checkpoint();
+  store->write_extents(kVolume, Epoch{1}, {{ExtentKind::kData, 7, 1, 12, make_data(7, 1, 12)}}, {});
+  run_checkpoint();
+  EXPECT_TRUE(get_allocation(kVolume, 7, 1, 20)[0].is_zero);
+}
+
 TEST_F(StoreSnapshotTest, MetadataScanReadsNoData) {
   write_range(0, 256);
   wait_until_durable();
