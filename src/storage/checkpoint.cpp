@@ -14,12 +14,15 @@ Task<> move_victim_tails(Engine& engine) {
     return engine.table.is_in_victim(block.location);
   };
   for (auto& [volume, copy] : engine.copies.get_copies()) {
-    if (engine.pool.is_file_system_full()) break;
     if (std::ranges::none_of(copy.tail_blocks, is_in_victim)) continue;
     const uint64_t needed_blocks = copy.tail_blocks.size() + engine.cleaner.get_remaining_blocks();
     if (engine.pool.get_free_blocks() < needed_blocks + engine.geometry.get_reserved_blocks() / 2) {
       continue;
     }
+    const bool is_ready = co_await engine.pool.wait_until_ready(
+        copy.tail_blocks.size() + engine.cleaner.get_reserved_ready_blocks());
+    // The copy may have been released meanwhile.
+    if (!is_ready || copy.tail_blocks.empty()) continue;
     Changes changes;
     describe_tail(volume, copy.state.watermark, copy.state.attachment, copy.state.tail, changes);
     engine.commit_changes(changes, Commit::kBackground);

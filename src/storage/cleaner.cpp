@@ -8,6 +8,8 @@ constexpr size_t kSegmentsPerStep = 1024;
 constexpr double kInitialWriteShare = 0.125;
 // A slice's work, in checkpoint lengths. A full store moves about three blocks per block written.
 constexpr double kSliceLengths = 3;
+// Garbage falls by whole segments, so the gain of a small pass may show only after the next ones.
+constexpr uint64_t kMaxIneffectivePasses = 4;
 
 }  // namespace
 
@@ -30,9 +32,19 @@ uint64_t Cleaner::get_missing_blocks() const {
        pool_.is_file_system_full() ? garbage_blocks / 2 : 0});
 }
 
+// A deletion may turn into garbage several checkpoints after its mutation.
+bool Cleaner::has_fewer_live_blocks() const {
+  return table_.get_live_blocks() + geometry_.get_segment_blocks() <= start_live_blocks_;
+}
+
 bool Cleaner::needs_pass(StorePosition log_position) const {
-  return !is_pass_running_ && (was_pass_useful_ || log_position != start_position_) &&
-         get_missing_blocks() > 0;
+  const bool may_free_space = ineffective_pass_count_ < kMaxIneffectivePasses ||
+                              log_position != start_position_ || has_fewer_live_blocks();
+  return !is_pass_running_ && may_free_space && get_missing_blocks() > 0;
+}
+
+bool Cleaner::is_refilling_reserve() const {
+  return is_pass_running_ && gain_blocks_ >= pool_.get_cleaning_reserve_blocks();
 }
 
 Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
@@ -42,8 +54,12 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   // With much garbage, a larger pass hardly moves more, and rewrites the index less often.
   const uint64_t pass_blocks = std::max(geometry_.get_pass_blocks(table_.get_live_blocks()),
                                         table_.get_garbage_blocks() / 7);
+  if (has_fewer_live_blocks()) ineffective_pass_count_ = 0;
+  if (ineffective_pass_count_ == 0 || log_position != start_position_) {
+    start_garbage_blocks_ = table_.get_garbage_blocks();
+  }
   start_position_ = log_position;
-  start_garbage_blocks_ = table_.get_garbage_blocks();
+  start_live_blocks_ = table_.get_live_blocks();
 
   // counts[n] is first the number of segments with n live blocks, then of victims among them.
   std::vector<uint64_t> counts(segment_blocks + 1);
@@ -53,9 +69,13 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   }
   // The victims are freed only after their live blocks have been written elsewhere. An eighth of
   // the space is left to the index and a quarter to writes. The reserve is the last resort.
-  const uint64_t space_blocks =
-      pool_.is_file_system_full() ? pool_.get_ready_blocks()
-                                  : std::max(get_unreserved_blocks(), pool_.get_free_blocks() / 4);
+  uint64_t space_blocks = std::max(get_unreserved_blocks(), pool_.get_free_blocks() / 4);
+  uses_reserve_ = !pool_.can_grow_file();
+  if (uses_reserve_) {
+    space_blocks = std::min(
+        space_blocks,
+        subtract_saturating(pool_.get_ready_blocks(), pool_.get_checkpoint_reserve_blocks()));
+  }
   const uint64_t max_moved_blocks =
       std::max(std::min(space_blocks * 5 / 8, is_short_of_space() ? space_blocks : pass_blocks),
                segment_blocks);
@@ -85,8 +105,10 @@ Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,
   }
 
   is_pass_running_ = true;
+  is_pass_aborted_ = false;
   cursor_ = {};
   remaining_blocks_ = moved_blocks;
+  gain_blocks_ = gain_blocks;
   start_log_blocks_ = log_blocks;
   // Admitting less than the gain makes up for the missing space.
   admitted_blocks_ = std::min(gain_blocks - std::min(missing_blocks, gain_blocks / 2),
@@ -106,7 +128,7 @@ double Cleaner::get_write_pressure(uint64_t log_blocks, const CheckpointProgress
 }
 
 uint64_t Cleaner::get_defragmentation_blocks() const {
-  if (is_pass_running_ || pool_.is_file_system_full()) return 0;
+  if (is_pass_running_ || !pool_.can_grow_file()) return 0;
   return std::min({geometry_.get_pass_blocks(table_.get_live_blocks()),
                    geometry_.get_max_checkpoint_blocks(), get_unreserved_blocks() / 2});
 }
@@ -129,6 +151,13 @@ std::optional<double> Cleaner::add_to_slice(VolumeId volume, const Shard& shard,
   return work;
 }
 
+Task<bool> Cleaner::wait_for_move_space(uint64_t block_count) {
+  if (is_pass_running_ && uses_reserve_) co_return true;
+  const bool is_ready = co_await pool_.wait_until_ready(block_count);
+  is_pass_aborted_ |= is_pass_running_ && !is_ready;
+  co_return is_ready;
+}
+
 void Cleaner::record_moved_blocks(uint64_t block_count) {
   remaining_blocks_ = subtract_saturating(remaining_blocks_, block_count);
   moved_block_count_ += block_count;
@@ -136,10 +165,12 @@ void Cleaner::record_moved_blocks(uint64_t block_count) {
 
 void Cleaner::end_slice() {
   finished_work_ += std::exchange(slice_work_, 0);
-  if (!is_pass_running_ || !is_last_slice_) return;
+  if (!is_pass_running_ || (!is_last_slice_ && !is_pass_aborted_)) return;
   is_pass_running_ = false;
   remaining_blocks_ = 0;
-  was_pass_useful_ = table_.get_garbage_blocks() < start_garbage_blocks_;
+  const bool is_ineffective =
+      !is_pass_aborted_ && table_.get_garbage_blocks() >= start_garbage_blocks_;
+  ineffective_pass_count_ = is_ineffective ? ineffective_pass_count_ + 1 : 0;
 }
 
 }  // namespace buddy::storage

@@ -86,9 +86,7 @@ Task<> Engine::probe_device() {
 
 void Engine::update_space_limits() {
   geometry.set_index_size(copies.count_index_pages() * kMetadataCopies, copies.count_shards());
-  const uint64_t live_blocks = table.get_live_blocks();
-  pool.set_limits(geometry.get_pool_blocks(live_blocks),
-                  geometry.get_footprint_limit_blocks(live_blocks));
+  pool.update_limits(table.get_live_blocks());
 }
 
 }  // namespace buddy::storage

@@ -89,11 +89,12 @@ class Geometry {
   }
 
   // The cleaner runs above this much garbage. More garbage makes cleaning cheaper, so a store may
-  // have more of it as it fills its capacity.
+  // have more of it as it fills its capacity. The checkpoint reserve comes out of that share.
   uint64_t get_garbage_limit_blocks(uint64_t live_blocks) const {
     const double fill = static_cast<double>(live_blocks) / capacity_blocks_;
+    const auto share_blocks = static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
     return get_floor_blocks() + burst_blocks_ +
-           static_cast<uint64_t>(live_blocks * std::max(0.33, 0.9 * fill));
+           subtract_saturating(share_blocks, get_checkpoint_reserve_blocks());
   }
   // Cleaning to that limit would cut the highest write rate to a third. So what is written above
   // kSustainedBlocksPerSecond may add to the garbage, until reads and writes leave some of that
@@ -113,14 +114,21 @@ class Geometry {
   uint64_t get_pass_blocks(uint64_t live_blocks) const {
     return std::max(live_blocks / 24, get_floor_blocks());
   }
-  // Free space to keep allocated, so that a checkpoint can finish on a full file system.
+  // Free space to keep allocated, so that a checkpoint can finish on a full file system: for the
+  // pages that it rewrites or adds, the manifest, and one more segment each of pages and of log.
+  uint64_t get_checkpoint_reserve_blocks() const {
+    const uint64_t rewritten_blocks = std::min(index_blocks_, 3 * get_max_checkpoint_blocks());
+    return std::max(rewritten_blocks, kMetadataCopies * shard_count_) + shard_count_ / 2 +
+           get_floor_blocks();
+  }
+  // Free space to keep allocated for the cleaner's moves, and once more for writes.
   uint64_t get_pool_blocks(uint64_t live_blocks) const {
-    return std::clamp(live_blocks / 32, get_floor_blocks(), get_max_checkpoint_blocks());
+    return std::clamp(live_blocks / 64, get_floor_blocks(), get_max_checkpoint_blocks());
   }
   // Above this size the file returns free segments to the file system.
   uint64_t get_footprint_limit_blocks(uint64_t live_blocks) const {
     return live_blocks + get_garbage_limit_blocks(live_blocks) + get_pass_blocks(live_blocks) +
-           get_checkpoint_blocks(live_blocks) * 3 / 2 + get_pool_blocks(live_blocks);
+           get_checkpoint_blocks(live_blocks) * 3 / 2 + 2 * get_pool_blocks(live_blocks);
   }
 
  private:

@@ -255,9 +255,10 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
     co_await oldest;
     co_await data_writer_.wait_for_capacity();
     const size_t count = data.size() / kBlockBytes;
-    for (size_t index = 0; index < count; ++index) {
+    const bool has_space = co_await cleaner_.wait_for_move_space(count);
+    for (size_t index = 0; has_space && index < count; ++index) {
       // Keeping the old checksum keeps damaged data detectable.
-      BlockEntry& entry = records[moved_count++]->entry;
+      BlockEntry& entry = records[moved_count + index]->entry;
       const BlockPointer moved{data_writer_.append_block(get_block(data, index)),
                                entry.get_checksum()};
       output_.table.add_references(moved.location, 1);
@@ -265,6 +266,7 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
       entry = BlockEntry(entry.get_version(), moved);
     }
     progress.record_work(work * count / records.size());
+    moved_count += count;
     parts.pop_front();
   }
 }

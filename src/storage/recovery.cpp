@@ -133,7 +133,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
               kFormatVersion);
     co_await migrate_trees(engine, manifest);
   }
-  co_await engine.pool.start();
+  co_await engine.pool.start(engine.table.get_page_count() * SegmentTable::kPageSlots);
   engine.device.enable_write_retries();
   if (!log.last_header.empty()) engine.confirm_log();
 }

@@ -168,11 +168,10 @@ Task<> Scheduler::run_checkpoints() {
 }
 
 uint64_t Scheduler::get_needed_ready_blocks(uint64_t block_count) const {
-  const Geometry& geometry = engine_.geometry;
-  // Batch headers take up to an eighth of a small segment.
-  return block_count + block_count / 8 +
-         (engine_.pool.is_file_system_full() ? geometry.get_pool_blocks(live_blocks_) * 3 / 4
-                                             : geometry.get_segment_blocks() / 2);
+  // Batch headers take up to an eighth of a small segment, and the log's records up to 1/128 of it.
+  return block_count + block_count / 8 + engine_.log.get_length_blocks() / 128 +
+         subtract_saturating(engine_.cleaner.get_reserved_ready_blocks(),
+                             engine_.pool.get_cleaning_reserve_blocks());
 }
 
 bool Scheduler::has_free_blocks(uint64_t block_count) const {
@@ -182,7 +181,7 @@ bool Scheduler::has_free_blocks(uint64_t block_count) const {
 }
 
 bool Scheduler::has_ready_blocks(uint64_t block_count) const {
-  return engine_.pool.get_ready_blocks() >= get_needed_ready_blocks(block_count);
+  return engine_.pool.has_ready_blocks(get_needed_ready_blocks(block_count));
 }
 
 // During a checkpoint the log and the deltas may grow only in step with its progress, so that a
@@ -268,7 +267,8 @@ SpaceUsage Scheduler::get_space_usage() const {
   const uint64_t block_count = std::max(refused_blocks_, kMaxEntryBlocks);
   const bool lacks_file_space =
       engine_.device.is_write_waiting_for_space() ||
-      (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count));
+      (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count) &&
+       !engine_.cleaner.is_refilling_reserve());
   const bool lacks_store_space =
       is_at_capacity() || (!is_checkpoint_running_ && !has_free_blocks(block_count));
   return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,

@@ -48,7 +48,7 @@ void SegmentPool::add_used_segment(SegmentIndex segment) {
 }
 
 Task<uint64_t> SegmentPool::reserve_blocks(uint64_t block_count) {
-  demand_blocks_ = block_count;
+  demand_blocks_ = subtract_saturating(block_count, get_reserve_blocks());
   while (!is_retry_pending_ && get_missing_count() > 0) co_await allocate_run();
   demand_blocks_ = 0;
   if (!is_retry_pending_ || get_ready_blocks() >= block_count) co_return 0;
@@ -58,16 +58,17 @@ Task<uint64_t> SegmentPool::reserve_blocks(uint64_t block_count) {
   co_return missing_blocks;
 }
 
-Task<> SegmentPool::start() {
-  // The previous process may have allocated segments beyond the last used one.
+Task<> SegmentPool::start(uint64_t segment_count) {
+  // The previous process may have allocated segments beyond the last used one. On a full file
+  // system they are the reserves, so the search then covers all that the process may have freed.
   const uint64_t capacity_count = geometry_.get_capacity_blocks() / geometry_.get_segment_blocks();
-  if (end_segment_ < capacity_count) {
-    const SegmentIndex count = std::min(get_target_count(), capacity_count - end_segment_);
+  for (const uint64_t used_end : std::array<uint64_t, 2>{end_segment_, segment_count}) {
+    const SegmentIndex count =
+        subtract_saturating(std::min(used_end + get_target_count(), capacity_count), end_segment_);
     unknown_.add_run({std::exchange(end_segment_, end_segment_ + count), count});
-  }
-  while (!is_retry_pending_ && get_missing_count() > 0 &&
-         get_ready_blocks() < geometry_.get_pool_blocks(0)) {
-    co_await allocate_run();
+    while (may_allocate() && !has_ready_blocks(geometry_.get_pool_blocks(0)))
+      co_await allocate_run();
+    if (!is_file_system_full_) break;
   }
   is_maintenance_running_ = false;
   start_maintenance();
@@ -97,17 +98,18 @@ void SegmentPool::release_segment(SegmentIndex segment) {
   --used_count_;
 }
 
-void SegmentPool::set_limits(uint64_t ready_blocks, uint64_t footprint_blocks) {
-  ready_limit_blocks_ = ready_blocks;
-  footprint_limit_blocks_ = footprint_blocks;
+void SegmentPool::update_limits(uint64_t live_blocks) {
+  checkpoint_reserve_blocks_ = geometry_.get_checkpoint_reserve_blocks();
+  pool_blocks_ = geometry_.get_pool_blocks(live_blocks);
+  footprint_limit_blocks_ = geometry_.get_footprint_limit_blocks(live_blocks);
   start_maintenance();
 }
 
 void SegmentPool::raise_demand(uint64_t block_count) {
   // Callers repeat the request until it is met, so only an idle pool doubles its target.
   if (!is_maintenance_running_ && !is_file_system_full_) {
-    demand_blocks_ =
-        std::min(2 * get_target_count(), kMaxDemandSegments) * geometry_.get_segment_blocks();
+    demand_blocks_ = std::min(2 * get_unreserved_target_count(), kMaxDemandSegments) *
+                     geometry_.get_segment_blocks();
   }
   demand_blocks_ = std::max(demand_blocks_, block_count);
   start_maintenance();
@@ -116,6 +118,20 @@ void SegmentPool::raise_demand(uint64_t block_count) {
 void SegmentPool::clear_demand() {
   demand_blocks_ = 0;
   start_maintenance();
+}
+
+Task<bool> SegmentPool::wait_until_ready(uint64_t block_count) {
+  while (!has_ready_blocks(block_count)) {
+    if (!may_allocate()) co_return false;
+    demand_blocks_ = std::max(demand_blocks_, block_count);
+    start_maintenance();
+    co_await maintenance_step_finished_.wait();
+  }
+  co_return true;
+}
+
+bool SegmentPool::has_ready_blocks(uint64_t block_count) const {
+  return get_ready_blocks() >= std::min(get_reserve_blocks() + block_count, get_free_blocks());
 }
 
 uint64_t SegmentPool::get_free_blocks() const {
@@ -131,9 +147,13 @@ uint64_t SegmentPool::get_footprint_blocks() const {
   return get_used_blocks() + get_ready_blocks() + unknown_.size() * geometry_.get_segment_blocks();
 }
 
+uint64_t SegmentPool::get_unreserved_target_count() const {
+  return divide_rounding_up(std::max(pool_blocks_, demand_blocks_), geometry_.get_segment_blocks());
+}
+
 uint64_t SegmentPool::get_target_count() const {
-  return divide_rounding_up(std::max(ready_limit_blocks_, demand_blocks_),
-                            geometry_.get_segment_blocks());
+  return divide_rounding_up(get_reserve_blocks(), geometry_.get_segment_blocks()) +
+         get_unreserved_target_count();
 }
 
 uint64_t SegmentPool::get_missing_count() const {
@@ -174,8 +194,8 @@ Task<> SegmentPool::run_maintenance() {
     if (get_missing_count() == 0) is_file_system_full_ = false;
     // Refilling in steps of a quarter of the target saves system calls.
     const uint64_t tolerated_count =
-        demand_blocks_ > get_ready_blocks() ? 0 : get_target_count() / 4;
-    if (!is_retry_pending_ && get_missing_count() > (is_file_system_full_ ? 0 : tolerated_count)) {
+        has_ready_blocks(demand_blocks_) ? get_unreserved_target_count() / 4 : 0;
+    if (may_allocate() && get_missing_count() > (is_file_system_full_ ? 0 : tolerated_count)) {
       co_await allocate_run();
     } else if (needs_zeroing()) {
       co_await zero_segment();
@@ -185,6 +205,7 @@ Task<> SegmentPool::run_maintenance() {
       break;
     }
     on_change_();
+    maintenance_step_finished_.notify_all();
   }
   is_maintenance_running_ = false;
 }
@@ -197,10 +218,12 @@ Task<> SegmentPool::allocate_run() {
                                                       run.count * geometry_.get_segment_blocks());
   if (is_allocated) {
     allocated_.add_run(run);
+    can_grow_file_ |= !may_be_allocated;
     co_return;
   }
   // Trying the unknown segments one by one finds those that already have their space.
   is_file_system_full_ = true;
+  can_grow_file_ = false;
   (may_be_allocated && run.count > 1 ? unknown_ : holes_).add_run(run);
   if (!may_be_allocated && run.count == 1) tasks_.adopt(retry_allocation());
 }

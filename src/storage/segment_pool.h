@@ -9,6 +9,9 @@ namespace buddy::storage {
 
 // The free segments. Keeps some of them allocated ahead of use, so that a full file system shows
 // before a write is accepted, and returns the excess to the file system. Low segments go first.
+//
+// Freeing space takes a checkpoint and a cleaning pass, so part of the ready space is reserved for
+// each. Moves of data leave the checkpoint's reserve, and writes leave both.
 class SegmentPool {
  public:
   // `on_change` reports that segments became ready or that the file system is full.
@@ -20,7 +23,8 @@ class SegmentPool {
   // many the file system lacks, and then keeps only the usual number ready.
   Task<uint64_t> reserve_blocks(uint64_t block_count);
   // Allocates the first segments, or finds the file system full, and then continues by itself.
-  Task<> start();
+  // No checkpoint has used a segment from segment_count on.
+  Task<> start(uint64_t segment_count);
 
   // These never fail: without a ready segment they return an unallocated one, and as the last
   // resort one beyond the capacity. Admission control prevents both.
@@ -32,10 +36,13 @@ class SegmentPool {
   void start_maintenance();
 
   // Sets how much to keep ready, and the file size above which free segments are deallocated.
-  void set_limits(uint64_t ready_blocks, uint64_t footprint_blocks);
-  // Keeps more ready, at least `block_count`, until clear_demand.
+  void update_limits(uint64_t live_blocks);
+  // Keeps more ready, at least `block_count` beyond the reserves, until clear_demand.
   void raise_demand(uint64_t block_count);
   void clear_demand();
+  // Waits until `block_count` blocks are ready beyond the reserves. Returns false if the file
+  // system is full instead.
+  Task<bool> wait_until_ready(uint64_t block_count);
   // The first write to an allocated range costs a file-system journal commit. That matters for
   // small log batches, so for them segments are first written with zeros.
   void set_zeroing_enabled(bool is_enabled) { is_zeroing_enabled_ = is_enabled; }
@@ -44,7 +51,14 @@ class SegmentPool {
   uint64_t get_free_blocks() const;
   uint64_t get_ready_blocks() const;
   uint64_t get_footprint_blocks() const;
+  uint64_t get_checkpoint_reserve_blocks() const { return checkpoint_reserve_blocks_; }
+  uint64_t get_cleaning_reserve_blocks() const { return pool_blocks_; }
+  // Whether `block_count` blocks beyond the reserves, or else all free blocks, are ready.
+  bool has_ready_blocks(uint64_t block_count) const;
+  // Whether segments that should be ready could not be allocated.
   bool is_file_system_full() const { return is_file_system_full_; }
+  // False from a failed allocation until the file has grown again.
+  bool can_grow_file() const { return can_grow_file_; }
 
  private:
   struct Run {
@@ -70,9 +84,12 @@ class SegmentPool {
     uint64_t size_ = 0;
   };
 
+  uint64_t get_reserve_blocks() const { return checkpoint_reserve_blocks_ + pool_blocks_; }
+  uint64_t get_unreserved_target_count() const;
   uint64_t get_target_count() const;
   uint64_t get_missing_count() const;
   uint64_t get_excess_count() const;
+  bool may_allocate() const { return !is_retry_pending_ || !unknown_.empty(); }
   bool needs_zeroing() const;
   Run take_unallocated(uint64_t max_count);
   SegmentIndex take_segment(SegmentSet& ready);
@@ -91,13 +108,16 @@ class SegmentPool {
   SegmentSet holes_;
   SegmentIndex end_segment_ = 1;  // This and all higher segments are holes too.
   uint64_t used_count_ = 1;
-  uint64_t ready_limit_blocks_ = 0;
+  uint64_t checkpoint_reserve_blocks_ = 0;
+  uint64_t pool_blocks_ = 0;
   uint64_t footprint_limit_blocks_ = 0;
   uint64_t demand_blocks_ = 0;
   bool is_zeroing_enabled_ = false;
   bool is_file_system_full_ = false;
+  bool can_grow_file_ = true;
   bool is_retry_pending_ = false;
   bool is_maintenance_running_ = true;  // Blocks maintenance until `start`.
+  Condition maintenance_step_finished_;
   TaskScope tasks_;
 };
 

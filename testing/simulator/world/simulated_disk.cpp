@@ -104,7 +104,11 @@ class SimulatedDisk::OpenFile final : public File {
   };
 
   bool needs_space(uint64_t offset_bytes, uint64_t size_bytes) const {
-    return disk_.conditions_.is_full && !record_->content.is_allocated(offset_bytes, size_bytes);
+    const uint64_t max_bytes = disk_.conditions_.max_file_bytes;
+    const bool is_full =
+        disk_.conditions_.is_full ||
+        (max_bytes > 0 && record_->content.get_allocated_bytes() + size_bytes > max_bytes);
+    return is_full && !record_->content.is_allocated(offset_bytes, size_bytes);
   }
 
   void submit(Callback callback, bool needs_space, uint64_t transfer_bytes,

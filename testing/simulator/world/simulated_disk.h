@@ -26,6 +26,8 @@ struct DiskConditions {
   // Caps, or 0. Operations pass them in the order of submission, before their own latency.
   uint64_t operations_per_second = 0;
   uint64_t bytes_per_second = 0;
+  // Unless 0, the file system is full for a file that would have more allocated bytes than this.
+  uint64_t max_file_bytes = 0;
 };
 
 // The files of one host.
