@@ -58,7 +58,7 @@ def open_snapshot(uri: str, earlier: str | None) -> tuple[nbd.NBD, str, str | No
     if prefix not in identifiers:
         raise BackupError(f"{uri} has no earlier snapshot '{earlier}'")
     selected = [f"{name}:{identifiers[name]}" for name in {prefix, "buddy:snapshot"}]
-    for context in selected:
+    for context in [*selected, nbd.CONTEXT_BASE_ALLOCATION]:
         source.add_meta_context(context)
     source.opt_go()
     if not all(map(source.can_meta_context, selected)):
@@ -66,18 +66,25 @@ def open_snapshot(uri: str, earlier: str | None) -> tuple[nbd.NBD, str, str | No
     return source, identifiers["buddy:snapshot"], earlier and identifiers[prefix]
 
 
-def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int]]:
-    """Yields the offset and the length of each changed range."""
+def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int, bool]]:
+    """Yields each changed range's offset and length, and whether it is known to be zero."""
     offset, size = 0, handle.get_size()
     while offset < size:
         replies: dict[str, list[int]] = {}
         handle.block_status(min(MAX_STATUS_BYTES, size - offset), offset,
                             lambda name, _offset, entries, _error: replies.update({name: entries}))
-        entries, = (replies[name] for name in replies if not name.startswith("buddy:snapshot:"))
-        for length, is_changed in zip(entries[::2], entries[1::2]):
-            if is_changed:
-                yield offset, min(length, size - offset)
+        # Each list alternates lengths and flags. The two may end at different offsets.
+        allocation = replies.pop(nbd.CONTEXT_BASE_ALLOCATION, [size - offset, 0])
+        changes, = (replies[name] for name in replies if not name.startswith("buddy:snapshot:"))
+        while changes and allocation and offset < size:
+            length = min(changes[0], allocation[0], size - offset)
+            if changes[1]:
+                yield offset, length, bool(allocation[1] & nbd.STATE_ZERO)
             offset += length
+            for entries in (changes, allocation):
+                entries[0] -= length
+                if entries[0] == 0:
+                    del entries[:2]
 
 
 def read_chain(path: str) -> Any:
@@ -110,7 +117,10 @@ def write_changes(source: nbd.NBD, backing_file: str, path: str) -> None:
     run_qemu_img("create", "-f", "qcow2", "-F", "qcow2", "-b", backing_path, path,
                  str(source.get_size()))
     target = open_image(path)
-    for offset, length in list_changes(source):
+    for offset, length, is_zero in list_changes(source):
+        if is_zero:
+            target.zero(length, offset)
+            continue
         for start in range(offset, offset + length, MAX_READ_BYTES):
             data = source.pread(min(MAX_READ_BYTES, offset + length - start), start)
             if data.count(0) == len(data):

@@ -1,6 +1,8 @@
 """examples/incremental_backup.py writes a right image or none."""
 
+import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -8,6 +10,7 @@ import pytest
 
 from harness import MIB
 from nbd_tools import run_tool
+from test_monitoring import fetch_text
 
 SCRIPT = Path(__file__).parent.parent / "examples/incremental_backup.py"
 
@@ -80,6 +83,25 @@ def test_refuses_every_backing_file_but_that_of_the_earlier_snapshot(backups):
     (backups.directory / "monday").unlink()
     backups.assert_written("disk@monday", "monday")
     backups.assert_refused("disk@wednesday", "tuesday", "tuesday")
+
+
+def test_reads_no_trimmed_range(backups):
+    cluster = backups.cluster
+    backups.assert_written("disk@wednesday", "wednesday")
+    run_tool("qemu-io", "-f", "raw", "-c", "discard 2M 6M", "-c", "write 5M 4k",
+             cluster.get_uri("disk"))
+    cluster.run("snapshot", "create", "disk@thursday")
+
+    def get_read_bytes():
+        groups = json.loads((cluster.directory / "prometheus_targets.json").read_text())
+        text = "".join(fetch_text(group["targets"][0], "/metrics") for group in groups)
+        return float(re.search(r"^buddy_gateway_read_bytes_total (.+)$", text, re.MULTILINE)[1])
+
+    start_bytes = get_read_bytes()
+    assert backups.run_script("disk@thursday", "wednesday", "wednesday", "thursday").returncode == 0
+    assert 4096 <= get_read_bytes() - start_bytes <= 8192
+    run_tool("qemu-img", "compare", "-F", "raw", backups.directory / "thursday",
+             cluster.get_uri("disk@thursday"))
 
 
 def test_compares_a_chain_without_labels_once(backups):
