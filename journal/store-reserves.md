@@ -1,0 +1,29 @@
+# Freeing space on a full file system
+
+Random writes filled a tmpfs of 2 GiB, and a volume of 1 GiB was deleted. After 30 s no checkpoint had finished and
+writes still failed, and a restart helped only one of two servers. The causes:
+
+- Writes, moves and the index all counted on the same ready segments.
+- A pass that began before the file system filled had planned with the capacity. Its checkpoint waited for space
+  forever, and a deletion needs the next checkpoint.
+- A deletion that took effect during a pass raised the garbage, so the pass counted as useless and no other followed.
+- A restart looked for allocated segments only just beyond the last used one. This was found by reading the code.
+
+The pool now keeps one reserve for checkpoints and one for moves. A pass checks for space before each move, and ends if
+there is none. Allocating a pass's space in advance was not built: it is a 24th of the store.
+
+The same steps now leave 596 MiB free and writes succeed. Before the first error the store holds 2,002 MiB instead of
+1,817, for which it moves 2,700 MiB instead of 33 (one run each, loaded machine).
+
+## Failed attempts
+
+- Adding the reserves to the file raised it from below 1.55 to 1.564 times the data in `LoneWritesKeepSmallStoreSmall`.
+  The checkpoint's reserve now comes out of the allowed garbage.
+- Stopping after one useless pass left 37 MB of garbage beside 35 MB of data. Garbage is counted in sealed segments, so
+  a gain below one segment may not show. The cleaner now stops after four.
+
+## Limits
+
+A pass on a full file system moves only what the reserve holds, but reads the whole index. So a guest that writes at
+full speed can overtake the cleaner and get `ENOSPC` while garbage remains. Writes wait instead only during a pass that
+frees at least the cleaning reserve. A store that was already full under an earlier release has no reserves.
