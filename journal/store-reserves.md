@@ -21,9 +21,10 @@ The same steps now leave 596 MiB free and writes succeed. Before the first error
   The checkpoint's reserve now comes out of the allowed garbage.
 - Stopping after one useless pass left 37 MB of garbage beside 35 MB of data. Garbage is counted in sealed segments, so
   a gain below one segment may not show. The cleaner now stops after four.
+- Waiting only for a running pass gave `ENOSPC` in 3 of 400 seeds of `DeletionFreesSpace`, just before a pass began.
 
 ## Limits
 
 A pass on a full file system moves only what the reserve holds, but reads the whole index. So a guest that writes at
-full speed can overtake the cleaner and get `ENOSPC` while garbage remains. Writes wait instead only during a pass that
+full speed can overtake the cleaner and get `ENOSPC` while garbage remains. Writes wait instead only for a pass that
 frees at least the cleaning reserve. A store that was already full under an earlier release has no reserves.

@@ -37,14 +37,19 @@ bool Cleaner::has_fewer_live_blocks() const {
   return table_.get_live_blocks() + geometry_.get_segment_blocks() <= start_live_blocks_;
 }
 
+bool Cleaner::may_free_space() const {
+  return ineffective_pass_count_ < kMaxIneffectivePasses || has_fewer_live_blocks();
+}
+
 bool Cleaner::needs_pass(StorePosition log_position) const {
-  const bool may_free_space = ineffective_pass_count_ < kMaxIneffectivePasses ||
-                              log_position != start_position_ || has_fewer_live_blocks();
-  return !is_pass_running_ && may_free_space && get_missing_blocks() > 0;
+  return !is_pass_running_ && (may_free_space() || log_position != start_position_) &&
+         get_missing_blocks() > 0;
 }
 
 bool Cleaner::is_refilling_reserve() const {
-  return is_pass_running_ && gain_blocks_ >= pool_.get_cleaning_reserve_blocks();
+  const uint64_t min_gain_blocks = pool_.get_cleaning_reserve_blocks();
+  if (is_pass_running_) return gain_blocks_ >= min_gain_blocks;
+  return may_free_space() && get_missing_blocks() >= min_gain_blocks;
 }
 
 Task<> Cleaner::start_pass(StorePosition log_position, uint64_t log_blocks,

@@ -72,7 +72,10 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
   store->advance_watermark(kSpare, store->find_copy(kSpare)->get_last_sequence());
   world.run_for(10s);
   for (uint64_t count = 0; count < kVolumeBlocks / 2; ++count, ++end_block) {
-    ASSERT_TRUE(write_guest_block(end_block)) << "count=" << count << " live_bytes=" << get_metric("live_bytes") << " garbage_bytes=" << get_metric("garbage_bytes") << " file_bytes=" << get_metric("file_bytes");
+    ASSERT_TRUE(write_guest_block(end_block))
+        << "count=" << count << " live_bytes=" << get_metric("live_bytes")
+        << " garbage_bytes=" << get_metric("garbage_bytes")
+        << " file_bytes=" << get_metric("file_bytes");
   }
   for (const auto& [block, version] : versions_) {
     ASSERT_TRUE(
@@ -81,6 +84,8 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
+// The guest uses up the ready segments before the next pass has started.
+INSTANTIATE_TEST_SUITE_P(DuePass, FullFileSystemTest, testing::Values(59, 179, 264));
 
 }  // namespace
 }  // namespace buddy::storage
