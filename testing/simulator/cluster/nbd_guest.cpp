@@ -169,6 +169,8 @@ class GuestVolume final : public AttachedVolume {
               export_name_, on_opened_ == nullptr);
     silence_timer_->start(kSilenceTimeout);
     if ((description.flags & nbd::kReadOnly) != 0 && !is_reader_) {
+      // QEMU rejects such a reconnect with a disconnect command, and then retries.
+      if (!on_opened_) connection_->send_command({.command = nbd::kDisconnect});
       return callbacks_.push([this] {
         handle_close({ErrorCode::kAttachedElsewhere, kReadOnlyMessage});
       });
