@@ -279,6 +279,12 @@ later as a new client, and overwrote the data. A guest that had never written re
 | --- | --- |
 | `DISC` as a reconnect's first command keeps the session | Safe, but QEMU reconnected without a delay, and its write had not failed after 10 minutes |
 | Refuse every reconnect with a void claim | Not built: it would end readers, which NBD cannot tell from writers |
-| Keep the session, and refuse it after such a `DISC` (chosen) | The write fails after QEMU's `reconnect-delay` |
+| Keep the session, and refuse it after such a `DISC` (7dd08ea) | The write fails after QEMU's `reconnect-delay`. QEMU 7.2 keeps the rejected flag, and aborts on an assertion at its next write |
+| A session keeps its read-only flag, and a void claim's writes get `EPERM` (chosen) | QEMU rejects nothing and keeps reading, as if its connection had not broken |
 
-The simulated guest does not send this `DISC`, so no schedule found it.
+The simulated guest did not send this `DISC`, so no schedule found it. With it, 1 of 3,500 schedules finds the original bug.
+
+A second block node of an untagged QEMU, which only read and was then deleted, also ended the broken session of the first.
+The first then overwrote a later writer's data. The rule for tags now holds for every writable session: a resumed
+connection ends it only after a write. A second node that writes still ends it, because the gateway does not count broken
+connections. A changed size and `NBD_OPT_ABORT` ended no session.

@@ -71,12 +71,14 @@ def check_repeated_write_is_refused(cluster, gateway):
     assert read_byte(cluster) == 0x22
 
 
-def test_guest_that_rejects_a_read_only_reconnect_does_not_become_a_new_client(cluster, gateway):
+def test_guest_that_reconnects_with_a_void_claim_keeps_running_and_only_reads(cluster, gateway):
     with start_qemu(gateway) as qemu:
         gateway.kill()
         wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the volume is free")
         gateway.start()
-        assert not qemu.write(0x33)
+        for _ in range(2):
+            assert not qemu.write(0x33)
+            assert "read 4096/4096" in qemu.run("read 0 4k")
     assert cluster.read_volume("disk", 512) == b"\x22" * 512
 
 

@@ -12,7 +12,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       export_(std::move(target)),
       socket_(socket),
       is_unconfirmed_resume_(session_->is_broken),
-      may_be_other_reader_(session_->is_broken && !session_->record.tag.empty()) {
+      may_be_other_reader_(session_->is_broken && session_->record.role != SessionRole::kReader) {
   session_->sockets.push_back(&socket_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
@@ -55,11 +55,6 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (!session_->is_broken) return context_.sessions.remove_session(*session_);
 
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
-  // The client has rejected a read-only export. QEMU retries without a delay unless it is refused.
-  if (record.is_abandoned && is_unconfirmed_resume_ && record.role == SessionRole::kClaimant &&
-      !may_write()) {
-    record.role = SessionRole::kRevoked;
-  }
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
 }

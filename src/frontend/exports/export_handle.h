@@ -36,7 +36,7 @@ class ExportHandle {
   // The client must get no further data, because another may have replaced it as the writer.
   bool is_fenced() const { return session_->is_fenced(get_volume().get_info()); }
 
-  // The client has sent a command other than a disconnect, so it has accepted this connection.
+  // The client has sent a command, so it has accepted this connection.
   void confirm_connection() {
     if (std::exchange(is_unconfirmed_resume_, false)) replace_broken_connection();
   }
@@ -57,8 +57,9 @@ class ExportHandle {
   const std::shared_ptr<Export> export_;
   NbdSocket& socket_;
   bool is_unconfirmed_resume_;
-  // The connection has resumed a tag and not written. It may be a tool with a guest's export name,
-  // whose disconnect must not make that guest a new client.
+  // The connection has resumed a writable session and not written. It may be a tool with a guest's
+  // tag, or another block node of its process, whose disconnect must not make that guest a new
+  // client.
   bool may_be_other_reader_;
   bool is_waiting_ = false;
   Result<> refusal_;

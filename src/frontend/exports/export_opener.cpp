@@ -249,7 +249,8 @@ void ExportOpener::finish_opening(Opening opening,
   const VolumeInfo info = state.target->data->get_info();
   OpenedExport opened{
       .size_bytes = info.size_bytes,
-      .is_read_only = !(*session)->may_write(info),
+      // A void claim does not change this flag, because QEMU aborts after a read-only reconnect.
+      .is_read_only = (*session)->record.role == SessionRole::kReader,
       .allows_multiple_connections = is_multi_connection_enabled(context_.options, state.record)};
   if (!request.is_query) {
     if (opened.is_read_only) {

@@ -211,6 +211,24 @@ TEST_F(ExportOpenerTest, ReaderWithTheTagOfABrokenSessionDoesNotEndIt) {
   expect_refusal("vm", nbd::kReplyPolicy, "disk+vm");
 }
 
+TEST_F(ExportOpenerTest, ReaderInTheProcessOfABrokenSessionDoesNotEndIt) {
+  close_client(start_writer("vm"));
+  disconnect_client(open_as("vm"));
+  NbdTestClient& reader = open_as("vm");
+  EXPECT_EQ(reader.read_range(0, 1), "w");
+  disconnect_client(reader);
+  attach_elsewhere();
+  expect_refusal("vm");
+}
+
+TEST_F(ExportOpenerTest, DisconnectEndsAResumedReadOnlySession) {
+  NbdTestClient& writer = start_writer("vm");
+  close_client(open_as("second"));
+  disconnect_client(open_as("second"));
+  disconnect_client(writer);
+  start_writer("second");
+}
+
 TEST_F(ExportOpenerTest, TagIsFreeAfterItsResumedWriterHasDisconnected) {
   close_client(start_writer("vm", "disk+vm"));
   disconnect_client(start_writer("vm", "disk+vm"));

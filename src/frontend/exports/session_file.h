@@ -21,8 +21,7 @@ enum class SessionRole : uint16_t {
   kWriter,
   // Becomes a writer with its first write, if its claim is still valid.
   kClaimant,
-  // Another client may have written under the same claim, or this one has rejected a read-only
-  // reconnect.
+  // Another client has written, or may have, under the same claim.
   kRevoked,
 };
 

@@ -93,8 +93,7 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
 
 void NbdTransmission::handle_header() {
   state_ = State::kWaitingForMemory;
-  // QEMU rejects a reconnect with a disconnect if the export has become read-only, and retries.
-  if (header_.command != nbd::kDisconnect) negotiated_.handle->confirm_connection();
+  negotiated_.handle->confirm_connection();
   if (header_.magic != nbd::kRequestMagic) {
     socket_.close_with_error(fmt::format("bad request magic {:#x}", header_.magic.value()));
   } else if (header_.command == nbd::kWrite && header_.length_bytes > kMaxNbdPayloadBytes) {
