@@ -49,7 +49,7 @@ std::vector<std::shared_ptr<SortedRun>> select_reclaimed_runs(Engine& engine) {
 
 // Returns the index that includes the frozen deltas.
 Task<MergePlan> merge_index(Engine& engine, MergePolicy policy) {
-  engine.cleaner.begin_slice();
+  engine.cleaner.begin_slice(policy.budget_share);
   MergePlan plan = co_await plan_merges(engine.device, engine.geometry, engine.table, engine.copies,
                                         engine.cleaner, policy);
   const std::vector<std::shared_ptr<SortedRun>> reclaimed_runs = select_reclaimed_runs(engine);

@@ -6,8 +6,9 @@ namespace {
 constexpr size_t kSegmentsPerStep = 1024;
 // This share of a pass's writes is admitted at its start, and the rest in step with its progress.
 constexpr double kInitialWriteShare = 0.125;
-// A slice's work, in checkpoint lengths. A full store moves about three blocks per block written.
-constexpr double kSliceLengths = 3;
+// A slice's estimated work, in checkpoint lengths. Its real work can be twice that, and a
+// checkpoint admits at most one length of writes meanwhile.
+constexpr double kSliceLengths = 1.5;
 // Garbage falls by whole segments, so the gain of a small pass may show only after the next ones.
 constexpr uint64_t kMaxIneffectivePasses = 4;
 
@@ -138,8 +139,9 @@ uint64_t Cleaner::get_defragmentation_blocks() const {
                    geometry_.get_max_checkpoint_blocks(), get_unreserved_blocks() / 2});
 }
 
-void Cleaner::begin_slice() {
-  max_slice_work_ = kSliceLengths * geometry_.get_checkpoint_blocks(table_.get_live_blocks());
+void Cleaner::begin_slice(double budget_share) {
+  max_slice_work_ =
+      budget_share * kSliceLengths * geometry_.get_checkpoint_blocks(table_.get_live_blocks());
   is_last_slice_ = true;
 }
 

@@ -39,7 +39,7 @@ class Cleaner {
   uint64_t get_defragmentation_blocks() const;
 
   // A checkpoint calls these in order, for ascending volumes and shards.
-  void begin_slice();
+  void begin_slice(double budget_share);
   // If the slice includes the shard, returns an estimate of that work.
   std::optional<double> add_to_slice(VolumeId volume, const Shard& shard, uint64_t end_block);
   // Returns false if `block_count` blocks must not be moved, because the file system is full.

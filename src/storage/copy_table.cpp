@@ -346,7 +346,9 @@ void CopyTable::freeze_state(Manifest& manifest) {
   for (auto& [volume, copy] : copies_) {
     copy.frozen = std::exchange(copy.active, {});
     const CopyState& state = copy.state;
-    copy.has_removed_snapshot = !std::ranges::includes(state.snapshots, copy.frozen_snapshots);
+    copy.removed_snapshots.clear();
+    std::ranges::set_difference(copy.frozen_snapshots, state.snapshots,
+                                std::back_inserter(copy.removed_snapshots));
     copy.frozen_snapshots = state.snapshots;
     changes.push_back(make_change(state.exists ? kPromise : kRelease, volume,
                                   to_integer(state.promise), to_integer(state.proposed_epoch),

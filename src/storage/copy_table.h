@@ -18,9 +18,9 @@ struct Copy {
   std::shared_ptr<const Shards> shards = std::make_shared<const Shards>(1);
   Delta frozen;
   Delta active;
-  // The snapshots when the latest checkpoint began, and whether the one before it had others.
+  // The snapshots when the latest checkpoint began, and those that only the one before it had.
   std::vector<Sequence> frozen_snapshots;
-  bool has_removed_snapshot = false;
+  std::vector<Sequence> removed_snapshots;
   // Sums over the runs.
   uint64_t data_block_count = 0;
   uint64_t snapshot_block_count = 0;

@@ -12,6 +12,7 @@ constexpr size_t kMaxParallelJobs = 16;
 constexpr double kMaxSmallJobWork = 8 * kWorkPerPage;
 constexpr size_t kChangesPerStep = 2048;
 constexpr size_t kMaxRecordsPerStep = 131072;
+constexpr size_t kCountedPagesPerStep = 32;
 constexpr size_t kBlocksPerMove = 64;
 // A range is moved as a whole if its fragments are shorter than this on average.
 constexpr uint64_t kMinFragmentBlocks = 8;
@@ -41,6 +42,26 @@ bool is_fragmented(const std::vector<Record*>& blocks) {
     boundary_count += is_fragment_boundary(*blocks[index - 1], *blocks[index]) ? 1 : 0;
   }
   return boundary_count * kMinFragmentBlocks > blocks.size();
+}
+
+uint64_t count_spanned_blocks(RecordSpan records) {
+  uint64_t block_count = 0;
+  for (const Record& record : records) block_count += record.end_block - record.first_block;
+  return block_count;
+}
+
+// Counts the data blocks that merge_records would drop.
+uint64_t count_replaced_blocks(RecordSpan records, Snapshots snapshots) {
+  uint64_t block_count = 0;
+  for (size_t index = 1; index < records.size(); ++index) {
+    const Record& earlier = records[index - 1];
+    const Record& later = records[index];
+    if (earlier.first_block == later.first_block && earlier.entry.has_data() &&
+        are_in_same_interval(earlier.entry.get_version(), later.entry.get_version(), snapshots)) {
+      ++block_count;
+    }
+  }
+  return block_count;
 }
 
 }  // namespace
@@ -89,6 +110,11 @@ Task<> IndexMerger::run_jobs(MergePlan& plan) {
 
 Task<Shards> IndexMerger::run_job(MergeJob job) {
   JobProgress progress(progress_, job.work);
+  if (job.min_removal_gain_blocks && job.run_count < job.shard.runs.size()) {
+    const uint64_t gain_blocks = co_await count_removal_gain(job, progress);
+    job.shard.is_removal_gain_small = gain_blocks < *job.min_removal_gain_blocks;
+    if (!job.shard.is_removal_gain_small) job.run_count = job.shard.runs.size();
+  }
   const std::vector<std::shared_ptr<SortedRun>> runs = job.shard.list_all_runs();
   for (size_t index = 0; index < runs.size(); ++index) {
     // The lowest job.run_count that includes this run.
@@ -104,6 +130,51 @@ Task<Shards> IndexMerger::run_job(MergeJob job) {
   if (job.change_count > 0 || job.run_count > 0) shards = co_await merge_runs(job, progress);
   progress.record_work(job.work);
   co_return shards;
+}
+
+// Counts the blocks that only removed snapshots kept, until there are min_removal_gain_blocks. It
+// reads only pages that have changed since those snapshots. The count is exact within the base, and
+// assumes that each other record with one of the replacing versions frees the blocks that it spans.
+Task<uint64_t> IndexMerger::count_removal_gain(const MergeJob& job, JobProgress& progress) {
+  const Lookup all_versions{0, kMaxVolumeBlocks};
+  const Lookup replacing{.first_block = job.shard.first_block,
+                         .end_block = job.end_block,
+                         .min_version = job.shard.replacing_versions.after + 1,
+                         .max_version = job.shard.replacing_versions.through,
+                         .snapshots = job.copy->frozen_snapshots,
+                         .max_records = kChangesPerStep};
+  uint64_t gain_blocks = 0;
+  for (Lookup step = replacing; step.first_block < job.end_block;
+       step.first_block = std::exchange(step.end_block, job.end_block)) {
+    const Records records = job.copy->frozen.find_records(step);
+    gain_blocks += count_spanned_blocks(records);
+    co_await device_.yield_periodically(records.size());
+  }
+  const std::vector<std::shared_ptr<SortedRun>> runs = job.shard.list_all_runs();
+  for (const auto& run : runs) {
+    if (run->get_summary().max_version < replacing.min_version) continue;
+    co_await run->load_directory(output_.cache, IoPriority::kBackground);
+    const bool is_base = run == job.shard.runs[0];
+    for (size_t index = 0;
+         index < run->get_page_count() && gain_blocks < job.min_removal_gain_blocks;) {
+      std::vector<PageReference> references;
+      for (; index < run->get_page_count() && references.size() < kCountedPagesPerStep; ++index) {
+        if (run->get_page(index).max_version < replacing.min_version) continue;
+        references.push_back(run->get_page_reference(index));
+      }
+      const std::vector<Buffer> pages =
+          co_await output_.cache.read_pages(std::move(references), IoPriority::kBackground);
+      Records records;
+      for (const Buffer& page : pages) {
+        decode_index_page(page.span(), is_base ? all_versions : replacing, records);
+      }
+      gain_blocks += is_base ? count_replaced_blocks(records, replacing.snapshots)
+                             : count_spanned_blocks(records);
+      progress.record_work(pages.size());
+      co_await device_.yield_periodically(records.size());
+    }
+  }
+  co_return gain_blocks;
 }
 
 Task<bool> IndexMerger::refers_to_victims(const SortedRun& run, JobProgress& progress) {

@@ -30,6 +30,7 @@ class IndexMerger {
   class JobProgress;
 
   Task<Shards> run_job(MergeJob job);
+  Task<uint64_t> count_removal_gain(const MergeJob& job, JobProgress& progress);
   Task<bool> refers_to_victims(const SortedRun& run, JobProgress& progress);
   Task<Shards> merge_runs(MergeJob job, JobProgress& progress);
   std::vector<Record*> select_moved_records(Records& records, MergeJob& job);

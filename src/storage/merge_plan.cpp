@@ -1,5 +1,7 @@
 #include "storage/merge_plan.h"
 
+#include <cmath>
+
 namespace buddy::storage {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr double kBaseRatio = 32;
 constexpr double kEagerBaseRatio = 256;
 // An eager checkpoint merges a shard up to this size for any gain.
 constexpr uint64_t kSmallShardPages = 64;
-// Beyond this many runs, a shard's merge is not deferred.
+// A shard with this many runs gets no further one.
 constexpr size_t kMaxRuns = 8;
 // Smaller shards are read quickly enough in any order.
 constexpr uint64_t kMinDefragmentedBlocks = 16 * kMiB / kBlockBytes;
@@ -21,44 +23,84 @@ struct DueMerge {
   size_t job_index = 0;
   size_t run_count = 0;
   double urgency = 0;  // At least 1.
+  // It is due only if counting confirms the gain from removed snapshots.
+  bool is_for_removal = false;
 };
 
 uint64_t count_pages(const Shard& shard, size_t run_count) {
-  return sum_runs(std::span(shard.runs).last(run_count), &RunSummary::page_count);
+  return sum_runs(std::span(shard.runs).last(run_count), &RunSummary::page_count) +
+         (run_count == shard.runs.size() ? sum_runs(shard.tombstone_runs, &RunSummary::page_count)
+                                         : 0);
 }
 
 // A run of one page costs no more to rewrite than a new run.
 size_t count_mandatory_runs(const Shard& shard, uint64_t change_count) {
-  const bool is_latest_small = !shard.runs.empty() && shard.runs.back()->get_page_count() == 1;
-  return change_count > 0 && is_latest_small ? 1 : 0;
+  if (change_count == 0 || shard.runs.empty()) return 0;
+  return count_pages(shard, 1) == 1 || shard.runs.size() >= kMaxRuns ? 1 : 0;
 }
 
-// An upper bound of the blocks that a merge of all runs would free, or find to be in snapshots.
-uint64_t estimate_gain_blocks(const Shard& shard, Delta::Size changes) {
-  return changes.block_count + sum_runs(shard.get_upper_runs(), &RunSummary::spanned_block_count) +
-         (shard.has_removed_snapshot ? sum_runs(shard.runs, &RunSummary::snapshot_block_count) : 0);
-}
-
-DueMerge find_due_merge(const Shard& shard, Delta::Size changes, bool is_eager) {
-  DueMerge due;
-  if (shard.runs.empty()) return due;
+// The gain from which a merge of all runs is due. The shard has a run.
+double get_min_gain_blocks(const Shard& shard, bool is_eager) {
   const RunSummary& base = shard.runs[0]->get_summary();
-  const uint64_t gain_blocks = estimate_gain_blocks(shard, changes);
-  double ratio = is_eager || shard.has_removed_snapshot ? kEagerBaseRatio : kBaseRatio;
-  if (ratio == kEagerBaseRatio && base.page_count <= kSmallShardPages) {
-    ratio = static_cast<double>(base.record_count);
+  if (!is_eager) return base.record_count / kBaseRatio;
+  return base.page_count <= kSmallShardPages ? 1 : base.record_count / kEagerBaseRatio;
+}
+
+double get_base_urgency(const Shard& shard, uint64_t gain_blocks, bool is_eager) {
+  if (shard.runs.empty()) return 0;
+  return std::min(gain_blocks, shard.runs[0]->get_summary().record_count) /
+         get_min_gain_blocks(shard, is_eager);
+}
+
+// Uses an upper bound of the blocks that only removed snapshots kept.
+double get_removal_urgency(const Shard& shard, Delta::Size changes) {
+  if (!shard.has_removed_snapshot || shard.is_removal_gain_small) return 0;
+  uint64_t gain_blocks = changes.block_count +
+                         sum_runs(shard.tombstone_runs, &RunSummary::page_count) * kMetadataCopies;
+  for (const auto& run : shard.runs) {
+    const RunSummary& summary = run->get_summary();
+    if (summary.max_version <= shard.replacing_versions.after) continue;
+    gain_blocks +=
+        run == shard.runs[0] ? summary.snapshot_block_count : summary.spanned_block_count;
   }
-  const double base_urgency = std::min(gain_blocks, base.record_count) * ratio / base.record_count;
-  if (base_urgency >= 1) return {.run_count = shard.runs.size(), .urgency = base_urgency};
+  return get_base_urgency(shard, gain_blocks, /*is_eager=*/true);
+}
+
+void record_removed_snapshots(const Copy& copy, Shard& shard) {
+  if (copy.removed_snapshots.empty()) return;
+  const auto next = std::ranges::upper_bound(copy.frozen_snapshots, copy.removed_snapshots.back());
+  SequenceRange versions{copy.removed_snapshots.front(),
+                         next == copy.frozen_snapshots.end() ? kMaxSequence : *next};
+  if (std::exchange(shard.has_removed_snapshot, true)) {
+    versions = {std::min(versions.after, shard.replacing_versions.after),
+                std::max(versions.through, shard.replacing_versions.through)};
+  }
+  shard.replacing_versions = versions;
+  shard.is_removal_gain_small = false;
+}
+
+// Returns all of them, so that deferring a large merge does not defer the smaller ones.
+std::vector<DueMerge> find_due_merges(const Shard& shard, Delta::Size changes, bool is_eager) {
+  std::vector<DueMerge> merges;
+  const auto add_if_due = [&merges](const DueMerge& merge) {
+    if (merge.urgency >= 1) merges.push_back(merge);
+  };
+  // An upper bound of the blocks that a merge of all runs would free, or find to be in snapshots.
+  const uint64_t gain_blocks =
+      changes.block_count + sum_runs(shard.get_upper_runs(), &RunSummary::spanned_block_count);
+  add_if_due(
+      {.run_count = shard.runs.size(), .urgency = get_base_urgency(shard, gain_blocks, is_eager)});
+  add_if_due({.run_count = shard.runs.size(),
+              .urgency = get_removal_urgency(shard, changes),
+              .is_for_removal = true});
 
   uint64_t later_count = changes.record_count;
   for (size_t run_count = 1; run_count < shard.runs.size(); ++run_count) {
     const uint64_t count = shard.runs[shard.runs.size() - run_count]->get_summary().record_count;
-    const double urgency = later_count * kUpperRatio / count;
-    if (urgency >= 1) due = {.run_count = run_count, .urgency = std::max(urgency, due.urgency)};
+    add_if_due({.run_count = run_count, .urgency = later_count * kUpperRatio / count});
     later_count += count;
   }
-  return due;
+  return merges;
 }
 
 uint64_t count_latest_blocks(const Shard& shard) {
@@ -79,16 +121,31 @@ bool is_defragmentation_due(const Shard& shard, const MergePolicy& policy) {
          (policy.defragments_all || *shard.extra_read_count >= count_latest_blocks(shard) / 4);
 }
 
+uint64_t count_job_pages(const MergeJob& job) {
+  return count_pages(job.shard,
+                     job.min_removal_gain_blocks ? job.shard.runs.size() : job.run_count);
+}
+
+void add_merge(MergeJob& job, const DueMerge& merge) {
+  if (merge.is_for_removal) {
+    job.min_removal_gain_blocks = get_min_gain_blocks(job.shard, /*is_eager=*/true);
+  } else {
+    job.run_count = std::max(job.run_count, merge.run_count);
+  }
+}
+
 void schedule_due_merges(MergePlan& plan, std::vector<DueMerge> merges, uint64_t budget_pages) {
   std::ranges::stable_sort(merges, std::greater(), &DueMerge::urgency);
   for (const DueMerge& merge : merges) {
     MergeJob& job = plan.jobs[merge.job_index];
-    if (budget_pages == 0 && job.shard.runs.size() < kMaxRuns) {
+    if (merge.run_count <= job.run_count) continue;
+    if (budget_pages == 0) {
       plan.has_deferred_merges = true;
-      continue;
+      return;
     }
-    budget_pages = subtract_saturating(budget_pages, count_pages(job.shard, merge.run_count));
-    job.run_count = std::max(job.run_count, merge.run_count);
+    const uint64_t previous_pages = count_job_pages(job);
+    add_merge(job, merge);
+    budget_pages = subtract_saturating(budget_pages, count_job_pages(job) - previous_pages);
   }
 }
 
@@ -96,7 +153,7 @@ void schedule_due_merges(MergePlan& plan, std::vector<DueMerge> merges, uint64_t
 
 bool has_due_merges(const Shards& shards) {
   return std::ranges::any_of(shards, [](const Shard& shard) {
-    return find_due_merge(shard, {}, /*is_eager=*/false).run_count > 0;
+    return !find_due_merges(shard, {}, /*is_eager=*/false).empty();
   });
 }
 
@@ -108,7 +165,8 @@ bool needs_defragmentation(const Shards& shards, const MergePolicy& policy) {
 Task<MergePlan> plan_merges(Device& device, const Geometry& geometry, const SegmentTable& table,
                             const CopyTable& copies, Cleaner& cleaner, MergePolicy policy) {
   const uint64_t checkpoint_blocks = geometry.get_checkpoint_blocks(table.get_live_blocks());
-  uint64_t defragmentation_budget = cleaner.get_defragmentation_blocks();
+  uint64_t defragmentation_budget =
+      std::ceil(cleaner.get_defragmentation_blocks() * policy.budget_share);
   uint64_t change_count = 0;
   MergePlan plan;
   std::vector<DueMerge> due_merges;
@@ -117,9 +175,11 @@ Task<MergePlan> plan_merges(Device& device, const Geometry& geometry, const Segm
     Shards& shards = plan.indexes[volume] = copy.frozen.is_reset() ? Shards(1) : *copy.shards;
     for (size_t index = 0; index < shards.size(); ++index) {
       Shard& shard = shards[index];
-      shard.has_removed_snapshot |= copy.has_removed_snapshot;
-      MergeJob job{volume, &copy, index, shard, get_shard_end(shards, index)};
-      const Delta::Size changes = copy.frozen.measure_range(shard.first_block, job.end_block);
+      const uint64_t end_block = get_shard_end(shards, index);
+      const Delta::Size changes = copy.frozen.measure_range(shard.first_block, end_block);
+      record_removed_snapshots(copy, shard);
+      shard.is_removal_gain_small = get_removal_urgency(shard, changes) < 1;
+      MergeJob job{volume, &copy, index, shard, end_block};
       change_count += job.change_count = changes.record_count;
       job.run_count = count_mandatory_runs(shard, job.change_count);
 
@@ -136,23 +196,30 @@ Task<MergePlan> plan_merges(Device& device, const Geometry& geometry, const Segm
         job.work += job.defragmented_blocks;
       }
 
-      DueMerge due = find_due_merge(shard, changes, policy.is_eager || job.is_cleaning);
-      if (job.defragmented_blocks > 0) due.run_count = shard.runs.size();
-      if (job.work > 0) job.run_count = std::max(job.run_count, due.run_count);
-      due.job_index = plan.jobs.size();
-      if (due.run_count > job.run_count) due_merges.push_back(due);
+      if (job.defragmented_blocks > 0) job.run_count = shard.runs.size();
+      for (DueMerge& merge : find_due_merges(shard, changes, policy.is_eager || job.is_cleaning)) {
+        merge.job_index = plan.jobs.size();
+        if (job.work > 0) {
+          add_merge(job, merge);
+        } else {
+          due_merges.push_back(merge);
+        }
+      }
       plan.jobs.push_back(std::move(job));
       co_await device.yield_periodically(1 + changes.record_count / 8);
     }
   }
   // A change needs about a fifth of a page in the long run.
-  schedule_due_merges(plan, std::move(due_merges), std::max(checkpoint_blocks, change_count) / 3);
+  schedule_due_merges(
+      plan, std::move(due_merges),
+      std::ceil(std::max(checkpoint_blocks, change_count) * policy.budget_share / 3));
   std::erase_if(plan.jobs, [](const MergeJob& job) {
-    return job.change_count == 0 && job.run_count == 0 && !job.is_cleaning;
+    return job.change_count == 0 && job.run_count == 0 && !job.is_cleaning &&
+           !job.min_removal_gain_blocks;
   });
   for (MergeJob& job : plan.jobs) {
-    const size_t run_count = job.is_cleaning ? 0 : job.run_count;
-    job.work += (1 + count_pages(job.shard, run_count) + job.change_count / 256.0) * kWorkPerPage;
+    const uint64_t page_count = job.is_cleaning ? 0 : count_job_pages(job);
+    job.work += (1 + page_count + job.change_count / 256.0) * kWorkPerPage;
   }
   co_return plan;
 }

@@ -14,6 +14,8 @@ struct MergeJob {
   uint64_t end_block = 0;
   uint64_t change_count = 0;
   size_t run_count = 0;
+  // If set, it merges all runs if the removed snapshots have freed at least this many blocks.
+  std::optional<double> min_removal_gain_blocks;
   // Moves everything out of the cleaner's victims, and merges further runs if that requires it.
   bool is_cleaning = false;
   // How many blocks of fragmented ranges it may move.
@@ -38,6 +40,8 @@ struct MergePolicy {
   bool defragments_all = false;
   // Without cleaning, a checkpoint moves no data and appends nothing to the log.
   bool may_clean = true;
+  // Scales the budgets of all work that can be deferred. Above 0, and at most 1.
+  double budget_share = 1;
 };
 
 // Whether plan_merges would merge runs of one of the shards, even without changes.

@@ -76,19 +76,23 @@ std::shared_ptr<SortedRun> RunWriter::finish_run() {
   std::vector<uint32_t> directory = SortedRun::encode_directory(
       pages_, summary_.max_version, filter_ ? filter_->build_filter() : std::vector<uint32_t>());
   summary_.page_count = pages_.size();
-  summary_.directory_word_count = directory.size();
+  return write_directory(output_, summary_, std::move(directory));
+}
 
+std::shared_ptr<SortedRun> write_directory(RunOutput& output, RunSummary summary,
+                                           std::vector<uint32_t> directory) {
+  summary.directory_word_count = directory.size();
   std::vector<BlockPointer> directory_pages;
   const ByteSpan bytes = std::as_bytes(std::span(directory));
-  if (bytes.size() > output_.geometry.get_max_inline_directory_bytes()) {
+  if (bytes.size() > output.geometry.get_max_inline_directory_bytes()) {
     for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
       const Buffer page = Buffer::allocate_zeroed(kBlockBytes);
       copy_bytes(bytes.subspan(offset, std::min(kBlockBytes, bytes.size() - offset)), page.data());
-      directory_pages.push_back(output_.writer.append_page(page));
-      output_.table.add_references(directory_pages.back().location, kMetadataCopies);
+      directory_pages.push_back(output.writer.append_page(page));
+      output.table.add_references(directory_pages.back().location, kMetadataCopies);
     }
   }
-  return std::make_shared<SortedRun>(summary_, std::move(directory_pages), std::move(directory));
+  return std::make_shared<SortedRun>(summary, std::move(directory_pages), std::move(directory));
 }
 
 ShardWriter::ShardWriter(RunOutput& output, uint64_t first_block, uint64_t shard_record_count,

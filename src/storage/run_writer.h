@@ -18,6 +18,10 @@ struct RunOutput {
   uint64_t next_checksum_seed = 0;
 };
 
+// Completes a run whose pages have been written. A small directory is left to the manifest.
+std::shared_ptr<SortedRun> write_directory(RunOutput& output, RunSummary summary,
+                                           std::vector<uint32_t> directory);
+
 // Writes records as one sorted run, and counts its pages as live. The caller awaits the segment
 // writer's capacity between calls.
 class RunWriter {

@@ -1,5 +1,7 @@
 #include "storage/scheduler.h"
 
+#include <cmath>
+
 #include "storage/checkpoint.h"
 
 namespace buddy::storage {
@@ -11,6 +13,9 @@ constexpr int kTicksUntilIdle = 3;
 constexpr uint64_t kMaxIdleReads = 16;
 constexpr uint64_t kMinBackgroundDepth = 2;
 constexpr Duration kPacingInterval = 500us;
+// The share of a checkpoint's allowance of writes that is admitted at its start, and by its end.
+constexpr double kInitialWriteShare = 0.25;
+constexpr double kFinalWriteShare = 0.875;
 // A writer that still waits asks more often than this.
 constexpr Duration kRefusalLifetime = 500ms;
 
@@ -158,7 +163,12 @@ Task<> Scheduler::run_checkpoints() {
   do {
     checkpoint_position_ = engine_.log.get_position();
     start_log_blocks_ = engine_.log.get_appended_blocks();
-    const MergePolicy policy = get_merge_policy();
+    // A checkpoint that starts with a long log, as after a crash, can admit fewer writes. It does
+    // as much less work, so that their rate stays the same.
+    MergePolicy policy = get_merge_policy();
+    policy.budget_share = budget_share_ =
+        std::clamp(1.0 * get_remaining_log_blocks() / engine_.geometry.get_max_checkpoint_blocks(),
+                   1 - kFinalWriteShare, 1.0);
     has_deferred_merges_ = co_await write_checkpoint(engine_, policy);
     update_after_checkpoint();
     ++checkpoint_count_;
@@ -184,6 +194,16 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
   return engine_.pool.has_ready_blocks(get_needed_ready_blocks(block_count));
 }
 
+// How far the log and the deltas may still grow. A checkpoint that starts by max_blocks keeps
+// them below the limit, unless a mutation overshoots it.
+uint64_t Scheduler::get_remaining_log_blocks() const {
+  const Geometry& geometry = engine_.geometry;
+  const uint64_t max_blocks = geometry.get_max_checkpoint_blocks();
+  return subtract_saturating(
+      is_checkpoint_running_ ? 2 * (max_blocks + geometry.get_segment_blocks()) : max_blocks,
+      std::max(engine_.log.get_length_blocks(), engine_.copies.get_change_count()));
+}
+
 // During a checkpoint the log and the deltas may grow only in step with its progress, so that a
 // slow checkpoint causes many short delays instead of one stall at their limit.
 // Returns the share of that allowance which is used, if the checkpoint may end with length_blocks.
@@ -191,7 +211,9 @@ double Scheduler::get_checkpoint_pressure(uint64_t length_blocks) const {
   if (!is_checkpoint_running_) return 0;
   const uint64_t growth = std::max(engine_.log.get_appended_blocks() - start_log_blocks_,
                                    engine_.copies.get_change_count());
-  return growth / (length_blocks * (0.25 + 0.625 * engine_.progress.get_fraction()));
+  return growth /
+         (length_blocks * budget_share_ *
+          std::lerp(kInitialWriteShare, kFinalWriteShare, engine_.progress.get_fraction()));
 }
 
 bool Scheduler::has_log_space(uint64_t block_count) {
@@ -207,11 +229,7 @@ bool Scheduler::has_log_space(uint64_t block_count) {
       std::max<uint64_t>(kMaxBackgroundDepth * urgency * urgency, kMinBackgroundDepth));
 
   const uint64_t max_blocks = geometry.get_max_checkpoint_blocks();
-  // A checkpoint that starts by max_blocks keeps the log below the limit, unless it is overshot.
-  const uint64_t limit_blocks =
-      is_checkpoint_running_ ? 2 * (max_blocks + geometry.get_segment_blocks()) : max_blocks;
-  if (std::max(engine_.log.get_length_blocks(), engine_.copies.get_change_count()) >=
-      limit_blocks) {
+  if (get_remaining_log_blocks() == 0) {
     engine_.device.set_background_depth(kMaxBackgroundDepth);
   } else if (get_checkpoint_pressure(max_blocks) <= 1 && (block_count == 0 || pass_pressure <= 1)) {
     return true;

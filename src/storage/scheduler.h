@@ -37,6 +37,7 @@ class Scheduler {
   void check_fragmentation();
   void update_burst_allowance();
   bool is_at_capacity() const;
+  uint64_t get_remaining_log_blocks() const;
   double get_checkpoint_pressure(uint64_t length_blocks) const;
   bool has_log_space(uint64_t block_count);
   bool try_admit_blocks(uint64_t block_count);
@@ -57,6 +58,7 @@ class Scheduler {
   bool is_checkpoint_running_ = false;
   // As of the start of the running checkpoint.
   uint64_t start_log_blocks_ = 0;
+  double budget_share_ = 1;
   // As of the latest update_burst_allowance, and the blocks read since then.
   uint64_t burst_log_blocks_ = 0;
   uint64_t read_blocks_ = 0;

@@ -79,7 +79,12 @@ struct Shard {
   std::vector<std::shared_ptr<SortedRun>> tombstone_runs;
   // A snapshot has been removed since all runs were last merged.
   bool has_removed_snapshot = false;
-  // The last defragmentation ran out of budget. This and the count are not stored.
+  // The remaining fields are not stored.
+  // Only these versions can have replaced a block that the removed snapshots alone kept.
+  SequenceRange replacing_versions{0, kMaxSequence};
+  // The removals so far free too few blocks for a merge of their own.
+  bool is_removal_gain_small = false;
+  // The last defragmentation ran out of budget.
   bool is_partly_defragmented = false;
   // The device reads that fragmentation has added to long reads. Shared by the shard's versions.
   std::shared_ptr<uint64_t> extra_read_count = std::make_shared<uint64_t>();

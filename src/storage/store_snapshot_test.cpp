@@ -129,5 +129,52 @@ TEST_F(StoreSnapshotTest, MetadataScanReadsNoData) {
   EXPECT_EQ(get_metric("read_bytes_total"), read_bytes);
 }
 
+// One shard of 128 pages, whose merge is worth 64 blocks. Its three snapshots are followed by
+// overwrites of 16, 1,024 and 16 blocks. All but the last are merged into the base.
+class StoreSnapshotRemovalTest : public StoreSnapshotTest {
+ protected:
+  static constexpr uint64_t kIndexBytes = 128 * kMetadataCopies * kBlockBytes;
+
+  StoreSnapshotRemovalTest() {
+    options.max_index_page_records = 128;
+    format_store(kGiB);
+    write_range(0, 16384);
+    snapshots_.push_back(commit_entry(kVolume, EntryKind::kSnapshot));
+    write_blocks(kVolume, 0, 16);
+    snapshots_.push_back(commit_entry(kVolume, EntryKind::kSnapshot));
+    write_range(1024, 2048);
+    snapshots_.push_back(commit_entry(kVolume, EntryKind::kSnapshot));
+    world.run_for(20s);
+    write_blocks(kVolume, 1024, 16);
+    run_checkpoint();
+    restart_after_power_loss();
+    world.run_for(5s);
+  }
+
+  // Returns the bytes that the removal of the other snapshots reads and writes.
+  uint64_t measure_removal_bytes(const std::vector<Sequence>& kept_snapshots) {
+    const auto get_device_bytes = [this] {
+      return get_metric("read_bytes_total") + get_metric("written_bytes_total");
+    };
+    const uint64_t start_bytes = get_device_bytes();
+    store->set_snapshots(kVolume, kept_snapshots);
+    world.run_for(10s);
+    return get_device_bytes() - start_bytes;
+  }
+
+  std::vector<Sequence> snapshots_;
+};
+
+TEST_F(StoreSnapshotRemovalTest, SmallGainFromLatestSnapshotRewritesNoBase) {
+  EXPECT_LT(measure_removal_bytes({snapshots_[0], snapshots_[1]}), kIndexBytes / 4);
+}
+
+TEST_F(StoreSnapshotRemovalTest, SmallGainFromOldestSnapshotWaitsForLargerGain) {
+  EXPECT_LT(measure_removal_bytes({snapshots_[1], snapshots_[2]}), kIndexBytes / 4);
+  restart_after_power_loss();
+  measure_removal_bytes({snapshots_[2]});
+  EXPECT_EQ(get_copy().snapshot_bytes, 16 * kBlockBytes);
+}
+
 }  // namespace
 }  // namespace buddy::storage
