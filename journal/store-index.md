@@ -51,7 +51,8 @@ the records of a sparse range. Keeping tombstones whole needs overlapping pages,
 | 1 TiB, quiet | 4.6 GiB, against a cache of 48 MiB | 148,000-173,000 writes/s, p99 1.6-1.9 ms, 1.09 blocks written per write. At 4,000/s, p99 0.5-0.7 ms. Restart with 511 MiB of log: 0.17 s. Peak memory 80-88 MiB. The 2.6 million writes end before a base is due. |
 | 256 GiB, loaded | 1.2 GiB | 92,000 writes/s and 1.19 blocks per write, with every base merged about once. 1.88 blocks read per read. |
 
-A dense index of 41 TB needs 190 GB of disk, and was not run. With 320,000 blocks spread over 41 TB the new
+A dense index of 41 TB needs 190 GB of disk, and was run only [on a model](merge-scheduling.md).
+With 320,000 blocks spread over 41 TB the new
 index is 10 MB, so that test no longer exercises a large index.
 
 It costs CPU where the old index was cheap. A sequential write of a new 2 GiB volume takes 74-86 us of user
