@@ -22,6 +22,9 @@ The same steps now leave 596 MiB free and writes succeed. Before the first error
 - Stopping after one useless pass left 37 MB of garbage beside 35 MB of data. Garbage is counted in sealed segments, so
   a gain below one segment may not show. The cleaner now stops after four.
 - Waiting only for a running pass gave `ENOSPC` in 3 of 400 seeds of `DeletionFreesSpace`, just before a pass began.
+- With the reserves, `LowBandwidthTest` broke the stall bound. The guess was that zeroing took the last ready segment
+  beyond the reserves. It could, and no longer does, but that was not the cause. With 40 seeds instead of 6, about 8 of
+  the 120 runs fail with the reserves and 11 without: other disk operations only change which seeds fail.
 
 ## Limits
 

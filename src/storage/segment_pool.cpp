@@ -171,9 +171,9 @@ uint64_t SegmentPool::get_excess_count() const {
 }
 
 bool SegmentPool::needs_zeroing() const {
-  // A segment is not ready while it is being zeroed, so one other must remain.
+  // A segment is not ready while it is being zeroed, so one other must remain beyond the reserves.
   return is_zeroing_enabled_ && written_.size() < kZeroedSegmentCount && !allocated_.empty() &&
-         written_.size() + allocated_.size() > 1;
+         get_ready_blocks() >= get_reserve_blocks() + 2 * geometry_.get_segment_blocks();
 }
 
 SegmentPool::Run SegmentPool::take_unallocated(uint64_t max_count) {
