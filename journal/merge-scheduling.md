@@ -23,6 +23,10 @@ An independent test of a 41 TB index found three faults.
 | A cleaning slice has 1.5 checkpoint lengths of work instead of 3 | Highest latency 1,311 ms | 98 ms. A full store's amplification in `StoreLoadTest` is 4.36 instead of 4.39 |
 | A deletion's gain is counted before the merge | 516 MiB written | 0.09 to 0.12 MiB. The 0.4 MiB stay until the shard's next merge |
 
+Without these changes the benchmark falls to 1,823 writes/s after 340 s, with a latency of 14 s. With all of
+them it kept at least 19,912 writes/s in every 10 s for 470 s and two crashes, and its highest latency was 107 ms.
+It writes 6 to 9 blocks per write meanwhile, because cleaning and the overdue merges run as fast as they can.
+
 Overdue merges need no staggering. By computation, the budget of 1/3 page per change leaves 0.24 for bases, so
 the last base is merged at 4.4% instead of 3.1%, and the shards are staggered from then on.
 
