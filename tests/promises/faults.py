@@ -100,6 +100,22 @@ def partition_zone(testbed, is_one_way):
         time.sleep(LONG_OUTAGE_SECONDS)
 
 
+def colocate_leaders(testbed):
+    """Restarts controllers until their leader is in the zone of etcd's leader."""
+    def try_colocate_leaders():
+        zone = testbed.get_etcd_leader_zone()
+        if zone == testbed.get_leader_zone():
+            return True
+        names = [name for name in testbed.select_processes(role="controller")
+                 if testbed.processes[name]["zone"] != zone]
+        with kill_processes(testbed, *names):
+            time.sleep(OUTAGE_SECONDS)
+        testbed.wait_until_healthy()
+        return False
+
+    wait_until(try_colocate_leaders, "both leaders are in one zone")
+
+
 def partition_primary_with_client(testbed, volume):
     """Cuts off the primary and a client on its host, while a second client forces an attach."""
     primary = testbed.cluster.get_volume(volume)["primary"]
@@ -267,6 +283,21 @@ def partition_leader_zone(testbed):
 @register_fault
 def partition_leader_zone_inbound(testbed):
     partition_zone(testbed, is_one_way=True)
+
+
+@register_fault
+def partition_zone_of_both_leaders(testbed):
+    colocate_leaders(testbed)
+    partition_zone(testbed, is_one_way=False)
+
+
+@register_fault
+def kill_zone_of_both_leaders(testbed):
+    colocate_leaders(testbed)
+    names = set(testbed.select_processes(zone=testbed.get_leader_zone())) - {"gateway-1"}
+    testbed.cluster.send_signal(signal.SIGKILL, *names)
+    with kill_processes(testbed, *names):
+        time.sleep(LONG_OUTAGE_SECONDS)
 
 
 @register_fault

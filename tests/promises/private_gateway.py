@@ -10,7 +10,7 @@ from harness import BUDDY, wait_until
 from private_network import ROUTER_ADDRESS
 from transports import connect_socket
 
-# The gateway identifies a client of the first two by its process, and of the last by its address.
+# The gateway identifies a client of the first two by its process, and of the last only by a tag.
 TRANSPORTS = ("unix", "loopback", "remote")
 PORTS = itertools.count(10809)
 

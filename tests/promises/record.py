@@ -3,7 +3,8 @@
 
 The volumes must be new, or written only by recorders whose records are checked together. NAME#TEXT
 opens NAME, but is recorded as another volume: use it for a name that was created again. SIGTERM
-ends the load early. The record does not survive a power loss of the recorder's own machine.
+ends the load early, and SIGUSR2 suspends or resumes it. The record does not survive a power loss of
+the recorder's own machine.
 """
 
 import argparse
@@ -106,9 +107,10 @@ class Attachment:
 class Worker:
     """Has one request outstanding at a time."""
 
-    def __init__(self, attachment, stop_event, write_event):
+    def __init__(self, attachment, stop_event, write_event, idle_event):
         self.attachment = attachment
         self.write_event = write_event
+        self.idle_event = idle_event
         self.stop_event = stop_event
         self.identifier = create_identifier()
 
@@ -159,6 +161,9 @@ class Worker:
     def run_load(self, requests_per_second, min_sector):
         """Half of the requests start in a small range at `min_sector`, so that workers conflict."""
         while session := self.wait_for_session():
+            if self.idle_event.is_set():
+                time.sleep(RETRY_SECONDS)
+                continue
             volume_sector_count = session.size_bytes // SECTOR_BYTES
             (kind,) = random.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())
             kind = kind if self.write_event.is_set() else "read"
@@ -261,10 +266,13 @@ def main():
     signal.signal(signal.SIGUSR1, lambda *_: write_event.set())
     if not arguments.standby:
         write_event.set()
+    idle_event = threading.Event()
+    signal.signal(signal.SIGUSR2,
+                  lambda *_: idle_event.clear() if idle_event.is_set() else idle_event.set())
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     attachments = create_attachments(arguments, record)
-    threads = [start_thread(run_worker, Worker(attachment, stop_event, write_event),
+    threads = [start_thread(run_worker, Worker(attachment, stop_event, write_event, idle_event),
                             index < len(arguments.volumes), arguments)
                for index, attachment in enumerate(attachments)]
     deadline = time.monotonic() + arguments.duration

@@ -17,6 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 
+import idle_faults  # noqa: E402, F401 (registers its faults)
 import snapshot_faults  # noqa: E402, F401 (registers its faults, and those of guest_faults)
 from check import Verdict, check_promises, print_verdicts  # noqa: E402
 from faults import FAULTS  # noqa: E402

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+import urllib.request
 from pathlib import Path
 
 from fill_capture import FillCapture
@@ -112,6 +113,15 @@ class Testbed:
     def get_leader_zone(self):
         return self.processes[self.cluster.get_status()["control"]["leader"]]["zone"]
 
+    def get_etcd_leader_zone(self):
+        """Returns None during an election."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for member in self.cluster.get_processes("etcd").values():
+            with opener.open(f"http://{member['metrics_address']}/metrics", timeout=30) as response:
+                if b"etcd_server_is_leader 1" in response.read():
+                    return member["zone"]
+        return None
+
     def wait_until_healthy(self):
         """The cluster can be healthy before a returning server has registered."""
         self.cluster.wait_until_healthy()
@@ -141,7 +151,7 @@ class Testbed:
                 for transport, volume in zip(TRANSPORTS, volumes, strict=True)]
 
     def start_load(self, *arguments):
-        # Without a tag, the remote guest would be refused after the gateway's second restart.
+        # Without a tag, the remote guest would be refused after a restart of the gateway.
         self.guests = self.start_guests(self.guest_gateway, self.guest_volumes, *arguments,
                                         remote_arguments=["--tagged"])
         snapshots = [self.snapshots.take_snapshot(volume) for volume in self.nbd_volumes[1:4]]
