@@ -35,6 +35,9 @@ struct ClientOptions {
   std::string gateway_name;
   // Optional. Gets the time for which each request waited in this client, until its last part left.
   std::function<void(Duration)> on_request_sent;
+  // Optional. Returns how long the request that is being submitted has waited for this client's
+  // thread. That counts towards io_timeout, up to half of it, so that every request is attempted.
+  std::function<Duration()> get_submit_delay;
   // Optional. It replaces this client's own connections to the controllers.
   SharedRoutes* shared_routes = nullptr;
 };

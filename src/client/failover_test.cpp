@@ -266,6 +266,26 @@ TEST_F(ClientFailoverTest, DeletionFailsRequests) {
   EXPECT_EQ(write.result.value().error().message, "volume 'disk' has been deleted");
 }
 
+using SubmitDelayTest = ClientFixture;
+
+TEST_F(SubmitDelayTest, CountsTowardsTheTimeoutUpToHalfOfIt) {
+  for (const auto& [delay, remaining_time] : {std::pair{1s, 3s}, {10s, 2s}}) {
+    volume.reset();
+    client = create_client(client_host, {.controller_addresses = {"controller:1"},
+                                         .io_timeout = 4s,
+                                         .get_submit_delay = [delay = delay] { return delay; }});
+    attach_volume();
+    Outcome<> write;
+    write_block(0, write);
+    world.run_for(remaining_time - 200ms);
+    EXPECT_TRUE(write.is_pending());
+    world.run_for(200ms);
+    ASSERT_EQ(write.get_error_code(), ErrorCode::kTimeout);
+    deliver_messages();
+    primary.requests.clear();
+  }
+}
+
 // A gateway's volume, which starts with one unanswered read.
 class UnansweredReadTest : public ClientFixture {
  protected:

@@ -2,8 +2,17 @@
 
 #include <csignal>
 
+#include "runtime/timer_queue.h"
+
 namespace buddy::api {
 namespace {
+
+// When the running function was posted. Empty in the loop's own callbacks.
+thread_local std::optional<MonotonicTime> current_post_time;
+
+Duration get_submit_delay() {
+  return current_post_time ? read_clock() - *current_post_time : Duration::zero();
+}
 
 ErrorCode convert_error_code(buddy::ErrorCode code) {
   switch (code) {
@@ -67,6 +76,14 @@ ClientThread::~ClientThread() {
   }
 }
 
+void ClientThread::post(std::function<void()> function) const {
+  loop_->post([function = std::move(function), post_time = read_clock()] {
+    current_post_time = post_time;
+    function();
+    current_post_time.reset();
+  });
+}
+
 void ClientThread::check_blocking_allowed() const {
   if (is_current_thread()) {
     throw Error(ErrorCode::kFailedPrecondition, "a callback must not call a blocking method");
@@ -80,6 +97,7 @@ std::unique_ptr<AdminClient> ClientThread::connect_admin_client() const {
 
 void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> started) {
   block_all_signals();
+  options.get_submit_delay = get_submit_delay;
   const std::shared_ptr<std::mutex> stop_mutex = stop_mutex_;
   const Result<std::unique_ptr<EventLoop>> loop = create_event_loop();
   if (!loop) return started.set_value(tl::unexpected(loop.error()));

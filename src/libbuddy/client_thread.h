@@ -41,7 +41,7 @@ class ClientThread {
   std::unique_ptr<AdminClient> connect_admin_client() const;
 
   // Functions that one thread posts run in order.
-  void post(std::function<void()> function) const { loop_->post(std::move(function)); }
+  void post(std::function<void()> function) const;
 
   // Runs `start` on the loop with a callback, and waits for the callback's result. Throws Error.
   template <typename Value, typename Starter>
