@@ -84,3 +84,31 @@ random pairs of records. `errors` was weaker in two ways, both now fixed and tes
 Now no pair passes `errors` or `stall bound` that failed before, and a stored run of 306,734 requests
 still passes `errors`. `budget` is as strict for the promise, and fails if the capture drops a packet.
 It newly accepts two full bursts 10.01 s apart, which keep the promise; the old windows exceeded 10 s.
+
+## A timeout that started late
+
+At a load average of 120, `errors` failed for one of 866,626 requests: the library reported its timeout of 5 s after 5.109 s.
+Twelve repetitions of `vouch_while_zone_stays_down` reproduced it once, at 5.113 s.
+
+The first guess was a missed tick at the deadline. Samples of the library thread's `schedstat` showed no delay there,
+but 129 ms in the run queue at the request's *start*. The deadline counted from when that thread took the request.
+
+| option | judgment |
+| --- | --- |
+| Let the verdict allow for a delay at the start | Rejected: a slow callback of the application causes the same delay |
+| Pass a start time to every method of `AttachedVolume` | Rejected: only the library has a queue between threads |
+| The client asks its owner for the current request's delay | Chosen. At most half of the timeout is deducted, so that a request is still attempted after a pause |
+
+With paused servers and a callback that blocks for 1 s, a write failed after 5.905 s before, and after 4.904 s now.
+A lookup's timeout still starts on the library's thread.
+
+## Idle holders and both leaders
+
+Continuous load kept every path of every client busy, so no fault reached the probes of idle holders. SIGSTOP of a recorder
+would also stop the library, which must stay live. SIGUSR2 therefore suspends only the workers, behind a gateway of their own.
+The six new faults passed in both of their runs.
+
+| temporary change | `compete_with_idle_holders` |
+| --- | --- |
+| A holder is absent after 3 s of silence, without waiting for the probe | Fails |
+| The primary does not report a contested volume | Passes. Probably the competitors on the holder's host notice the cut path first |
