@@ -43,8 +43,26 @@ failovers. The age now restarts with the epoch.
 In 300 seeds of `OverloadTest.BurstOnSaturatedNetworkFinishes`, the client's and the members' rules raised the mean from
 46.7 to 47.9 s, and the commits for 16 volumes from 9.8 to 13.5. No seed exceeded the test's limit, against one before.
 
+## More seeds
+
+A change of the store's disk timing moved violations into the six seeds of `LowBandwidthTest`. With 40 seeds, 8 of its 120 runs
+violated the bound. The rules were added in this order, and the first two were only measured together.
+
+| cause | rule | violations with 40 seeds | with 120 seeds |
+| --- | --- | --- | --- |
+| The client's link alternated between slow and silent, and each change restarted the wait for a second witness | A backlog has used up the detection time | | |
+| The slow server reported first and got the grant. Its prepare timed out | With a backlog, its partner takes the grant of a member with several impaired links | 1 of 120 | 6 of 360 |
+| That grant ended the epoch before a backlog existed | The same once a slow pair's epoch has ended | 1 of 120 | 4 of 360 |
+| No link of 300 ms was three times faster than the slow one, so the leader chose a server without a link. The handshake outlasted the first timeout of 150 ms | A backlog accepts any timely link, as a stall does | 0 of 120 | 2 of 360 |
+
+Preferring measured links changed nothing before the last rule, because all of them had been rejected as too slow.
+
 ## Remaining
 
-With 9 servers and 15 kB/s, 3 of 60 seeds still exceed the bound. In the two that were traced, the slow server gets a grant,
-because its partner's report has just expired or its partner's attempt has failed. Its prepare then costs 2 s. Nothing
-measures the bandwidth of an idle link. `LowBandwidthTest` runs this fault without the earlier overload.
+Both remaining violations have 9 servers and 15 kB/s. Nothing measures the bandwidth of an idle link.
+
+- In seed 49, the slow server has only one lagging link when it gets the grant. Its prepare then costs 2 s.
+- In seed 54, a planned rejoin of the slow server commits, and a failover must follow it.
+
+`LowBandwidthTest` runs this fault without the earlier overload. With it, 3 of 60 seeds exceeded the bound before these four rules,
+and it was not measured again.

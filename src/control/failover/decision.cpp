@@ -130,6 +130,17 @@ const MemberReport& get_sender_report(const Situation& situation) {
   return *situation.sender.report;
 }
 
+// A slow pair's waiting requests have no time for a prepare that times out on its proposer's links.
+bool must_preempt_impaired_proposer(const Situation& situation) {
+  const MemberReport& report = get_sender_report(situation);
+  const bool is_urgent =
+      situation.has_client_backlog ||
+      (report.pair.has_epoch_ended && report.pair.partner_health == Health::kDegraded);
+  return is_urgent && !report.has_several_impaired_links && situation.other.report &&
+         situation.other.report->has_several_impaired_links &&
+         !is_bug_seeded("impaired_proposer_keeps_its_grant");
+}
+
 bool must_await_other_member(const Situation& situation, const Option& option, bool is_serving) {
   const Member& sender = situation.sender;
   const Member& other = situation.other;
@@ -138,13 +149,20 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
     const Quality attempt =
         rate_pair({other.health, other.is_complete},
                   {situation.other_attempt->candidate_health, other.is_complete});
-    const bool is_better = sender.is_complete && option.quality.health < attempt.health &&
-                           !is_bug_seeded("slow_proposer_keeps_its_grant");
+    const bool is_healthier = option.quality.health == attempt.health
+                                  ? must_preempt_impaired_proposer(situation)
+                                  : option.quality.health < attempt.health;
+    const bool is_better =
+        sender.is_complete && is_healthier && !is_bug_seeded("slow_proposer_keeps_its_grant");
     if (attempt.service != Service::kNone) return !is_better;
   }
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
-  const Duration remaining_time = kMaxDetectionTime - report.detection_time;
+  // A backlog has used up the detection time, although each change of health restarts the age.
+  const Duration remaining_time =
+      situation.has_client_backlog && !is_bug_seeded("backlog_awaits_second_witness")
+          ? 0s
+          : kMaxDetectionTime - report.detection_time;
   // Repeated losses silence one connection for several retransmission timeouts.
   const bool may_be_congestion =
       get_sender_report(situation).is_network_congested ||

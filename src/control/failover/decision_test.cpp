@@ -327,6 +327,32 @@ TEST(SlowLinkTest, MemberWithSeveralImpairedLinksIsReplaced) {
   EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
 }
 
+TEST(SlowLinkTest, WaitingRequestsEndTheAttemptOfAMemberWithSeveralImpairedLinks) {
+  const MemberReport report{.pair = {.partner_health = Health::kDegraded},
+                            .replacement = Candidate{}};
+  Situation situation{.sender = {.is_primary = true, .report = report},
+                      .other = {.had_last_grant = true, .report = report},
+                      .other_attempt = Situation::Attempt{}};
+  situation.other.report->has_several_impaired_links = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
+  situation.sender.report->pair.has_epoch_ended = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+  situation.sender.report = report;
+  situation.has_client_backlog = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kReplacePartner);
+  situation.sender.report->has_several_impaired_links = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
+}
+
+TEST(ComplaintTest, BacklogNeedsNoSecondWitness) {
+  Situation situation{
+      .sender = {.report = MemberReport{.pair = {.client_health = Health::kDegraded}}},
+      .other = {.is_primary = true}};
+  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
+  situation.has_client_backlog = true;
+  EXPECT_EQ(choose_configuration(situation), Decision::kRenewPair);
+}
+
 TEST(ComplaintTest, SlowBuddyThatBlocksAClientIsReplacedDuringOverload) {
   const Situation situation{
       .sender = {.is_primary = true,

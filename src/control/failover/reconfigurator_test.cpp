@@ -59,6 +59,20 @@ TEST_F(ReconfigurationTest, FailedCompleteCopyPrecedesUntriedIncompleteCopy) {
   EXPECT_EQ(grant.candidate(), complete_disk);
 }
 
+TEST_F(ReconfigurationTest, BacklogAcceptsTimelyLinkThatIsNotThreeTimesFaster) {
+  const uint64_t candidate = request_grant(primary).candidate();
+  for (const bool has_backlog : {false, true}) {
+    send(primary,
+         "partner_requests <volume: 1 known_epoch: {} attempt: {} partner_health: 1 "
+         "age_milliseconds: 5000 has_client_backlog: {}> "
+         "links <peer: {} round_trip_microseconds: 600000 is_lagging: true> "
+         "links <peer: {} round_trip_microseconds: 300000>",
+         get_volume().epoch, has_backlog ? 1001 : 1000, has_backlog, buddy.get_disk(), candidate);
+    ASSERT_EQ(primary.received.grants_size(), 1);
+    EXPECT_EQ(primary.received.grants(0).candidate() == candidate, has_backlog);
+  }
+}
+
 TEST_F(ReconfigurationTest, HoldExcludesOtherMemberUntilAbandoned) {
   const proto::Grant grant = request_grant(primary);
   EXPECT_EQ(request_grant(buddy, kRenewal).epoch(), 0U);

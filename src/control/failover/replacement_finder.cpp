@@ -106,8 +106,11 @@ const proto::LinkReport* ReplacementFinder::find_link(const Disk& disk) const {
 bool ReplacementFinder::is_link_slow(const Disk& disk) const {
   const proto::LinkReport* link = find_link(disk);
   if (link == nullptr) return false;
-  const proto::LinkReport* current =
-      decode_report(request_).is_stalled() ? nullptr : find_link(partner_);
+  // A pair that must move prefers any timely link to the handshake of an unmeasured one.
+  const bool must_move =
+      decode_report(request_).is_stalled() ||
+      (request_.has_client_backlog() && !is_bug_seeded("backlog_declines_timely_link"));
+  const proto::LinkReport* current = must_move ? nullptr : find_link(partner_);
   return link->is_lagging() || (current != nullptr && current->is_lagging() &&
                                 !is_worth_moving(1us * current->round_trip_microseconds(),
                                                  1us * link->round_trip_microseconds()));
