@@ -10,8 +10,7 @@ Each snapshot reserved the volume's stored bytes, the worst case. On servers tha
 - The primary reports the bytes that only snapshots keep, whenever they differ from the record by 1% of the stored
   bytes. The charge stays in `Lineage.snapshot_bytes`, so old logs replay unchanged.
 - The headroom is the mean that an earlier snapshot holds. It is reserved per volume.
-- A snapshot also needs free space for the worst case of its own volume. That space is not reserved, so a disk's
-  volumes share it. On a disk at 81% it refuses only volumes above 19% of the disk, which could not be rebuilt there either.
+- The headroom is at least the volume's worst case, less the 7.5% of the disk that no reservation can take.
 - A rebuild may use half of the reserve for empty buddies.
 
 ## Options
@@ -44,3 +43,10 @@ With 45, the first snapshots alone bring the fleet to 96%. They have no history,
 The first version kept the charge of a refused snapshot. All tests passed, and only this experiment showed it, as
 reservations of 119% on disks that were not full.
 That bug also hid a gap: a volume of 7% of a disk was refused at 84%, before the warning. The warning now covers that too.
+
+The worst case of a volume was at first only checked at the snapshot's creation, so later volumes took that space. On real
+processes, a volume of 35% with one snapshot and one overwrite gave a later neighbor of 48% `ENOSPC`.
+
+Moves make space for a growing volume, but not for its rebuild. On 12 simulated servers at 70%, a volume of 7% reached 55%
+with seven snapshots, and still had one copy 10 minutes after its buddy was removed. The status now warns beforehand.
+Refusing those snapshots would have stopped that volume's backups after two days, and is not built.

@@ -35,6 +35,41 @@ std::string choose_remedy(const ClusterState& state, const Volume& volume, bool 
                      : "if a read of these 4 KiB still fails, overwrite them";
 }
 
+// One warning per volume that would fit on a server outside its pair, but not with its snapshots.
+std::vector<std::string> list_rebuild_warnings(const ClusterState& state,
+                                               const HeartbeatMonitor& monitor) {
+  struct Target {
+    uint64_t reservable_bytes;
+    const ServerRecord* server;
+  };
+  std::vector<Target> targets;
+  for (const Disk* disk : state.disks_by_index) {
+    if (disk->is_lost || disk->server->mode != proto::MODE_ACTIVE) continue;
+    targets.push_back({compute_reservable_bytes(state.settings, *disk, monitor.get_status(*disk),
+                                                /*is_repair=*/true),
+                       disk->server});
+  }
+  std::ranges::sort(targets, std::greater(), &Target::reservable_bytes);
+  std::vector<std::string> warnings;
+  state.volumes.visit_values([&](const Volume& volume) {
+    const uint64_t reserved_bytes = volume.get_reserved_bytes();
+    if (reserved_bytes == volume.size_bytes) return;
+    const auto best = std::ranges::find_if(targets, [&](const Target& target) {
+      return std::ranges::none_of(target.server->disks,
+                                  [&](DiskId id) { return volume.is_member(id); });
+    });
+    if (best == targets.end() || best->reservable_bytes < volume.size_bytes ||
+        best->reservable_bytes >= reserved_bytes) {
+      return;
+    }
+    warnings.push_back(
+        fmt::format("volume {} needs {} with its snapshots, but no other server has more than {} "
+                    "to rebuild it: delete snapshots or add servers",
+                    volume.name, format_size(reserved_bytes), format_size(best->reservable_bytes)));
+  });
+  return warnings;
+}
+
 }  // namespace
 
 void describe_damaged_exports(const ClusterState& state, const Volume& volume,
@@ -117,6 +152,7 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
 
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status) {
+  add_warnings("snapshot_space_low", list_rebuild_warnings(state, monitor), status);
   std::vector<std::string> warnings;
   for (const Disk* disk : state.disks_by_index) {
     if (disk->is_lost) continue;

@@ -15,7 +15,7 @@ void describe_damaged_exports(const ClusterState& state, const Volume& volume,
 // that have diverged after one.
 void describe_restarts(const ClusterState& state, proto::ClusterStatus& status);
 // Adds a warning for each of the first few disks with snapshots that are nearly full, or lack the
-// headroom for a volume's next snapshot.
+// headroom for a volume's next snapshot, and for volumes whose snapshots prevent a rebuild.
 void describe_snapshot_space(const ClusterState& state, const HeartbeatMonitor& monitor,
                              proto::ClusterStatus& status);
 // Adds a warning for each of the first few servers whose registration is being refused.

@@ -316,6 +316,7 @@ proto::ClusterStatus QueryService::get_status() {
   const MonotonicTime now = runtime_.get_time();
   if (now >= summary_expiry_time_) {
     count_volumes();
+    describe_snapshot_space(state_, monitor_, volume_summary_);
     summary_expiry_time_ = now + kSummaryLifetimePerVolume * state_.volumes.size();
   }
   proto::ClusterStatus status = volume_summary_;
@@ -325,7 +326,6 @@ proto::ClusterStatus QueryService::get_status() {
   status.mutable_recopy()->set_full_copy_bytes(state_.full_copy_bytes);
   status.mutable_traffic()->set_repaired_block_count(state_.repaired_block_count);
   describe_damage(state_, status);
-  describe_snapshot_space(state_, monitor_, status);
   describe_restarts(state_, status);
 
   if (leader_ != nullptr) {

@@ -64,15 +64,33 @@ uint64_t estimate_held_bytes(const Volume& volume, const proto::LineageReport& r
                   subtract_saturating(report.stored_bytes(), volume.size_bytes));
 }
 
-// Charges the volume for what its snapshots hold, plus `headroom_bytes` for their growth.
-void charge_snapshots(const Volume& volume, const proto::LineageReport& report,
-                      uint64_t headroom_bytes, proto::Lineage& lineage) {
+// The space that no reservation can take on any disk with a whole copy of `volume`.
+uint64_t compute_shared_bytes(const ClusterState& state, const Volume& volume) {
+  uint64_t bytes = UINT64_MAX;
+  for (const Copy& copy : volume.copies) {
+    if (!copy.is_reserved) continue;
+    bytes = std::min(bytes, compute_margin_bytes(state.settings, *state.disks.find(copy.disk),
+                                                 /*is_repair=*/true));
+  }
+  return bytes;
+}
+
+// Charges the volume for what its snapshots hold, plus `headroom_bytes` for their growth. The
+// uncharged part of their worst case fits in the shared space, so one volume cannot fill a disk.
+void charge_snapshots(const ClusterState& state, const Volume& volume,
+                      const proto::LineageReport& report, uint64_t headroom_bytes,
+                      proto::Lineage& lineage) {
   const uint64_t held_bytes = estimate_held_bytes(volume, report);
   // The primary reports no smaller change.
   const uint64_t min_headroom_bytes = report.stored_bytes() / 100;
   lineage.set_held_bytes(report.held_bytes());
-  lineage.set_snapshot_bytes(std::min(held_bytes + std::max(headroom_bytes, min_headroom_bytes),
-                                      bound_snapshot_bytes(lineage, report.stored_bytes())));
+  const uint64_t max_bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
+  uint64_t min_bytes = subtract_saturating(max_bytes, compute_shared_bytes(state, volume));
+  // Only a new snapshot raises the worst case.
+  if (lineage.decided_sequence() == volume.get_lineage().decided_sequence())
+    min_bytes = std::min(min_bytes, lineage.snapshot_bytes());
+  lineage.set_snapshot_bytes(
+      std::clamp(held_bytes + std::max(headroom_bytes, min_headroom_bytes), min_bytes, max_bytes));
 }
 
 template <typename Predicate>
@@ -83,8 +101,8 @@ void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
 
 // Names the entry at lineage.decided_sequence. Its blocks exist, so a lack of space cannot refuse
 // it.
-void add_recovered_snapshot(const Volume& volume, const proto::LineageReport& report,
-                            proto::Lineage& lineage) {
+void add_recovered_snapshot(const ClusterState& state, const Volume& volume,
+                            const proto::LineageReport& report, proto::Lineage& lineage) {
   std::string name = fmt::format("recovered-{}", lineage.decided_sequence());
   for (int suffix = 1; find_snapshot(lineage, name, &Snapshot::name) != nullptr; ++suffix) {
     name = fmt::format("recovered-{}-{}", lineage.decided_sequence(), suffix);
@@ -97,7 +115,7 @@ void add_recovered_snapshot(const Volume& volume, const proto::LineageReport& re
   snapshot.set_size_bytes(volume.size_bytes);
   std::rotate(std::find_if(snapshots.begin(), snapshots.end() - 1, is_pending), snapshots.end() - 1,
               snapshots.end());
-  charge_snapshots(volume, report, /*headroom_bytes=*/0, lineage);
+  charge_snapshots(state, volume, report, /*headroom_bytes=*/0, lineage);
 }
 
 // Records that a pending request has failed with `code`.
@@ -283,7 +301,7 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
   if (report.held_bytes() == lineage.held_bytes()) return;
   // Growth consumes the headroom first. The blocks exist, so a lack of space cannot refuse them.
   charge_snapshots(
-      *volume, report,
+      context_.state, *volume, report,
       subtract_saturating(lineage.snapshot_bytes(),
                           std::max(estimate_held_bytes(*volume, report), lineage.held_bytes())),
       lineage);
@@ -301,7 +319,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   if (last == nullptr || !is_pending(*last)) {
     if (sequence <= lineage.restored_sequence() &&
         !is_bug_seeded("restore_drops_unnamed_snapshot")) {
-      add_recovered_snapshot(volume, report, lineage);
+      add_recovered_snapshot(context_.state, volume, report, lineage);
     }
     return queue_lineage(context_, volume, std::move(lineage));
   }
@@ -315,12 +333,10 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
     request_ids.push_back(snapshot.request_id());
     if (&snapshot == last) break;
   }
-  charge_snapshots(volume, report, estimate_new_snapshot_bytes(volume, report.held_bytes()),
-                   lineage);
+  charge_snapshots(context_.state, volume, report,
+                   estimate_new_snapshot_bytes(volume, report.held_bytes()), lineage);
   const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
-  const uint64_t max_bytes = bound_snapshot_bytes(lineage, report.stored_bytes());
-  if (try_reserve_space(volume, subtract_saturating(lineage.snapshot_bytes(), previous_bytes),
-                        subtract_saturating(max_bytes, previous_bytes))) {
+  if (try_reserve_space(volume, subtract_saturating(lineage.snapshot_bytes(), previous_bytes))) {
     log_event(LogLevel::kInfo, "snapshot_created", "volume={} snapshot={} sequence={}", volume.name,
               last->name(), sequence);
   } else {
@@ -355,12 +371,10 @@ void LineageService::handle_stored_lineage(const Disk& sender, const proto::Stor
   if (is_changed) queue_lineage(context_, *volume, std::move(lineage));
 }
 
-bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes,
-                                       uint64_t max_growth_bytes) {
+bool LineageService::try_reserve_space(const Volume& volume, uint64_t growth_bytes) {
   const auto lacks_space = [&](const Copy& copy) {
-    const Disk& disk = context_.get_disk(copy.disk);
-    return copy.is_reserved && (placement_.get_reservable_bytes(disk) <= growth_bytes ||
-                                placement_.get_free_bytes(disk) < max_growth_bytes);
+    return copy.is_reserved &&
+           placement_.get_reservable_bytes(context_.get_disk(copy.disk)) <= growth_bytes;
   };
   if (std::ranges::any_of(volume.copies, lacks_space)) return false;
   for (const Copy& copy : volume.copies) {

@@ -58,9 +58,8 @@ class LineageService {
   void handle_report(const Disk& sender, const proto::LineageReport& report);
   void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
   void handle_stored_lineage(const Disk& sender, const proto::StoredLineage& stored);
-  // Holds `growth_bytes` on each whole copy of `volume`, unless one of them lacks the space, or
-  // would be full after `max_growth_bytes`. The latter is not held, so a disk's volumes share it.
-  bool try_reserve_space(const Volume& volume, uint64_t growth_bytes, uint64_t max_growth_bytes);
+  // Holds `growth_bytes` on each whole copy of `volume`, unless one of them lacks the space.
+  bool try_reserve_space(const Volume& volume, uint64_t growth_bytes);
   // Empty while the request is pending.
   std::optional<Result<>> get_outcome(const Waiter& waiter) const;
   void finish_waiters();

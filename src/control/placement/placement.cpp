@@ -48,7 +48,12 @@ uint64_t compute_free_bytes(const Disk& disk, const DiskStatus& status) {
   return subtract_saturating(disk.capacity_bytes, std::max(disk.reserved_bytes, status.used_bytes));
 }
 
-// The part of `disk` that a reservation must leave free.
+bool lacks_second_copy(const Volume& volume) {
+  return !volume.is_complete(volume.primary) || !volume.is_complete(volume.buddy);
+}
+
+}  // namespace
+
 uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
                               bool is_repair) {
   const uint32_t reserve_percent = settings.space_reserve_percent();
@@ -58,16 +63,10 @@ uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk
          (is_repair ? get_percentage(disk.capacity_bytes, reserve_percent) / 2 : 0);
 }
 
-bool lacks_second_copy(const Volume& volume) {
-  return !volume.is_complete(volume.primary) || !volume.is_complete(volume.buddy);
-}
-
-}  // namespace
-
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                                  const DiskStatus& status) {
+                                  const DiskStatus& status, bool is_repair) {
   return subtract_saturating(compute_free_bytes(disk, status),
-                             compute_margin_bytes(settings, disk, /*is_repair=*/false));
+                             compute_margin_bytes(settings, disk, is_repair));
 }
 
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
@@ -97,15 +96,11 @@ Placement::PendingLoad& Placement::get_pending_load(const Disk& disk) {
   return pending_loads_[disk.index];
 }
 
-uint64_t Placement::get_free_bytes(const Disk& disk) {
-  return subtract_saturating(compute_free_bytes(disk, context_.monitor.get_status(disk)),
-                             get_pending_load(disk).reserved_bytes);
-}
-
 uint64_t Placement::get_reservable_bytes(const Disk& disk, const Volume* volume) {
   const bool is_repair = volume != nullptr && lacks_second_copy(*volume);
-  return subtract_saturating(get_free_bytes(disk),
-                             compute_margin_bytes(context_.state.settings, disk, is_repair));
+  return subtract_saturating(compute_reservable_bytes(context_.state.settings, disk,
+                                                      context_.monitor.get_status(disk), is_repair),
+                             get_pending_load(disk).reserved_bytes);
 }
 
 void Placement::hold_space(const Disk& disk, uint64_t size_bytes) {

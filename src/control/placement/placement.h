@@ -19,7 +19,11 @@ namespace buddy {
 
 // What new volumes and full copies may still reserve on `disk`, above the floor and the reserve.
 uint64_t compute_reservable_bytes(const proto::ClusterSettings& settings, const Disk& disk,
-                                  const DiskStatus& status);
+                                  const DiskStatus& status, bool is_repair = false);
+
+// The part of `disk` that a reservation must leave free.
+uint64_t compute_margin_bytes(const proto::ClusterSettings& settings, const Disk& disk,
+                              bool is_repair);
 
 // Whether `disk` is within 5% of its capacity of refusing new volumes and snapshots.
 bool is_nearly_full(const proto::ClusterSettings& settings, const Disk& disk,
@@ -46,8 +50,6 @@ class Placement {
   // compute_reservable_bytes, less the reservations that are still queued. A `volume` that lacks
   // its second copy may also use half of the reserve.
   uint64_t get_reservable_bytes(const Disk& disk, const Volume* volume = nullptr);
-  // The same, including the floor and the reserve.
-  uint64_t get_free_bytes(const Disk& disk);
   // Counts `size_bytes` on `disk` until the changes queued so far have been applied.
   void hold_space(const Disk& disk, uint64_t size_bytes);
 
