@@ -285,6 +285,18 @@ later as a new client, and overwrote the data. A guest that had never written re
 The simulated guest did not send this `DISC`, so no schedule found it. With it, 1 of 3,500 schedules finds the original bug.
 
 A second block node of an untagged QEMU, which only read and was then deleted, also ended the broken session of the first.
-The first then overwrote a later writer's data. The rule for tags now holds for every writable session: a resumed
-connection ends it only after a write. A second node that writes still ends it, because the gateway does not count broken
-connections. A changed size and `NBD_OPT_ABORT` ended no session.
+The first then overwrote a later writer's data. dc82704 extended the rule for tags to every writable session: a resumed
+connection ended it only after a write. A changed size and `NBD_OPT_ABORT` ended no session.
+
+### A disconnect of one of several connections
+
+A second block node that wrote still ended the session, and a real QEMU's first node then overwrote a later writer's data.
+dc82704 also let `DISC` end any resumed read-only session, so an idle reader could reconnect to a new snapshot of the same name.
+
+| option | judgment |
+| --- | --- |
+| Store the number of connections, and require as many `DISC`s | Not built: a node that is added after the break looks like a reconnect, and that order overwrote the data too |
+| `DISC` never ends an untagged session that has been broken (chosen) | Needs no stored field. A process that has closed every connection gives the same input, so it needs a tag after another client's write |
+| The same for tags | Not built: nothing would remove the record of a VM that outlasted a gateway restart, and a tag has one connection |
+
+A tag's resumed session now ends only after an admitted write, so neither a reader nor a write that got `EPERM` ends it.

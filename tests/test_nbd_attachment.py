@@ -82,6 +82,42 @@ def test_guest_that_reconnects_with_a_void_claim_keeps_running_and_only_reads(cl
     assert cluster.read_volume("disk", 512) == b"\x22" * 512
 
 
+@pytest.mark.parametrize("connection_count", [1, 2])
+def test_disconnect_of_one_writer_keeps_the_broken_session_of_its_process(cluster, gateway,
+                                                                          connection_count):
+    broken_clients = [nbd.NBD() for _ in range(connection_count)]
+    for client in broken_clients:
+        client.connect_uri(gateway.get_uri("disk"))
+        client.pwrite(b"\x11" * 4 * KIB, 0)
+    gateway.kill()
+    gateway.start()
+    # The process may open the export again until another client writes.
+    for _ in range(2):
+        with connect_uri(gateway.get_uri("disk")) as client:
+            client.pwrite(b"\x12" * 4 * KIB, 0)
+    check_repeated_write_is_refused(cluster, gateway)
+    gateway.kill()
+    gateway.start()
+    check_repeated_write_is_refused(cluster, gateway)
+    cluster.run("volume", "delete", "disk")
+
+
+@pytest.mark.parametrize("export_name", ["disk@daily", "disk@daily+vm"])
+def test_disconnect_of_one_reader_keeps_a_broken_read_only_session(cluster, gateway, export_name):
+    cluster.run("snapshot", "create", "disk@daily")
+    broken_client = nbd.NBD()
+    broken_client.connect_uri(gateway.get_uri(export_name))
+    gateway.kill()
+    gateway.start()
+    with connect_uri(gateway.get_uri(export_name)) as client:
+        assert client.pread(512, 0) == bytes(512)
+    cluster.run("snapshot", "delete", "disk@daily")
+    assert try_write(cluster.get_uri("disk"), 0x22)
+    cluster.run("snapshot", "create", "disk@daily")
+    with pytest.raises(nbd.Error, match="policy"):
+        nbd.NBD().connect_uri(gateway.get_uri(export_name))
+
+
 @pytest.mark.parametrize("stop_method", ["stop", "kill"])
 def test_client_resumes_after_restart_unless_another_has_written(cluster, gateway, stop_method):
     with start_qemu(gateway, reconnect_seconds=5) as qemu:

@@ -12,7 +12,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       export_(std::move(target)),
       socket_(socket),
       is_unconfirmed_resume_(session_->is_broken),
-      may_be_other_reader_(session_->is_broken && session_->record.role != SessionRole::kReader) {
+      may_be_other_reader_(session_->is_broken) {
   session_->sockets.push_back(&socket_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
@@ -22,7 +22,6 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
 }
 
 std::optional<Result<>> ExportHandle::check_write_access() {
-  may_be_other_reader_ = false;
   if (is_waiting_) return std::nullopt;
   if (!refusal_) return std::exchange(refusal_, {});
   const SessionRecord& record = session_->record;
@@ -33,6 +32,7 @@ std::optional<Result<>> ExportHandle::check_write_access() {
                           : ": another client has written since this one opened it");
   }
   if (record.role == SessionRole::kWriter && export_->writing_owner == record.claim.owner) {
+    may_be_other_reader_ = false;
     return Result<>();
   }
   is_waiting_ = true;
@@ -52,6 +52,9 @@ void ExportHandle::leave_session(ConnectionEnd end) {
       is_connection_lost && !(is_bug_seeded("close_ends_session") && socket_.has_peer_closed());
   session_->is_broken |= may_be_other_reader_;
   if (!session_->sockets.empty()) return;
+  // An untagged client may have several connections, and an additional one looks like a reconnect.
+  // So no number of disconnects shows that the broken connection will not return.
+  session_->is_broken |= session_->has_resumed && record.tag.empty();
   if (!session_->is_broken) return context_.sessions.remove_session(*session_);
 
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
@@ -61,6 +64,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
 
 void ExportHandle::replace_broken_connection() {
   session_->is_broken = false;
+  session_->has_resumed = true;
   session_->record.is_abandoned = false;
   session_->record.set_peer(socket_.get_peer());
   session_->store_record();

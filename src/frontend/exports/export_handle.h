@@ -57,9 +57,8 @@ class ExportHandle {
   const std::shared_ptr<Export> export_;
   NbdSocket& socket_;
   bool is_unconfirmed_resume_;
-  // The connection has resumed a writable session and not written. It may be a tool with a guest's
-  // tag, or another block node of its process, whose disconnect must not make that guest a new
-  // client.
+  // The connection has resumed the session and not written. It may be a tool with a guest's tag,
+  // whose disconnect must not make that guest a new client.
   bool may_be_other_reader_;
   bool is_waiting_ = false;
   Result<> refusal_;

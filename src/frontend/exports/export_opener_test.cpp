@@ -221,12 +221,32 @@ TEST_F(ExportOpenerTest, ReaderInTheProcessOfABrokenSessionDoesNotEndIt) {
   expect_refusal("vm");
 }
 
-TEST_F(ExportOpenerTest, DisconnectEndsAResumedReadOnlySession) {
+TEST_F(ExportOpenerTest, DisconnectKeepsAResumedReadOnlySession) {
   NbdTestClient& writer = start_writer("vm");
   close_client(open_as("second"));
   disconnect_client(open_as("second"));
   disconnect_client(writer);
-  start_writer("second");
+  EXPECT_EQ(write_text(open_as("second"), "a"), nbd::kNotPermitted);
+  start_writer("second", "disk+new");
+}
+
+TEST_F(ExportOpenerTest, RefusedWriterWithTheTagOfABrokenSessionDoesNotEndIt) {
+  close_client(open_as("vm", "disk+vm"));
+  disconnect_client(start_writer("second"));
+  NbdTestClient& tool = open_as("tool", "disk+vm");
+  EXPECT_EQ(write_text(tool, "a"), nbd::kNotPermitted);
+  disconnect_client(tool);
+  EXPECT_EQ(write_text(open_as("vm", "disk+vm"), "a"), nbd::kNotPermitted);
+}
+
+TEST_F(ExportOpenerTest, ResumedAnonymousWriterDoesNotEndASharedSession) {
+  options.shared_exports = {"disk"};
+  start_writer(kRemote);
+  start_writer(kRemote);
+  cut_gateway_power();
+  disconnect_client(start_writer(kRemote));
+  attach_elsewhere();
+  expect_refusal(kRemote);
 }
 
 TEST_F(ExportOpenerTest, TagIsFreeAfterItsResumedWriterHasDisconnected) {

@@ -38,6 +38,8 @@ struct Session {
   std::vector<NbdSocket*> sockets;
   // A connection has ended without ending the session, and none has replaced it.
   bool is_broken = false;
+  // `is_broken` has been cleared. Not stored, because every loaded session is broken.
+  bool has_resumed = false;
   // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
   std::shared_ptr<Export> retained_export;
   MonotonicTime next_refresh_time{};
