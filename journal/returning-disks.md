@@ -35,3 +35,6 @@ a duplicate that has run on by itself, so a process's first change to the store 
   records, and replaying the log kept them, so two controllers disagreed (1 of 6,000 schedules).
 - A removed server now returns with its data. The fault generator counted its disk as gone for good, and
   damaged a second one (4 of 20,000). It now waits until the server has given the disk up.
+- A queued removal revoked only earlier grants. A later grant to that disk was committed after the removal, and erased the
+  record of its lost copy, so the intact disk was quarantined on its return (1 of 1,094,600). A disk with a queued change now
+  gets no grant as a candidate.

@@ -169,8 +169,11 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
     if (!grant->is_committing()) context_.grants.revoke_grant(id);
   }
   const Answer answer = evaluate_partner_request(*volume, sender, request, message);
-  if (answer) return issue_grant(*volume, sender, *answer, request);
-  send_refusal(sender, request.volume(), request.attempt(), answer.error());
+  if (!answer) return send_refusal(sender, request.volume(), request.attempt(), answer.error());
+  // A queued restart or loss has revoked only the earlier grants, but precedes this one's commit.
+  if (context_.has_pending_change(*answer->candidate))
+    return send_refusal(sender, request.volume(), request.attempt(), kMinWaitRetryDelay);
+  issue_grant(*volume, sender, *answer, request);
 }
 
 Reconfigurator::Answer Reconfigurator::evaluate_partner_request(

@@ -147,6 +147,23 @@ TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLos
   EXPECT_TRUE(commit(primary, grant, 5));
 }
 
+// The commit would follow the removal in the log, and erase the record of the lost copy.
+TEST_F(ReconfigurationTest, CandidateWithQueuedRemovalGetsNoGrant) {
+  log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
+  admin->send(parse_message<proto::AdminRequest>(
+      "request_id: 1 set_server_mode <name: '{}' mode: MODE_REMOVED>", buddy.host.get_name()));
+  std::vector<uint64_t> granted_epochs;
+  while (get_volume().lost_copies.empty()) {
+    ASSERT_LT(granted_epochs.size(), 100U);
+    granted_epochs.push_back(
+        request_grant(primary, "is_restarted: true has_epoch_ended: true").epoch());
+  }
+  // A request takes 30 ms, so the last two arrived while the removal was queued or applied.
+  granted_epochs.pop_back();
+  EXPECT_NE(granted_epochs.at(0), 0U);
+  EXPECT_EQ(granted_epochs.back(), 0U);
+}
+
 TEST_F(ReconfigurationTest, RenewalFallsBackWhenOtherMemberIsDead) {
   buddy.stop();
   world.run_for(10ms);
