@@ -341,3 +341,10 @@ The seeds are those of `ae103ef`. With the new rules, each has the same events u
 Ordering the first write by its submission would have been simpler, but misses a stale write that is resent after a reconnect.
 With four ownership bugs seeded in turn, 6,000 schedules ran both one-writer rules. The new one reported three violations, and
 the old one no others.
+
+## A creation that cannot start
+
+In seed 1801603628 at d00941a, both members of a new volume were lost before its start, and the other servers could not
+form a pair of active ones. The operator waited 60 s for the reply before returning servers to service. The controller's own
+timeout of 60 s began 0.2 s later, at a new leader, and its error arrived 1.2 s after the operator's limit. The operator now
+activates the servers after 30 s if fewer than two are active. The limit remains 60 s.

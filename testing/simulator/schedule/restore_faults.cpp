@@ -69,7 +69,7 @@ class ControlPlaneRestore {
     }
     run_for_up_to(10s);
     injector_.stop();
-    if (cluster_.run_until([this] { return cluster_.get_administrator().is_idle(); })) return {};
+    if (finish_pending_requests(cluster_)) return {};
     return make_violation("restore: an administrative request is never answered");
   }
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint64_t kConvergenceBudget = kMiB;
 constexpr Duration kRemovalTimeout = 30s;
+constexpr Duration kRequestTimeout = 60s;
 constexpr double kRestoreProbability = 0.15;
 
 template <typename Value>
@@ -151,9 +152,29 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
 
 }  // namespace
 
+bool finish_pending_requests(SimulatedCluster& cluster) {
+  const auto is_idle = [&] { return cluster.get_administrator().is_idle(); };
+  if (cluster.run_until(is_idle, kRequestTimeout / 2)) return true;
+  // The reply to a creation awaits the volume's start, which needs two active servers.
+  size_t active_count = 0;
+  std::vector<std::string> inactive_names;
+  for (const auto& [name, server] : cluster.get_state().servers) {
+    if (server.mode == proto::MODE_ACTIVE) {
+      ++active_count;
+    } else if (server.mode != proto::MODE_REMOVED) {
+      inactive_names.push_back(name);
+    }
+  }
+  if (active_count < 2) {
+    for (const std::string& name : inactive_names)
+      cluster.get_administrator().submit_request(make_mode_request(name, proto::MODE_ACTIVE));
+  }
+  return cluster.run_until(is_idle, kRequestTimeout / 2);
+}
+
 Result<> restore_service(SimulatedCluster& cluster) {
   for (SimulatedProcess* process : cluster.list_processes()) process->start();
-  if (!cluster.run_until([&] { return cluster.get_administrator().is_idle(); })) {
+  if (!finish_pending_requests(cluster)) {
     return make_violation("convergence: an administrative request is never answered");
   }
   if (cluster.get_state().settings.server_bytes_per_second() == 0) {

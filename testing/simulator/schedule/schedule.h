@@ -30,6 +30,9 @@ struct ScheduleOptions {
   bool always_restores = false;
 };
 
+// Returns false unless every administrative request is answered within 60 s.
+[[nodiscard]] bool finish_pending_requests(SimulatedCluster& cluster);
+
 // What an operator does after an incident: finishes the pending commands, makes sure that re-copy
 // is not paused and has space, removes the destroyed servers, and returns the others to service.
 Result<> restore_service(SimulatedCluster& cluster);

@@ -42,6 +42,23 @@ TEST(ScheduleTest, FullClusterGetsCapacityToConverge) {
   EXPECT_TRUE(verdict) << verdict.error().message;
 }
 
+TEST(ScheduleTest, UnstartedVolumeGetsTwoActiveServers) {
+  SimulatedCluster cluster({.server_count = 3});
+  cluster.run_for(3s);
+  cluster.get_administrator().submit_request(make_create_request("volume", kMiB));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_state().volume_ids.contains("volume"); }));
+  const VolumeId volume = cluster.get_state().volume_ids.at("volume");
+  cluster.get_server(cluster.get_volume(volume).primary).kill();
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    cluster.get_administrator().submit_request(
+        make_mode_request(server.get_name(), proto::MODE_DRAINING));
+  }
+  cluster.run_for(5s);
+  ASSERT_FALSE(cluster.get_volume(volume).has_started());
+  EXPECT_TRUE(finish_pending_requests(cluster));
+  EXPECT_TRUE(cluster.get_volume(volume).has_started());
+}
+
 TEST(ScheduleTest, SeedDeterminesTrace) {
   const uint64_t first_hash = run_schedule(1).trace_hash;
   EXPECT_NE(run_schedule(2).trace_hash, first_hash);
