@@ -180,3 +180,12 @@ server's report can show this, and it does. But the record counted toward the re
   after the confirmation. Checks now wait for the confirmation, and a later epoch's view without the limit clears it.
 - **In seed 1660900112, `--force` refused a volume with a complete copy.** Only a disk that was then rolled back had the latest view,
   and the replaced member had been released. If the candidate of the last proposal is lost, `--force` now takes that configuration.
+
+## A released member and no view of its successor
+
+Seeds 1795004752 and 1802504702 (2 of 1,094,600 schedules at d00941a) left a volume unconfirmed, even with `--force`. The
+replaced member had been released before any surviving disk stored the new view. `--force` now also takes a proposal whose
+candidate still has that prepare. The configuration starts at the candidate's watermark, which reports now include: skipped
+ranges cannot show the start, because version 0.2.0 recorded none. If the proposer is lost and two copies have later prepares,
+the volume still waits. Releasing a copy only after both members have stored their view would avoid the state, but needs an
+acknowledgement of views, and was not tried.

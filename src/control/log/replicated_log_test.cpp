@@ -375,6 +375,65 @@ TEST_F(RestoreTest, ProposerContinuesIfItsPartnerWasReleasedAndItsCandidateIsLos
   EXPECT_TRUE(get_volume().is_complete(primary.get_disk()));
 }
 
+// The buddy was replaced and released, but no surviving disk has stored the successor's view.
+class UnstoredSuccessorTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    buddy.start();
+    restore_backup();
+    send(buddy, "copy_reports <volume: 1 promise: {} is_missing: true>", epoch_ + 2);
+  }
+
+  void report_prepare(FakeServer& server, uint64_t epoch, Sequence watermark) {
+    send(server, "copy_reports <volume: 1 promise: {} watermark: {} last_sequence: 950>", epoch,
+         watermark);
+  }
+
+  void expect_forced_confirmation(Sequence watermark) {
+    EXPECT_NE(confirm_volume(false).find("pass --force"), std::string::npos);
+    ASSERT_EQ(confirm_volume(true), "");
+    world.run_for(100ms);
+    ASSERT_FALSE(get_volume().is_unconfirmed);
+    ASSERT_EQ(get_volume().buddy, candidate_.get_disk());
+    EXPECT_EQ(get_volume().find_copy(candidate_.get_disk())->coverage,
+              (SequenceRanges{{watermark, kMaxSequence}}));
+  }
+
+  FakeServer& candidate_ = replace_buddy(900);
+  const uint64_t epoch_ = to_integer(get_volume().epoch);
+};
+
+TEST_F(UnstoredSuccessorTest, ProposerContinuesWithItsCandidate) {
+  send(primary,
+       "copy_reports <volume: 1 promise: {0} proposed_epoch: {0} proposed_candidate: {1} "
+       "last_sequence: 950>",
+       epoch_, to_integer(candidate_.get_disk()));
+  report_prepare(candidate_, epoch_ + 1, 900);
+  finish_reports();
+  EXPECT_NE(confirm_volume(true), "");
+  report_prepare(candidate_, epoch_, 900);
+  expect_forced_confirmation(900);
+}
+
+TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustBeUniqueAndCoverTheHistory) {
+  ASSERT_EQ(call("set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: true>",
+                 primary.host.get_name())
+                .error_message(),
+            "");
+  report_prepare(candidate_, epoch_, 900);
+  finish_reports();
+  EXPECT_NE(confirm_volume(true).find("whole history"), std::string::npos);
+  report_prepare(candidate_, epoch_, 0);
+  FakeServer& other = *std::ranges::find_if(servers, [&](const FakeServer& server) {
+    return &server != &primary && &server != &buddy && &server != &candidate_;
+  });
+  report_prepare(other, epoch_ + 1, 0);
+  finish_reports();
+  EXPECT_NE(confirm_volume(true), "");
+  send(other, "copy_reports <volume: 1 is_missing: true>");
+  expect_forced_confirmation(0);
+}
+
 TEST_F(RestoreTest, PrepareBeyondARestoredLimitShowsThatAReleasedCopyWasChecked) {
   FakeServer& new_buddy = replace_buddy(900);
   const uint64_t epoch = to_integer(get_volume().epoch);

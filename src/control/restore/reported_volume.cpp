@@ -1,5 +1,7 @@
 #include "control/restore/reported_volume.h"
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "common/seeded_bug.h"
 #include "control/state/view_codec.h"
 #include "rpc/lineage.h"
@@ -23,6 +25,7 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
   last_snapshot_sequence_ = std::max(last_snapshot_sequence_, report.last_snapshot_sequence());
   reports_[disk] = {
       .promise = Epoch{report.promise()},
+      .watermark = report.watermark(),
       .last_sequence = report.last_sequence(),
       .is_missing = report.is_missing(),
       .has_parent_blocks = report.has_parent_blocks(),
@@ -201,16 +204,38 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
   return disks;
 }
 
-bool ReportedVolume::apply_lost_successor(const ClusterState& state, Volume& volume) const {
-  const auto proposal = find_last_proposal(volume);
+bool ReportedVolume::apply_proposed_successor(const ClusterState& state, Volume& volume) const {
+  auto proposal = find_last_proposal(volume);
+  if (!proposal) proposal = infer_lost_proposal(state, volume);
   if (!proposal || volume.is_member(proposal->candidate)) return false;
   const Disk* candidate = state.disks.find(proposal->candidate);
   const auto replaced = reports_.find(volume.get_other_member(proposal->proposer));
-  if (candidate == nullptr || !candidate->is_lost || replaced == reports_.end() ||
-      !replaced->second.is_missing || replaced->second.promise <= proposal->epoch) {
+  if (candidate == nullptr || replaced == reports_.end() || !replaced->second.is_missing ||
+      replaced->second.promise <= proposal->epoch) {
     return false;
   }
+  if (!candidate->is_lost) {
+    if (!has_report(candidate->id)) return false;
+    const Report& report = reports_.at(candidate->id);
+    const bool is_proposer_behind =
+        has_report(proposal->proposer) &&
+        reports_.at(proposal->proposer).last_sequence < report.watermark;
+    if (report.is_missing || report.promise != proposal->epoch ||
+        report.watermark < volume.start_sequence || is_proposer_behind)
+      return false;
+    Copy copy = is_copy_intact(volume, candidate->id) && volume.find_copy(candidate->id) != nullptr
+                    ? *volume.find_copy(candidate->id)
+                    : Copy{.disk = candidate->id};
+    copy.coverage.add({report.watermark, kMaxSequence});
+    boost::remove_erase_if(volume.copies,
+                           [&](const Copy& other) { return other.disk == copy.disk; });
+    volume.copies.push_back(
+        {.disk = copy.disk, .coverage = copy.coverage, .is_reserved = copy.is_reserved});
+    volume.start_sequence = report.watermark;
+    remove_missing_parent_blocks(volume);
+  }
   for (Copy& copy : volume.copies) {
+    if (copy.disk == candidate->id) continue;
     const Disk* disk = state.disks.find(copy.disk);
     if (disk != nullptr && disk->is_unverified(volume) && !copy.restored_watermark_limit)
       copy.restored_watermark_limit = disk->watermark_limits.at(volume.id);
@@ -287,6 +312,20 @@ std::optional<ReportedVolume::Proposal> ReportedVolume::find_last_proposal(
     if (proposal.epoch > (last ? last->epoch : volume.epoch)) last = proposal;
   }
   return last;
+}
+
+std::optional<ReportedVolume::Proposal> ReportedVolume::infer_lost_proposal(
+    const ClusterState& state, const Volume& volume) const {
+  const DiskId proposer = has_report(volume.primary) ? volume.buddy : volume.primary;
+  const Disk* disk = state.disks.find(proposer);
+  if (disk == nullptr || !disk->is_lost) return std::nullopt;
+  std::optional<Proposal> proposal;
+  for (const auto& [reporter, report] : reports_) {
+    if (report.is_missing || report.promise <= volume.epoch) continue;
+    if (proposal) return std::nullopt;
+    proposal = {report.promise, proposer, reporter};
+  }
+  return proposal;
 }
 
 }  // namespace buddy

@@ -57,9 +57,9 @@ class ReportedVolume {
   // The disks that could have proposed a successor, and that may be old.
   std::vector<const Disk*> list_restarted_proposers(const ClusterState& state,
                                                     const Volume& volume) const;
-  // If a member was released after the other's last proposal, whose candidate is lost, gives
-  // `volume` the proposed configuration and returns true.
-  bool apply_lost_successor(const ClusterState& state, Volume& volume) const;
+  // If a member was released after the other's last proposal, whose candidate is lost or still has
+  // that prepare, gives `volume` the proposed configuration and returns true.
+  bool apply_proposed_successor(const ClusterState& state, Volume& volume) const;
   // Fails if a copy without a view may have entries of a successor whose proposer's disk is old or
   // lost.
   Result<> check_no_later_writes(const ClusterState& state, const Volume& volume) const;
@@ -76,6 +76,7 @@ class ReportedVolume {
 
   struct Report {
     Epoch promise{};
+    Sequence watermark = 0;
     Sequence last_sequence = 0;
     bool is_missing = false;
     bool has_parent_blocks = false;
@@ -98,6 +99,9 @@ class ReportedVolume {
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
+  // The proposal of a lost member, if exactly one other copy has accepted a later prepare.
+  std::optional<Proposal> infer_lost_proposal(const ClusterState& state,
+                                              const Volume& volume) const;
 
   std::map<DiskId, Report> reports_;
   Sequence last_snapshot_sequence_ = 0;

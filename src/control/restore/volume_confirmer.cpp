@@ -102,11 +102,12 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
                       "delete it again");
   }
   const ReportedVolume& reports = reports_.at(volume.id);
-  if (awaited_disk_ == nullptr && reports.apply_lost_successor(state, volume) && !is_forced) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "it was deleted, or has moved to {}, which has lost its disk; start every "
-                      "server, then pass --force",
-                      describe_disk(state, volume.buddy));
+  if (awaited_disk_ == nullptr && reports.apply_proposed_successor(state, volume) && !is_forced) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "it was deleted, or has moved to {}, which has lost its disk or has no view of "
+        "that move; start every server, then pass --force",
+        describe_disk(state, volume.buddy));
   }
   for (const DiskId member : {volume.primary, volume.buddy}) {
     RETURN_IF_ERROR(check_member(volume, member, /*is_forced=*/true));
