@@ -153,7 +153,7 @@ std::optional<double> Cleaner::add_to_slice(VolumeId volume, const Shard& shard,
     return std::nullopt;
   }
   cursor_ = {volume, end_block};
-  const double work = page_work_ * sum_runs(shard.runs, &RunSummary::page_count);
+  const double work = page_work_ * count_stored_pages(shard.list_all_runs());
   slice_work_ += work;
   return work;
 }

@@ -45,7 +45,7 @@ std::string_view get_text(const Operation& operation) {
 
 // The store's overhead covers the records of data blocks, and one page for each of Shard::runs.
 uint64_t count_tombstone_pages(const Shard& shard) {
-  uint64_t page_count = sum_runs(shard.tombstone_runs, &RunSummary::page_count);
+  uint64_t page_count = count_stored_pages(shard.tombstone_runs);
   for (const auto& run : shard.runs) {
     const RunSummary& summary = run->get_summary();
     page_count += (summary.page_count - 1) * (summary.record_count - summary.data_block_count) /
@@ -391,8 +391,7 @@ void CopyTable::install_indexes(std::map<VolumeId, Shards> indexes) {
 uint64_t CopyTable::count_index_pages() const {
   uint64_t count = 0;
   for (const auto& [volume, copy] : copies_) {
-    for (const Shard& shard : *copy.shards)
-      count += sum_runs(shard.list_all_runs(), &RunSummary::page_count);
+    for (const Shard& shard : *copy.shards) count += count_stored_pages(shard.list_all_runs());
   }
   return count;
 }

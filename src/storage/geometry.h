@@ -51,6 +51,7 @@ class Geometry {
         std::min(get_overhead_blocks() / 4, capacity_blocks_ / 128 + kSmallStoreBlocks / 4);
     return std::max(usual_blocks, subtract_saturating(3 * index_blocks_, usual_blocks));
   }
+  uint64_t get_index_blocks() const { return index_blocks_; }
   void set_index_size(uint64_t block_count, uint64_t shard_count) {
     index_blocks_ = block_count;
     shard_count_ = shard_count;

@@ -36,6 +36,8 @@ class MergePlanTest : public testing::Test, public StoreFixture {
     return plan_.value();
   }
 
+  Engine engine_{host, *host.open_file(options.path), {}};
+
  private:
   Task<> run_planner() {
     const MergePolicy policy;
@@ -43,7 +45,6 @@ class MergePlanTest : public testing::Test, public StoreFixture {
                                  engine_.cleaner, policy);
   }
 
-  Engine engine_{host, *host.open_file(options.path), {}};
   std::optional<MergePlan> plan_;
 };
 
@@ -58,6 +59,15 @@ TEST_F(MergePlanTest, DeferredBaseMergeDefersNoSmallerMerge) {
   const MergePlan plan = plan_equal_shards({kBasePages, 200, 2, 2});
   EXPECT_EQ(std::ranges::count(plan.jobs, 4U, &MergeJob::run_count), 1);
   EXPECT_EQ(std::ranges::count(plan.jobs, 2U, &MergeJob::run_count), kShardCount - 1);
+}
+
+TEST_F(MergePlanTest, CheckpointReserveCoversDirectoryPages) {
+  Shards shards(1);
+  shards[0].tombstone_runs.push_back(std::make_shared<SortedRun>(
+      RunSummary{.page_count = 4000}, std::vector<BlockPointer>(5000), std::vector<uint32_t>()));
+  engine_.copies.install_indexes({{VolumeId{1}, shards}});
+  engine_.update_space_limits();
+  EXPECT_GE(engine_.pool.get_checkpoint_reserve_blocks(), 9000 * kMetadataCopies);
 }
 
 }  // namespace

@@ -129,6 +129,10 @@ void Scheduler::update_after_checkpoint() {
   update_burst_allowance();
   engine_.update_space_limits();
   unmerged_blocks_ = engine_.copies.count_unmerged_blocks();
+  if (max_index_blocks_ == 0 || !is_using_reserves()) {
+    max_index_blocks_ =
+        engine_.geometry.get_index_blocks() + engine_.pool.get_cleaning_reserve_blocks() / 4;
+  }
   check_fragmentation();
 }
 
@@ -194,6 +198,10 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
   return engine_.pool.has_ready_blocks(get_needed_ready_blocks(block_count));
 }
 
+bool Scheduler::is_using_reserves() const {
+  return engine_.pool.is_file_system_full() && !engine_.pool.has_ready_blocks(0);
+}
+
 // How far the log and the deltas may still grow. A checkpoint that starts by max_blocks keeps
 // them below the limit, unless a mutation overshoots it.
 uint64_t Scheduler::get_remaining_log_blocks() const {
@@ -242,8 +250,12 @@ bool Scheduler::has_log_space(uint64_t block_count) {
 
 bool Scheduler::admit_write(uint64_t data_bytes) {
   const uint64_t block_count = divide_rounding_up(data_bytes, kBlockBytes);
-  // A zeroing needs no space, and must get through when the store is full.
-  if (block_count == 0) return has_log_space(0);
+  // A zeroing may free space, so a full store admits it. Its tombstones must still leave enough of
+  // the reserves for a deletion.
+  if (block_count == 0) {
+    return (!is_using_reserves() || engine_.geometry.get_index_blocks() <= max_index_blocks_) &&
+           has_log_space(0);
+  }
   if (try_admit_blocks(block_count)) {
     last_refusal_time_ = MonotonicTime::min();
     return true;

@@ -37,6 +37,7 @@ class Scheduler {
   void check_fragmentation();
   void update_burst_allowance();
   bool is_at_capacity() const;
+  bool is_using_reserves() const;
   uint64_t get_remaining_log_blocks() const;
   double get_checkpoint_pressure(uint64_t length_blocks) const;
   bool has_log_space(uint64_t block_count);
@@ -67,6 +68,8 @@ class Scheduler {
   // As of the latest checkpoint, because the table's count is in flux during one.
   uint64_t live_blocks_ = 0;
   uint64_t unmerged_blocks_ = 0;
+  // While is_using_reserves(), no zeroing is admitted above this index size.
+  uint64_t max_index_blocks_ = 0;
   bool has_deferred_merges_ = false;
   bool needs_defragmentation_ = false;
   // The largest write that was refused for lack of space and has not been admitted since.

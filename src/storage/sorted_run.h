@@ -108,4 +108,11 @@ inline uint64_t sum_runs(std::span<const std::shared_ptr<SortedRun>> runs,
   return sum;
 }
 
+// Includes the directory pages, because a filter of tombstones can be larger than their records.
+inline uint64_t count_stored_pages(std::span<const std::shared_ptr<SortedRun>> runs) {
+  uint64_t page_count = sum_runs(runs, &RunSummary::page_count);
+  for (const auto& run : runs) page_count += run->get_directory_pages().size();
+  return page_count;
+}
+
 }  // namespace buddy::storage

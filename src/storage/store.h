@@ -197,8 +197,8 @@ class Store {
   virtual std::vector<VolumeId> list_copies() const = 0;
 
   // Back-pressure and space admission. Callers check it before each mutation that carries block
-  // data, and with data_bytes = 0 before a zeroing, which is paced but needs no space. Other
-  // mutations, and repairs, are always accepted.
+  // data, and with data_bytes = 0 before a zeroing, which a full store admits until tombstones
+  // endanger its reserves. Other mutations, and repairs, are always accepted.
   virtual bool can_write(uint64_t data_bytes) const = 0;
 
   // The copy exists, and entry.sequence is get_last_sequence() + 1. The entry is not damaged.

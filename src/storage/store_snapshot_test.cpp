@@ -109,6 +109,18 @@ TEST_F(StoreRepeatedTrimTest, SmallTrimsDoNotSplitTombstonesOfEverySnapshot) {
   expect_small_index(0);
 }
 
+TEST_F(StoreSnapshotTest, FiltersOfTombstoneRunsCountAsStored) {
+  format_store(kGiB);
+  for (int round = 0; round < 8; ++round) {
+    for (uint64_t index = 0; index < 4096; ++index) {
+      commit_entry(kVolume, EntryKind::kZero, index * 16, 8);
+    }
+    commit_entry(kVolume, EntryKind::kSnapshot);
+  }
+  world.run_for(10s);
+  EXPECT_LT(get_metric("live_bytes"), get_copy().stored_bytes + 128 * kKiB);
+}
+
 // This is why a tombstone that follows another one cannot be dropped.
 TEST_F(StoreSnapshotTest, RepeatedTombstoneHidesLowerVersionThatIsFilledLater) {
   store->set_snapshots(kVolume, {10, 20, 30, 40});

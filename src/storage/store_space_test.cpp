@@ -19,6 +19,14 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
     store->record_promise(kSpare, Epoch{1}, {});
   }
 
+  void SetUp() override {
+    // The volumes share every segment, so a deletion frees none without cleaning.
+    for (uint64_t block = 0; block < kVolumeBlocks; ++block) {
+      ASSERT_TRUE(write_guest_block(block));
+      ASSERT_NE(write_blocks(kSpare, block, 1), 0U);
+    }
+  }
+
   // Returns false if the store is full.
   bool write_guest_block(uint64_t block) {
     const Sequence version = write_blocks(kGuest, block, 1);
@@ -34,16 +42,35 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
     CHECK(open_store());
   }
 
+  void fill_file_system() {
+    get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
+    for (int round = 0; round < 3; ++round) {
+      while (write_guest_block(end_block_)) ++end_block_;
+      restart_with_probability(0.3);
+      world.run_for(random_.generate_between(0s, 5s));
+    }
+  }
+
+  void expect_space_is_freed() {
+    world.run_for(10s);
+    for (uint64_t count = 0; count < kVolumeBlocks / 2; ++count, ++end_block_) {
+      ASSERT_TRUE(write_guest_block(end_block_))
+          << "count=" << count << " live_bytes=" << get_metric("live_bytes")
+          << " garbage_bytes=" << get_metric("garbage_bytes")
+          << " file_bytes=" << get_metric("file_bytes");
+    }
+    for (const auto& [block, version] : versions_) {
+      ASSERT_TRUE(are_equal(read_blocks(kGuest, block, 1).data.span(),
+                            make_data(block, 1, version).span()));
+    }
+  }
+
+  uint64_t end_block_ = kVolumeBlocks;
   Random& random_ = world.get_random();
   std::map<uint64_t, Sequence> versions_;
 };
 
 TEST_P(FullFileSystemTest, DeletionFreesSpace) {
-  // The volumes share every segment, so a deletion frees none without cleaning.
-  for (uint64_t block = 0; block < kVolumeBlocks; ++block) {
-    ASSERT_TRUE(write_guest_block(block));
-    ASSERT_NE(write_blocks(kSpare, block, 1), 0U);
-  }
   const bool deletes_snapshot = GetParam() % 3 == 0;
   if (deletes_snapshot) {
     commit_entry(kSpare, EntryKind::kSnapshot);
@@ -52,13 +79,7 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
   for (uint64_t count = random_.generate_below(2 * kVolumeBlocks); count > 0; --count) {
     ASSERT_TRUE(write_guest_block(random_.generate_below(kVolumeBlocks)));
   }
-  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes()});
-  uint64_t end_block = kVolumeBlocks;
-  for (int round = 0; round < 3; ++round) {
-    while (write_guest_block(end_block)) ++end_block;
-    restart_with_probability(0.3);
-    world.run_for(random_.generate_between(0s, 5s));
-  }
+  fill_file_system();
 
   if (deletes_snapshot) {
     store->set_snapshots(kSpare, {});
@@ -70,17 +91,20 @@ TEST_P(FullFileSystemTest, DeletionFreesSpace) {
   restart_with_probability(0.5);
   // A restart may have returned the trim to the tail.
   store->advance_watermark(kSpare, store->find_copy(kSpare)->get_last_sequence());
-  world.run_for(10s);
-  for (uint64_t count = 0; count < kVolumeBlocks / 2; ++count, ++end_block) {
-    ASSERT_TRUE(write_guest_block(end_block))
-        << "count=" << count << " live_bytes=" << get_metric("live_bytes")
-        << " garbage_bytes=" << get_metric("garbage_bytes")
-        << " file_bytes=" << get_metric("file_bytes");
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, TrimsLeaveSpaceForDeletion) {
+  fill_file_system();
+  // Each round frees nothing and adds a tombstone run.
+  for (int round = 0; round < 250 && wait_until_writable(0); ++round) {
+    const Sequence sequence = commit_entry(kGuest, EntryKind::kZero, end_block_, kVolumeBlocks);
+    store->append_entry(kGuest, {sequence + 1, EntryKind::kSnapshot});
+    store->advance_watermark(kGuest, sequence + 1);
+    world.run_for(1s);
   }
-  for (const auto& [block, version] : versions_) {
-    ASSERT_TRUE(
-        are_equal(read_blocks(kGuest, block, 1).data.span(), make_data(block, 1, version).span()));
-  }
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
