@@ -25,9 +25,15 @@ The same steps now leave 596 MiB free and writes succeed. Before the first error
 - With the reserves, `LowBandwidthTest` broke the stall bound. The guess was that zeroing took the last ready segment
   beyond the reserves. It could, and no longer does, but that was not the cause. With 40 seeds instead of 6, about 8 of
   the 120 runs fail with the reserves and 11 without: other disk operations only change which seeds fail.
+- Admitting every zeroing let 85,000 to 133,000 scattered trims, or 250 trims between snapshots, use up the reserves of
+  a 70 MiB store in 4 of 4 seeds each. No checkpoint finished after that. With a limit on the index's growth, 70 of 70
+  seeds free their space.
+- The checkpoint's reserve counted index pages only. A tombstone of eight blocks adds ten bytes to its run's filter, so
+  an index of 6,820 blocks counted as 3,232, and a cleaning pass waited for space forever.
 
 ## Limits
 
 A pass on a full file system moves only what the reserve holds, but reads the whole index. So a guest that writes at
 full speed can overtake the cleaner and get `ENOSPC` while garbage remains. Writes wait instead only for a pass that
 frees at least the cleaning reserve. A store that was already full under an earlier release has no reserves.
+Each restart renews the index's allowance, and snapshots and attaches are admitted without a limit.
