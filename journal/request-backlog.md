@@ -57,6 +57,9 @@ violated the bound. The rules were added in this order, and the first two were o
 
 Preferring measured links changed nothing before the last rule, because all of them had been rejected as too slow.
 
+The first rule at first also applied to a silent partner. `BurstOnSaturatedNetworkFinishes` then exceeded its limit in 10 of 300 seeds,
+against 5 without the four rules. With that rule limited to a client's complaint, 18 of 900 exceed it, against 16.
+
 ## Remaining
 
 Both remaining violations have 9 servers and 15 kB/s. Nothing measures the bandwidth of an idle link.

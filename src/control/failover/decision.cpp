@@ -158,11 +158,13 @@ bool must_await_other_member(const Situation& situation, const Option& option, b
   }
   const bool has_one_witness =
       report.partner_health == Health::kUnreachable || report.client_health != Health::kHealthy;
-  // A backlog has used up the detection time, although each change of health restarts the age.
+  // A backlog on a client's path has used up the detection time, although each change of that
+  // path's health restarts the age.
+  const bool is_complaint_overdue = situation.has_client_backlog &&
+                                    report.partner_health == Health::kHealthy &&
+                                    !is_bug_seeded("backlog_awaits_second_witness");
   const Duration remaining_time =
-      situation.has_client_backlog && !is_bug_seeded("backlog_awaits_second_witness")
-          ? 0s
-          : kMaxDetectionTime - report.detection_time;
+      is_complaint_overdue ? 0s : kMaxDetectionTime - report.detection_time;
   // Repeated losses silence one connection for several retransmission timeouts.
   const bool may_be_congestion =
       get_sender_report(situation).is_network_congested ||

@@ -344,6 +344,15 @@ TEST(SlowLinkTest, WaitingRequestsEndTheAttemptOfAMemberWithSeveralImpairedLinks
   EXPECT_EQ(choose_configuration(situation), Decision::kWait);
 }
 
+TEST(SlowLinkTest, SilentPartnerNeedsSecondWitnessDespiteBacklog) {
+  const Situation situation{
+      .sender = {.is_primary = true,
+                 .report = MemberReport{.pair = {.partner_health = Health::kUnreachable},
+                                        .replacement = Candidate{}}},
+      .has_client_backlog = true};
+  EXPECT_EQ(choose_configuration(situation), Decision::kWait);
+}
+
 TEST(ComplaintTest, BacklogNeedsNoSecondWitness) {
   Situation situation{
       .sender = {.report = MemberReport{.pair = {.client_health = Health::kDegraded}}},
