@@ -49,3 +49,14 @@ machines the postponement lowered the replacements for a degraded link from 2,23
 - A machine that stalls for over 0.7 s silences both witnesses. Waiting longer would delay real failovers.
 - If every latency is near its limit and one server's links carry only 15 kB/s, a stall can
   [still exceed the bound](request-backlog.md).
+
+## Final runs on separate machines
+
+With each host capped at 390 Mbit/s and 0.5% loss, one run per step gave 1.89, 1.47 and 1.41 commits per affected volume.
+The changes in [lossy-links.md](lossy-links.md) then gave 1.09, and later commits 1.12 and 1.06. The longest stall of those
+three runs was 5.4, 13.4 and 10.0 s. Half the processors did not reproduce the churn, nor did 1% loss: both gave 1.003.
+
+Three reference runs in a row had a p99 of 156 to 590 ms after the heal, against 28 and 78 ms for an older build, which
+looked like a regression. In each, one host had lost 45 to 69% of its processor time to the hypervisor in those seconds,
+once starting before the heal. A comparison on quiet hosts is still missing, as is a new one of the fault-free p99 with
+0.1.0, which was 1.2 times as high before these changes.
