@@ -149,14 +149,19 @@ TEST_F(ReconfigurationTest, RestartedMemberPairsOnlyWithOtherMemberUnlessItIsLos
 
 // The commit would follow the removal in the log, and erase the record of the lost copy.
 TEST_F(ReconfigurationTest, CandidateWithQueuedRemovalGetsNoGrant) {
+  // An absent partner is rated as degraded, and a restarted member may take no replacement.
+  const std::string fields =
+      "is_restarted: true has_epoch_ended: true client_health: 3 age_milliseconds: 5000";
+  world.get_network().isolate_host(buddy.host);
+  world.run_for(kHeartbeatInterval * 5 / 4);
+  ASSERT_TRUE(request_grant(primary, fields).is_other_member());
   log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
   admin->send(parse_message<proto::AdminRequest>(
       "request_id: 1 set_server_mode <name: '{}' mode: MODE_REMOVED>", buddy.host.get_name()));
   std::vector<uint64_t> granted_epochs;
   while (get_volume().lost_copies.empty()) {
     ASSERT_LT(granted_epochs.size(), 100U);
-    granted_epochs.push_back(
-        request_grant(primary, "is_restarted: true has_epoch_ended: true").epoch());
+    granted_epochs.push_back(request_grant(primary, fields).epoch());
   }
   // A request takes 30 ms, so the last two arrived while the removal was queued or applied.
   granted_epochs.pop_back();
