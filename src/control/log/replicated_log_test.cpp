@@ -399,6 +399,12 @@ class UnstoredSuccessorTest : public RestoreTest {
               (SequenceRanges{{watermark, kMaxSequence}}));
   }
 
+  FakeServer& find_other_server() {
+    return *std::ranges::find_if(servers, [&](const FakeServer& server) {
+      return &server != &primary && &server != &buddy && &server != &candidate_;
+    });
+  }
+
   FakeServer& candidate_ = replace_buddy(900);
   const uint64_t epoch_ = to_integer(get_volume().epoch);
 };
@@ -415,6 +421,19 @@ TEST_F(UnstoredSuccessorTest, ProposerContinuesWithItsCandidate) {
   expect_forced_confirmation(900);
 }
 
+TEST_F(UnstoredSuccessorTest, AdviceToForceWarnsOfLaterWrites) {
+  send(primary,
+       "copy_reports <volume: 1 promise: {0} proposed_epoch: {0} proposed_candidate: {1} "
+       "last_sequence: 940 is_restarted: true>",
+       epoch_, to_integer(candidate_.get_disk()));
+  report_prepare(candidate_, epoch_, 900);
+  report_prepare(find_other_server(), epoch_ + 1, 900);
+  finish_reports();
+  const std::string advice = confirm_volume(false);
+  EXPECT_NE(advice.find("give up those writes"), std::string::npos) << advice;
+  expect_forced_confirmation(900);
+}
+
 TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustBeUniqueAndCoverTheHistory) {
   ASSERT_EQ(call("set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: true>",
                  primary.host.get_name())
@@ -424,9 +443,7 @@ TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustBeUniqueAndCoverTheHist
   finish_reports();
   EXPECT_NE(confirm_volume(true).find("whole history"), std::string::npos);
   report_prepare(candidate_, epoch_, 0);
-  FakeServer& other = *std::ranges::find_if(servers, [&](const FakeServer& server) {
-    return &server != &primary && &server != &buddy && &server != &candidate_;
-  });
+  FakeServer& other = find_other_server();
   report_prepare(other, epoch_ + 1, 0);
   finish_reports();
   EXPECT_NE(confirm_volume(true), "");

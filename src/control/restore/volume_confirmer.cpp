@@ -103,6 +103,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   }
   const ReportedVolume& reports = reports_.at(volume.id);
   if (awaited_disk_ == nullptr && reports.apply_proposed_successor(state, volume) && !is_forced) {
+    RETURN_IF_ERROR(reports.check_no_later_writes(state, volume));
     return make_error(
         ErrorCode::kFailedPrecondition,
         "it was deleted, or has moved to {}, which has lost its disk or has no view of "
