@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import tomllib
+from pathlib import Path
 
 import nbd
 
@@ -41,13 +42,18 @@ class Gateway:
             with socket.create_server(("127.0.0.1", 0)) as listener:
                 self.family, self.address = socket.AF_INET, listener.getsockname()
             listen = f"127.0.0.1:{self.address[1]}"
-        tables = {"cluster": tomllib.loads(cluster.config.read_text())["cluster"],
-                  "gateway": {"listen": [listen], **settings}}
+        self.tables = {"cluster": tomllib.loads(cluster.config.read_text())["cluster"],
+                       "gateway": {"listen": [listen]}}
         self.config = cluster.directory / f"{name}-gateway.toml"
+        self.change_settings(**settings)
+        self.process = None
+
+    def change_settings(self, **settings):
+        """Takes effect at the next start."""
+        self.tables["gateway"].update(settings)
         self.config.write_text("".join(
             f"[{title}]\n" + "".join(f"{key} = {json.dumps(item)}\n" for key, item in table.items())
-            for title, table in tables.items()))
-        self.process = None
+            for title, table in self.tables.items()))
 
     def __enter__(self):
         self.start()
@@ -76,6 +82,13 @@ class Gateway:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def find_session_file(self):
+        """Returns the only one that has records."""
+        pattern = (f"{Path(self.address).name}.*sessions" if self.family == socket.AF_UNIX
+                   else f"*:{self.address[1]}.*sessions")
+        (path,) = (path for path in self.config.parent.glob(pattern) if path.stat().st_size > 0)
+        return path
 
     def get_uri(self, export_name):
         if self.family == socket.AF_UNIX:

@@ -122,8 +122,7 @@ def test_disconnect_of_one_reader_keeps_a_broken_read_only_session(cluster, gate
 def test_client_resumes_after_restart_unless_another_has_written(cluster, gateway, stop_method):
     with start_qemu(gateway, reconnect_seconds=5) as qemu:
         # A running gateway replaces a lost session file at the next change.
-        (session_file,) = (path for path in cluster.directory.glob("[s1]*.sessions")
-                           if path.stat().st_size > 0)
+        session_file = gateway.find_session_file()
         session_file.unlink()
         with connect_uri(gateway.get_uri("disk")):
             assert session_file.exists()
@@ -235,8 +234,9 @@ def test_unknown_processes_behind_one_address_are_kept_apart(cluster, gateway):
         assert qemu.write(0x12)
     wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "the gateway has detached")
     wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "so has the other")
-    export_name = "disk" if gateway.family == socket.AF_UNIX else "disk+new"
-    with start_qemu(gateway, export_name=export_name) as qemu:
+    # The killed process may have been a proxy's child, whose guest is now stale.
+    assert not try_write(gateway.get_uri("disk"), 0xaa)
+    with start_qemu(gateway, export_name="disk+new") as qemu:
         assert qemu.write(0x33)
 
 

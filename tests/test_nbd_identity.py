@@ -1,24 +1,22 @@
 """How the gateway tells clients apart, and that a client which only reads harms no other."""
 
 import contextlib
-import copy
 import os
 import resource
 import select
 import signal
 import socket
-import socketserver
 import subprocess
-import threading
 import time
-from pathlib import Path
 
 import nbd
 import pytest
 
 from gateways import PID_NAMESPACE_PREFIX, Gateway
 from harness import KIB, MIB, connect_uri, wait_until
-from nbd_tools import run_tool, start_qemu, start_qemu_io, start_tool, try_write
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import run_tool, start_qemu, start_qemu_io, try_write
+from proxies import list_children, start_proxy, start_single_process_proxy, start_threaded_proxy
 
 
 @pytest.fixture
@@ -26,50 +24,6 @@ def cluster(create_cluster):
     started = create_cluster("--servers", 3)
     started.create_volume("disk")
     return started
-
-
-@contextlib.contextmanager
-def start_proxy(target):
-    """Yields a forking proxy, with the addressing methods of the Gateway or proxy `target`."""
-    proxy = copy.copy(target)
-    proxy.address += "p"
-    with start_tool("socat", f"UNIX-LISTEN:{proxy.address},fork,unlink-early",
-                    f"UNIX-CONNECT:{target.address}", start_new_session=True) as proxy.process:
-        try:
-            wait_until(proxy.is_listening, "the proxy listens")
-            wait_until(lambda: not list_children(proxy), "the probe's child has exited")
-            yield proxy
-        finally:
-            os.killpg(proxy.process.pid, signal.SIGKILL)
-
-
-@contextlib.contextmanager
-def start_threaded_proxy(gateway):
-    """Like start_proxy, but inside this process. `upstreams` are its sockets to the gateway."""
-    proxy = copy.copy(gateway)
-    proxy.address += "t"
-    proxy.upstreams = []
-
-    def forward_bytes(downstream, *_):
-        with socket.socket(socket.AF_UNIX) as upstream, contextlib.suppress(OSError):
-            upstream.connect(gateway.address)
-            proxy.upstreams.append(upstream)
-            peers = {upstream: downstream, downstream: upstream}
-            while data := (source := select.select(peers, [], [])[0][0]).recv(MIB):
-                peers[source].sendall(data)
-
-    with socketserver.ThreadingUnixStreamServer(proxy.address, forward_bytes) as server:
-        server.daemon_threads = True
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield proxy
-        finally:
-            server.shutdown()
-
-
-def list_children(proxy):
-    pid = proxy.process.pid
-    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
 
 def check_guest_is_fenced_by_write(cluster, guest, uri):
@@ -94,10 +48,74 @@ def test_guest_that_lost_its_path_is_fenced_by_a_writer_behind_the_same_proxy(cl
         assert guest.write(0x11)
         os.kill(*list_children(proxy), signal.SIGKILL)
         wait_until(lambda: not list_children(proxy), "the proxy's child has exited")
+        check_guest_is_fenced_by_write(cluster, guest, proxy.get_uri("disk"))
         refusal = subprocess.run(["qemu-img", "info", proxy.get_uri("disk")], capture_output=True)
         assert b"cannot be told from an earlier one" in refusal.stderr
         assert b"disk+TAG" in refusal.stderr
-        check_guest_is_fenced_by_write(cluster, guest, proxy.get_uri("disk+new"))
+        assert try_write(proxy.get_uri("disk+new"), 0x33)
+
+
+def test_stale_guest_behind_a_proxy_that_executes_a_relay_never_overwrites(cluster):
+    with (Gateway(cluster) as gateway, start_proxy(gateway, should_execute_relay=True) as proxy,
+          start_qemu(proxy) as guest):
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk"))
+
+
+def test_untagged_guests_of_a_single_process_proxy_are_kept_apart(cluster):
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        with start_single_process_proxy(gateway) as proxy:
+            guest = stack.enter_context(start_qemu(proxy))
+            assert guest.write(0x11)
+            assert not try_write(proxy.get_uri("disk"), 0x33)
+        with start_single_process_proxy(gateway):
+            check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+@known_bug("a proxy that has loaded libnbd counts as one client")
+def test_untagged_guests_of_a_proxy_with_libnbd_are_kept_apart(cluster):
+    with (Gateway(cluster) as gateway, start_threaded_proxy(gateway) as proxy,
+          start_qemu(proxy) as guest):
+        assert guest.write(0x11)
+        has_second_written = try_write(proxy.get_uri("disk"), 0x22)
+        with check_known_bug():
+            assert not has_second_written
+
+
+@known_bug("an anonymous guest that has written continues after one broken connection only")
+def test_anonymous_guest_continues_after_every_gateway_restart(cluster):
+    with (Gateway(cluster) as gateway, start_proxy(gateway) as proxy,
+          start_qemu(proxy, reconnect_seconds=15) as guest):
+        for byte in (0x11, 0x12):
+            assert guest.write(byte)
+            gateway.stop()
+            gateway.start()
+        has_written = guest.write(0x13)
+        with check_known_bug():
+            assert has_written
+
+
+def test_tagged_guest_counts_as_attached_after_its_proxy_has_ended(cluster):
+    cluster.run("snapshot", "create", "disk@empty")
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        with start_single_process_proxy(gateway) as proxy:
+            guest = stack.enter_context(start_qemu(proxy, export_name="disk+vm"))
+            assert guest.write(0x11)
+        with start_single_process_proxy(gateway):
+            assert "is attached to" in cluster.run_failing("volume", "rollback", "disk@empty")
+            cluster.run("snapshot", "delete", "disk@empty")
+            assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
+            assert guest.write(0x12)
+
+
+def test_tag_has_several_connections_to_a_snapshot(cluster):
+    cluster.run("snapshot", "create", "disk@nightly")
+    uri = cluster.get_uri("disk@nightly+backup")
+    with connect_uri(uri) as first, connect_uri(uri) as second:
+        run_tool("qemu-img", "info", uri)
+        assert first.pread(512, 0) == second.pread(512, 0) == bytes(512)
 
 
 def test_stale_guest_is_refused_after_a_restart_of_its_proxy(cluster):
@@ -116,7 +134,7 @@ def test_guest_whose_proxy_has_closed_counts_as_attached(cluster, export_name):
         assert guest.write(0x11)
         os.kill(*list_children(proxy), signal.SIGKILL)
         assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
-        assert guest.write(0x12) == ("+" in export_name)
+        assert guest.write(0x12)
 
 
 def test_tagged_guest_replaces_its_half_open_connection(cluster):
@@ -202,15 +220,35 @@ def test_gateway_in_its_own_pid_namespace_resumes_only_a_current_guest(cluster, 
             check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk"))
 
 
-def test_remote_guests_need_tags_after_an_untagged_writer_has_lost_its_connection(cluster):
+def test_stale_guest_behind_forking_proxy_of_another_pid_namespace_never_overwrites(cluster):
+    with Gateway(cluster) as gateway:
+        restart_in_pid_namespace(gateway)
+        with start_proxy(gateway) as proxy, start_qemu(proxy) as guest:
+            assert guest.write(0x11)
+            restart_in_pid_namespace(gateway)
+            check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+@known_bug("a gateway that moves to another pid namespace takes its untagged clients for new ones")
+def test_stale_guest_never_overwrites_after_its_gateway_has_changed_its_pid_namespace(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway) as guest:
+        assert guest.write(0x11)
+        restart_in_pid_namespace(gateway)
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+        has_written = guest.write(0xaa)
+        with check_known_bug():
+            assert not has_written
+
+
+def test_remote_guests_need_tags_after_an_untagged_writer_has_been_fenced(cluster):
     with Gateway(cluster, "tcp") as gateway:
         restart_in_pid_namespace(gateway)
         with start_qemu(gateway) as guest:
             assert guest.write(0x11)
             restart_in_pid_namespace(gateway)
+            check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk+new"))
             with pytest.raises(nbd.Error, match="policy"):
                 nbd.NBD().connect_uri(gateway.get_uri("disk"))
-            check_guest_is_fenced_by_write(cluster, guest, gateway.get_uri("disk+new"))
 
 
 @pytest.mark.parametrize("reconnect_host", ["127.0.0.1", "127.0.0.2"])

@@ -31,27 +31,41 @@ constexpr int kFlagsField = 7;
 constexpr int kStartTimeField = 20;
 // A session record has no room for a second whole boot identifier.
 constexpr size_t kMaxParentIdBytes = 40;
+// The parent_id of a process that is not known to be an NBD client. No process has it.
+constexpr auto kUnknownProgramParentId = "unknown";
 // PF_FORKNOEXEC, SO_PASSPIDFD, SCM_PIDFD and PID_FS_MAGIC, which Debian 12's headers lack.
 constexpr unsigned kForkedWithoutExecFlag = 0x40;
 constexpr int kPassPidfdOption = 76;
 constexpr int kPidfdMessageType = 4;
 constexpr int kPidFileSystemMagic = 0x50494446;
 
+// Set if opening a file has failed for lack of descriptors, which any thread can cause at any time.
+thread_local bool has_lacked_descriptor = false;
+
+void record_open_error(int error_number) {
+  has_lacked_descriptor |= error_number == EMFILE || error_number == ENFILE;
+}
+
+// Without /proc, a known process looks like another one.
+template <typename Value, typename Function>
+Value inspect_processes(Value value_without_descriptors, Function function) {
+  has_lacked_descriptor = false;
+  Value value = function();
+  return has_lacked_descriptor ? value_without_descriptors : value;
+}
+
+std::ifstream open_text_file(const std::string& path) {
+  std::ifstream file(path);
+  if (!file.is_open()) record_open_error(errno);
+  return file;
+}
+
 // Empty if the file cannot be read.
 std::string read_first_line(const std::string& path) {
   std::string line;
-  std::ifstream file(path);
+  std::ifstream file = open_text_file(path);
   std::getline(file, line);
   return line;
-}
-
-// Reading /proc takes descriptors. Without them, a known process would look like another one.
-bool has_spare_descriptors() {
-  std::array<FileDescriptor, 4> descriptors;
-  return std::ranges::all_of(descriptors, [](FileDescriptor& descriptor) {
-    descriptor = FileDescriptor(open("/", O_PATH | O_CLOEXEC));
-    return descriptor.is_open();
-  });
 }
 
 // A field of /proc/PID/stat, counted from 1 after the command name. Empty if /proc hides it.
@@ -71,7 +85,8 @@ pid_t parse_pid(const std::string& text) {
 }
 
 const std::string& get_boot_id() {
-  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  thread_local std::string boot_id;
+  if (boot_id.empty()) boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
   return boot_id;
 }
 
@@ -96,12 +111,44 @@ std::string describe_process(pid_t pid) {
   return fmt::format("{} (pid {})", read_command_name(pid), pid);
 }
 
+// Only root and the process's own user can read its mappings.
+bool has_loaded_libnbd(pid_t pid) {
+  std::ifstream mappings = open_text_file(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find("/libnbd.so") != std::string::npos) return true;
+  }
+  return false;
+}
+
+// Nothing in a proxy's connections distinguishes it from a client, so every other program counts as
+// a proxy.
+bool is_known_nbd_client(pid_t pid) {
+  static constexpr std::array kNames = {"kvm",     "fio",     "nbdcopy", "nbddump",
+                                        "nbdfuse", "nbdinfo", "nbdublk"};
+  std::ifstream arguments = open_text_file(fmt::format("/proc/{}/cmdline", pid));
+  std::string argument;
+  std::getline(arguments, argument, '\0');
+  const std::string name = fs::path(argument).filename();
+  if (name == "nbd-client") {
+    // With -persist, which may be abbreviated, another process reconnects.
+    while (std::getline(arguments, argument, '\0')) {
+      if (argument.starts_with("-p") || argument.starts_with("--p")) return false;
+    }
+    return true;
+  }
+  return name.starts_with("qemu") || std::ranges::find(kNames, name) != kNames.end() ||
+         has_loaded_libnbd(pid);
+}
+
 PeerIdentity identify_process(pid_t pid) {
-  const pid_t parent = find_forking_parent(pid);
-  return {.id = make_process_id(pid),
-          .description = describe_process(pid),
-          .is_process = true,
-          .parent_id = parent == 0 ? "" : make_process_id(parent).substr(0, kMaxParentIdBytes)};
+  PeerIdentity peer{
+      .id = make_process_id(pid), .description = describe_process(pid), .is_process = true};
+  if (!is_known_nbd_client(pid)) {
+    peer.parent_id = kUnknownProgramParentId;
+  } else if (const pid_t parent = find_forking_parent(pid)) {
+    peer.parent_id = make_process_id(parent).substr(0, kMaxParentIdBytes);
+  }
+  return peer;
 }
 
 // Empty unless the kernel gives each process of a boot its own inode.
@@ -147,6 +194,7 @@ uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
     inet_diag_msg body;
   } reply{};
   const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (!kernel.is_open()) record_open_error(errno);
   const bool is_found = kernel.is_open() && send(kernel.get(), &request, sizeof(request), 0) > 0 &&
                         recv(kernel.get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
                         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
@@ -161,6 +209,7 @@ bool has_descriptor(pid_t pid, const fs::path& target) {
        entry.increment(error)) {
     if (fs::read_symlink(entry->path(), error) == target) return true;
   }
+  record_open_error(error.value());
   return false;
 }
 
@@ -174,6 +223,7 @@ std::optional<pid_t> find_socket_owner(uint32_t inode) {
   for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
     if (const pid_t pid = parse_pid(entry->path().filename())) pids.push_back(pid);
   }
+  record_open_error(error.value());
   const pid_t last_pid = parse_pid(read_first_line("/proc/sys/kernel/ns_last_pid"));
   std::ranges::sort(pids, {}, [&](pid_t pid) { return static_cast<uint32_t>(last_pid - pid); });
   const auto found =
@@ -185,9 +235,7 @@ std::optional<pid_t> find_socket_owner(uint32_t inode) {
   return owner;
 }
 
-}  // namespace
-
-PeerIdentity identify_unix_sender(int socket) {
+PeerIdentity find_unix_sender(int socket) {
   const auto set_option = [socket](int name, int value) {
     setsockopt(socket, SOL_SOCKET, name, &value, sizeof(value));
   };
@@ -209,6 +257,7 @@ PeerIdentity identify_unix_sender(int socket) {
   int descriptor = -1;
   for (cmsghdr* entry = CMSG_FIRSTHDR(&message); entry != nullptr;
        entry = CMSG_NXTHDR(&message, entry)) {
+    // If the kernel cannot create the pidfd, it passes a negated error number.
     if (entry->cmsg_type == SCM_CREDENTIALS) {
       std::memcpy(&credentials, CMSG_DATA(entry), sizeof(credentials));
     } else if (entry->cmsg_type == kPidfdMessageType || entry->cmsg_type == SCM_RIGHTS) {
@@ -216,10 +265,10 @@ PeerIdentity identify_unix_sender(int socket) {
     }
   }
   const FileDescriptor pidfd(std::max(descriptor, -1));
-  if (!has_spare_descriptors()) return {};
   // A process outside this pid namespace has the pid 0.
   if (credentials.pid > 0) return identify_process(credentials.pid);
-  const std::string user = fmt::format("user {}", credentials.uid);
+  record_open_error(-descriptor);
+  const std::string user = fmt::format("{}{}", kHiddenProcessPrefix, credentials.uid);
   const std::optional<ino_t> inode = find_process_inode(pidfd.get());
   if (!inode) return {.id = user, .description = user};
   return {.id = fmt::format("{}/{}/{}", user, *inode, get_boot_id()),
@@ -227,8 +276,7 @@ PeerIdentity identify_unix_sender(int socket) {
           .is_process = true};
 }
 
-PeerIdentity identify_tcp_peer(int socket) {
-  if (!has_spare_descriptors()) return {};
+PeerIdentity find_tcp_peer(int socket) {
   const SocketAddress own = get_own_address(socket);
   const SocketAddress peer = get_peer_address(socket);
   const bool is_local = is_local_address(peer) || have_same_host(own, peer);
@@ -241,12 +289,23 @@ PeerIdentity identify_tcp_peer(int socket) {
   return {.id = name, .description = name};
 }
 
+}  // namespace
+
+PeerIdentity identify_unix_sender(int socket) {
+  return inspect_processes(PeerIdentity(), [&] { return find_unix_sender(socket); });
+}
+
+PeerIdentity identify_tcp_peer(int socket) {
+  return inspect_processes(PeerIdentity(), [&] { return find_tcp_peer(socket); });
+}
+
 bool is_process_running(const std::string& id) {
-  const pid_t pid = parse_pid(id);
-  // Only a reboot is known to end a process of another pid namespace.
-  if (pid == 0) return id.ends_with(get_boot_id());
-  return (kill(pid, 0) == 0 || errno == EPERM) &&
-         (make_process_id(pid).starts_with(id) || !has_spare_descriptors());
+  return inspect_processes(true, [&] {
+    const pid_t pid = parse_pid(id);
+    // Only a reboot is known to end a process of another pid namespace.
+    if (pid == 0) return id.ends_with(get_boot_id());
+    return (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid).starts_with(id);
+  });
 }
 
 std::string describe_own_process() {

@@ -1,13 +1,18 @@
 #pragma once
 
 // Identifies processes through the operating system. Deterministic code does not call this.
-// An identity is empty if this process lacks the descriptors to determine it.
+// An identity is empty if this process lacks the descriptors to determine it. A program that is not
+// known to be an NBD client may be a proxy, so it gets a parent_id as a proxy's child does.
 
 #include <string>
+#include <string_view>
 
 #include "runtime/runtime.h"
 
 namespace buddy {
+
+// Starts the PeerIdentity::id of a sender in another pid namespace, whose program is unknown.
+inline constexpr std::string_view kHiddenProcessPrefix = "user ";
 
 // Identifies the process that sent the first unread bytes of a Unix socket with SO_PASSCRED, which
 // is not the one that connected if the descriptor has been passed on. Before Linux 6.9, a process

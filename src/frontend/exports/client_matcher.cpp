@@ -6,6 +6,7 @@
 
 #include "common/seeded_bug.h"
 #include "rpc/lineage.h"
+#include "runtime/process_identity.h"
 
 namespace buddy {
 namespace {
@@ -14,11 +15,21 @@ namespace {
 // volumes.
 constexpr Duration kProbeTimeout = 3s;
 
+// It is in another pid namespace, so it may be a client or one of a proxy's children.
+bool is_hidden_process(const SessionRecord& record) {
+  return record.is_process && record.peer_id.starts_with(kHiddenProcessPrefix);
+}
+
+bool is_silent(NbdSocket& socket, Duration waited) {
+  return !socket.get_peer().is_process && socket.probe_peer() > waited;
+}
+
 }  // namespace
 
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record) {
   return !record.is_process || options.multi_connection_policy == MultiConnectionPolicy::kNever ||
-         (!record.parent_id.empty() && !is_bug_seeded("proxy_child_is_a_new_client"));
+         ((!record.parent_id.empty() || is_hidden_process(record)) &&
+          !is_bug_seeded("proxy_child_is_a_new_client"));
 }
 
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {
@@ -40,17 +51,25 @@ bool is_same_export(const SessionRecord& record, const VolumeInfo& info) {
   return are_owners_of_one_volume(record.claim.owner, info.owner);
 }
 
-bool close_dead_connections(const Session& session, Duration waited) {
+bool close_dead_connections(const Session& session, Duration waited, bool may_close_silent) {
   bool is_decided = true;
   for (NbdSocket* socket : std::vector(session.sockets)) {
     // The unread bytes of a closed connection may hold its disconnect command.
-    const bool is_silent = socket->has_peer_closed() ||
-                           (!socket->get_peer().is_process && socket->probe_peer() > waited);
-    if (!is_silent) continue;
-    if (waited >= kProbeTimeout) socket->close_with_error("the client does not answer");
-    is_decided &= !socket->is_open();
+    const bool has_closed = socket->has_peer_closed();
+    if (!has_closed && !is_silent(*socket, waited)) continue;
+    if (waited < kProbeTimeout) {
+      is_decided = false;
+    } else if (has_closed || may_close_silent) {
+      socket->close_with_error("the client does not answer");
+    }
   }
   return is_decided;
+}
+
+bool has_live_connection(const Session& session, Duration waited) {
+  return std::ranges::any_of(session.sockets, [waited](NbdSocket* socket) {
+    return waited < kProbeTimeout || !is_silent(*socket, waited);
+  });
 }
 
 ClientMatcher::Match ClientMatcher::match_session(const Session& session) const {
@@ -61,8 +80,10 @@ ClientMatcher::Match ClientMatcher::match_session(const Session& session) const 
   const bool is_member = client_.peer_id.starts_with(record.peer_id + '/');
   const bool are_anonymous =
       is_anonymous(options_, record) && (is_anonymous(options_, client_) || is_member);
+  const MultiConnectionPolicy policy = options_.multi_connection_policy;
   if (record.peer_id == client_.peer_id &&
-      (!are_anonymous || options_.multi_connection_policy == MultiConnectionPolicy::kAlways)) {
+      (!are_anonymous || policy == MultiConnectionPolicy::kAlways ||
+       (is_hidden_process(record) && policy != MultiConnectionPolicy::kNever))) {
     return Match::kCertain;
   }
   if (!are_anonymous) return Match::kNone;
@@ -94,8 +115,7 @@ Result<> ClientMatcher::check_candidate(const Session& session, const VolumeInfo
   if (session.is_fenced(info)) return refuse_resume(session, "another client has written since");
   // A read-only export would be safe too, but cannot state the reason.
   if (match_session(session) == Match::kPossible && session.is_broken &&
-      record.role != SessionRole::kReader &&
-      (record.role == SessionRole::kWriter || info.owner >= record.claim.owner_limit)) {
+      record.role != SessionRole::kReader && !record.claim.is_current(info.owner)) {
     return refuse_resume(session, "it has no tag, and the volume has been written since it opened");
   }
   return {};

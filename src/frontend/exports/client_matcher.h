@@ -3,15 +3,16 @@
 // Finds the session that a new connection continues. NBD has no client identity, so a client is a
 // tag or, without one, the process that sends the handshake. Only that client continues a session.
 // An anonymous connection may be the reconnect of any anonymous session, so it starts its own and
-// counts as having opened the export when the oldest of them did.
+// counts as having opened the export when the oldest of them did. The last writer's session does
+// not restrict it, because no other client has written since; its first write fences that session.
 
 #include "frontend/exports/session.h"
 #include "frontend/gateway.h"
 
 namespace buddy {
 
-// Whether the peer does not identify the record's client: there is no known process, or a forked
-// child, which may serve any of a proxy's connections.
+// Whether the peer does not identify the record's client: there is no known process, or one that
+// may be a proxy or its child.
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record);
 // Whether the client's connections to one export stay open side by side.
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);
@@ -20,8 +21,11 @@ bool is_shared_export(const GatewayOptions& options, const std::string& volume_n
 bool is_same_export(const SessionRecord& record, const VolumeInfo& info);
 
 // Closes the session's connections whose peers are gone. Returns false while that is unknown for
-// one of them, which ends when `waited`, the time since the first call, reaches a timeout.
-bool close_dead_connections(const Session& session, Duration waited);
+// one of them, which ends when `waited`, the time since the first call, reaches a timeout. Without
+// `may_close_silent`, a peer that only fails to answer keeps its connection.
+bool close_dead_connections(const Session& session, Duration waited, bool may_close_silent);
+// Whether the session has a connection that close_dead_connections has not found silent.
+bool has_live_connection(const Session& session, Duration waited);
 
 class ClientMatcher {
  public:

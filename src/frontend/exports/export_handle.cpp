@@ -31,7 +31,7 @@ std::optional<Result<>> ExportHandle::check_write_access() {
                           ? ""
                           : ": another client has written since this one opened it");
   }
-  if (record.role == SessionRole::kWriter && export_->writing_owner == record.claim.owner) {
+  if (session_->is_admitted_writer && export_->writing_owner == record.claim.owner) {
     may_be_other_reader_ = false;
     return Result<>();
   }
@@ -79,17 +79,25 @@ void ExportHandle::become_writer() {
   bool needs_durable_record = false;
   for (const auto& other : context_.sessions.list_sessions(record.volume_name)) {
     if (other == session_ || other->record.claim.owner != record.claim.owner ||
-        other->record.role != SessionRole::kWriter ||
         is_shared_export(context_.options, record.volume_name)) {
       continue;
     }
-    other->record.role = SessionRole::kRevoked;
-    other->store_record();
+    // An earlier revocation may not be durable yet either.
     needs_durable_record = true;
+    const SessionRole role = other->record.role;
+    // In a version 1 file, a claimant is a standby.
+    if (role == SessionRole::kWriter ||
+        (role == SessionRole::kClaimant && !other->record.has_version_1_claim())) {
+      other->record.role = SessionRole::kRevoked;
+      other->store_record();
+    }
   }
-  if (!needs_durable_record) return finish_waiting({});
-  context_.sessions.call_when_durable(
-      lifetime_.guard([this](const Result<>& result) { finish_waiting(result); }));
+  const auto admit_writer = [this](const Result<>& result) {
+    session_->is_admitted_writer |= result.has_value();
+    finish_waiting(result);
+  };
+  if (!needs_durable_record) return admit_writer({});
+  context_.sessions.call_when_durable(lifetime_.guard(admit_writer));
 }
 
 void ExportHandle::finish_waiting(const Result<>& result) {

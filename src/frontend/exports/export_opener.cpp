@@ -20,6 +20,13 @@ bool is_valid_tag(const std::string& tag) {
   return !tag.empty() && tag.size() <= kMaxTagBytes && std::ranges::all_of(tag, is_printable);
 }
 
+// A tag's second connection may be a reconnect, which a delayed write of the first must not follow.
+// A snapshot has no writes.
+bool is_limited_to_one_connection(const GatewayOptions& options, const SessionRecord& client) {
+  return !client.tag.empty() && !is_snapshot_path(client.volume_name) &&
+         options.multi_connection_policy != MultiConnectionPolicy::kAlways;
+}
+
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -120,7 +127,8 @@ void ExportOpener::advance_opening(Opening opening) {
   }
   if (volume != nullptr && !opening->claim) {
     const auto get_options = [this, opening] {
-      return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target);
+      return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
+                                                runtime_.get_time() - opening->start_time);
     };
     const ClaimOptions options = get_options();
     return volume->request_claim(
@@ -150,8 +158,11 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
         socket->close_with_error("a newer connection has the same tag; see multi_connection");
       }
     }
+    // An open takes nothing from another client, whose silent connection may recover.
     if (match != Match::kNone || session->record.role == SessionRole::kWriter) {
-      is_decided &= close_dead_connections(*session, runtime_.get_time() - opening.start_time);
+      is_decided &= close_dead_connections(
+          *session, runtime_.get_time() - opening.start_time,
+          /*may_close_silent=*/match == Match::kCertain && !opening.record.tag.empty());
     }
   }
   return is_decided;
@@ -159,7 +170,7 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
 
 bool ExportOpener::is_replaceable(const SessionRecord& client, const PeerIdentity& peer) const {
   const MultiConnectionPolicy policy = context_.options.multi_connection_policy;
-  return !client.tag.empty() && policy != MultiConnectionPolicy::kAlways &&
+  return is_limited_to_one_connection(context_.options, client) &&
          (policy == MultiConnectionPolicy::kNever || !peer.parent_id.empty() ||
           (peer.is_process && peer.id == client.peer_id));
 }
@@ -169,8 +180,8 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
   const auto is_in_use = [&](const NbdSocket* socket) {
     return !is_replaceable(client, socket->get_peer());
   };
-  if (!client.tag.empty() && std::ranges::any_of(session->sockets, is_in_use) &&
-      context_.options.multi_connection_policy != MultiConnectionPolicy::kAlways) {
+  if (is_limited_to_one_connection(context_.options, client) &&
+      std::ranges::any_of(session->sockets, is_in_use)) {
     return finish_opening(opening,
                           make_error(ErrorCode::kAttachedElsewhere,
                                      "export '{}' is already open with the tag {:?}; give each "
@@ -182,12 +193,17 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
   finish_opening(opening, session);
 }
 
-void ExportOpener::start_session(Opening opening, const SessionList& candidates) {
+void ExportOpener::start_session(Opening opening, SessionList candidates) {
   SessionRecord& record = opening->record;
   const VolumeInfo info = opening->target->data->get_info();
   record.volume = info.id;
   record.claim =
       find_shared_claim(*opening).value_or(opening->claim.value_or(WriteClaim{info.owner}));
+  // No other client has written since the last writer opened the export.
+  std::erase_if(candidates, [&](const auto& candidate) {
+    return candidate->record.role != SessionRole::kReader &&
+           candidate->record.claim.owner == info.owner;
+  });
   for (const auto& candidate : candidates) {
     WriteClaim claim = candidate->record.claim;
     claim.owner = record.claim.owner;

@@ -65,7 +65,7 @@ class ExportOpener {
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);
   // `candidates` are the sessions whose client this one may be.
-  void start_session(Opening opening, const SessionList& candidates);
+  void start_session(Opening opening, SessionList candidates);
   std::optional<WriteClaim> find_shared_claim(const OpeningState& opening) const;
   void finish_opening(Opening opening, const Result<std::shared_ptr<Session>>& session);
 

@@ -59,6 +59,18 @@ class ExportOpenerTest : public GatewayFixture {
     world.run_for(1s);
   }
 
+  // The gateway is not running, and the range lies within one block.
+  void overwrite_session_file(size_t offset_bytes, const std::string& bytes) {
+    const auto file = host.open_file(kSessionPath).value();
+    const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+    const size_t block_offset_bytes = offset_bytes - offset_bytes % kBlockBytes;
+    file->read(block_offset_bytes, block, [](const Result<>&) {});
+    world.run_for(1s);
+    copy_bytes(std::as_bytes(std::span(bytes)), block.data() + offset_bytes % kBlockBytes);
+    file->write(block_offset_bytes, {block}, /*is_durable=*/true, [](const Result<>&) {});
+    world.run_for(1s);
+  }
+
   void attach_elsewhere() { cluster.owners["disk"] = cluster.generate_owner(); }
 };
 
@@ -150,7 +162,10 @@ TEST_P(ExportOpenerPeerTest, ClientThatNeverWroteOnlyReadsOnceAnotherHasWritten)
   EXPECT_EQ(client.read_range(0, 1), "w");
 }
 
-TEST_F(ExportOpenerTest, BrokenAnonymousWriterRefusesAnonymousClientsOfEveryPeer) {
+TEST_F(ExportOpenerTest, FencedAnonymousWriterRefusesAnonymousClientsOfEveryPeer) {
+  start_writer(kRemote);
+  cut_gateway_power();
+  // This is the first writer's reconnect or a new client, and the gateway cannot tell which.
   start_writer(kRemote);
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     cut_gateway_power();
@@ -191,6 +206,7 @@ TEST_F(ExportOpenerTest, ChildrenOfAProxyMayBeOneClient) {
   NbdTestClient& first = start_writer("proxy>1");
   EXPECT_EQ(write_text(open_as("proxy>2"), "a"), nbd::kNotPermitted);
   close_client(first);
+  disconnect_client(start_writer("proxy>4"));
   EXPECT_THAT(expect_refusal("proxy>3"), HasSubstr("cannot be told from"));
 }
 
@@ -199,7 +215,17 @@ TEST_F(ExportOpenerTest, OneChildOfAProxyMayServeSeveralClients) {
   NbdTestClient& first = start_writer("proxy>1");
   EXPECT_EQ(write_text(open_as("proxy>1"), "a"), nbd::kNotPermitted);
   close_client(first);
+  disconnect_client(start_writer("proxy>1"));
   EXPECT_THAT(expect_refusal("proxy>1"), HasSubstr("cannot be told from"));
+}
+
+TEST_F(ExportOpenerTest, ProcessOfAnotherPidNamespaceResumesButMayBeAChildOfAProxy) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    start_writer("user 0/1");
+    cut_gateway_power();
+  }
+  attach_elsewhere();
+  EXPECT_THAT(expect_refusal("user 0/2"), HasSubstr("cannot be told from"));
 }
 
 TEST_F(ExportOpenerTest, ReaderWithTheTagOfABrokenSessionDoesNotEndIt) {
@@ -301,6 +327,24 @@ TEST_F(ExportOpenerTest, SharedExportHasSeveralWriters) {
   EXPECT_EQ(write_text(open_as("second", "other"), "c"), nbd::kNotPermitted);
 }
 
+TEST_F(ExportOpenerTest, ExportThatIsNoLongerSharedHasOneWriter) {
+  options.shared_exports = {"disk"};
+  start_writer("first");
+  start_writer("second");
+  open_as("third");
+  cut_gateway_power();
+  options.shared_exports.clear();
+  NbdTestClient& first = open_as("first");
+  std::array others{&open_as("second"), &open_as("third")};
+  world.run_for(1s);
+  EXPECT_EQ(write_text(first, "a"), nbd::kSuccess);
+  for (NbdTestClient* other : others) {
+    other->send_write(0, "b");
+    EXPECT_TRUE(other->wait_until_closed());
+  }
+  EXPECT_EQ(first.read_range(0, 1), "a");
+}
+
 TEST_F(ExportOpenerTest, NewWriterBesideAReaderEndsTheBrokenWritersSession) {
   start_writer("vm");
   open_as("reader");
@@ -343,6 +387,17 @@ TEST_F(ExportOpenerTest, ClientOfAFailedHostIsReplacedFromAnotherHost) {
   client_host = &guest_host;
   expect_refusal(kRemote);
   EXPECT_EQ(second.read_range(0, 3), "new");
+}
+
+TEST_F(ExportOpenerTest, ReadersLeaveASilentWriterItsConnection) {
+  NbdTestClient& writer = start_writer(kRemote);
+  world.get_network().isolate_host(guest_host);
+  client_host = &world.add_host("second");
+  disconnect_client(open_as("reader"));
+  disconnect_client(open_as(kRemote));
+  world.get_network().heal_partitions();
+  writer.reply_timeout = 60s;
+  EXPECT_EQ(write_text(writer, "a"), nbd::kSuccess);
 }
 
 TEST_F(ExportOpenerTest, BehindAProxyOnlyTheDisconnectCommandEndsASession) {
@@ -408,14 +463,7 @@ TEST_F(ExportOpenerTest, ContinuesTheSessionsOfAVersion1File) {
       encode_record(/*reader*/ 1, 5, "reader") + encode_record(/*writer*/ 2, 5, "source") +
       encode_record(/*writer*/ 2, 4, "fenced") + encode_record(/*standby*/ 3, 5, "destination") +
       encode_record(/*revoked*/ 4, 5, "revoked") + encode_record(/*writer*/ 2, 6, "migrated");
-  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  std::ranges::fill(block.span(), std::byte{0});
-  copy_bytes(std::as_bytes(std::span(records)), block.data());
-  {
-    const auto file = host.open_file(kSessionPath).value();
-    file->write(0, {block}, /*is_durable=*/true, [](const Result<>&) {});
-    world.run_for(1s);
-  }
+  overwrite_session_file(0, records);
   cluster.owners["disk"] = cluster.last_owner = 5;
 
   expect_refusal("fenced");
@@ -435,6 +483,32 @@ TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {
   host.get_disk().find_file(kSessionPath)->corrupt_byte(40);
   EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown),
               HasSubstr("record 0 of 0.0.0.0:1.sessions"));
+}
+
+// The offset and the length of the range that reads as zero.
+class ZeroedSessionFileTest : public ExportOpenerTest,
+                              public testing::WithParamInterface<std::pair<size_t, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(SectorsAndBlocks, ZeroedSessionFileTest,
+                         testing::Values(std::pair(0, 512), std::pair(4096, 512),
+                                         std::pair(0, 4096), std::pair(4096, 4096)));
+
+TEST_P(ZeroedSessionFileTest, RefusesEveryClient) {
+  for (int index = 0; index < 9; ++index) open_as(std::to_string(index));
+  cut_gateway_power();
+  const auto [offset_bytes, length_bytes] = GetParam();
+  overwrite_session_file(offset_bytes, std::string(length_bytes, 0));
+  EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown),
+              HasSubstr(fmt::format("record {} of", offset_bytes / 512)));
+}
+
+TEST_F(ExportOpenerTest, PowerLossDuringTheFirstWritesDoesNotDamageTheSessionFile) {
+  for (int index = 0; index < 200; ++index) {
+    client_host->set_process_id(std::to_string(index));
+    connect().send_option(nbd::kOptionGo, encode_with_length("disk") + std::string(2, 0));
+    world.run_for(std::chrono::microseconds(world.get_random().generate() % 3000));
+    cut_gateway_power();
+    open_as(fmt::format("vm-{}", index));
+  }
 }
 
 TEST_F(ExportOpenerTest, UnwritableSessionFileRefusesOnlyNewClients) {

@@ -21,7 +21,7 @@ struct Session {
   bool is_fenced(const VolumeInfo& info) const {
     const WriteClaim& claim = record.claim;
     // A version 1 file also records a standby as a writer.
-    const bool is_standby = claim.owner_limit == claim.owner && info.owner < claim.owner;
+    const bool is_standby = record.has_version_1_claim() && info.owner < claim.owner;
     return record.role == SessionRole::kRevoked ||
            (record.role == SessionRole::kWriter && claim.owner != info.owner && !is_standby);
   }
@@ -40,6 +40,9 @@ struct Session {
   bool is_broken = false;
   // `is_broken` has been cleared. Not stored, because every loaded session is broken.
   bool has_resumed = false;
+  // The session is a writer, and the others that must not share its claim are revoked. Not stored,
+  // because shared_exports may change at a restart.
+  bool is_admitted_writer = false;
   // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
   std::shared_ptr<Export> retained_export;
   MonotonicTime next_refresh_time{};

@@ -13,16 +13,18 @@ namespace {
 constexpr size_t kSlotBytes = 512;
 constexpr size_t kSlotsPerBlock = kBlockBytes / kSlotBytes;
 constexpr size_t kChunkBytes = 64 * kKiB;
-constexpr uint16_t kVersion = 2;
+constexpr uint16_t kVersion = 3;
 
-// The texts end with a zero byte. A free slot has the role 0, and one that was never used is zero.
+// The texts end with a zero byte. A free slot has the role 0, and one that was never written is
+// zero.
 struct StoredRecord {
   uint64_t checksum = 0;
   uint16_t version = kVersion;
   SessionRole role{};
   uint8_t is_process = 0;
   uint8_t is_abandoned = 0;
-  uint16_t unused = 0;  // Ignored when read.
+  // See SessionFile::initialized_block_count_. It saturates, and is ignored before version 3.
+  uint16_t initialized_block_count = 0;
   VolumeId volume{};
   uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
@@ -38,11 +40,6 @@ static_assert(sizeof(StoredRecord) == kSlotBytes);
 
 uint64_t compute_record_checksum(const StoredRecord& record) {
   return compute_checksum(encode_struct(record).subspan(sizeof(record.checksum)));
-}
-
-StoredRecord seal_record(StoredRecord record) {
-  record.checksum = compute_record_checksum(record);
-  return record;
 }
 
 void encode_text(const std::string& text, std::span<char> field) {
@@ -70,7 +67,7 @@ StoredRecord encode_record(const SessionRecord& record) {
   encode_text(record.volume_name, stored.volume_name);
   encode_text(record.peer_id + '\n' + record.parent_id, stored.peer_ids);
   encode_text(record.tag, stored.tag);
-  return seal_record(stored);
+  return stored;
 }
 
 SessionRecord decode_record(const StoredRecord& stored) {
@@ -119,7 +116,7 @@ void SessionFile::store_record(size_t slot, const SessionRecord& record) {
 
 void SessionFile::free_slot(size_t slot) {
   free_slots_.insert(slot);
-  set_slot(slot, encode_struct(seal_record({})));
+  set_slot(slot, encode_struct(StoredRecord()));
 }
 
 void SessionFile::verify_file() {
@@ -139,30 +136,48 @@ void SessionFile::read_next_chunk() {
   const Buffer chunk = Buffer::allocate_aligned(kChunkBytes);
   file_->read(image_.size(), chunk, [this, chunk](const Result<>& result) {
     if (!result) return on_loaded_(tl::unexpected(result.error()));
-    if (is_zero(chunk.span())) return on_loaded_(decode_image());
+    // A second chunk of zeros ends an empty file, whose first may have been lost.
+    if (is_zero(chunk.span()) && !image_.empty()) return on_loaded_(decode_image());
     image_.insert(image_.end(), chunk.span().begin(), chunk.span().end());
     read_next_chunk();
   });
 }
 
 Result<SessionFile::RecordMap> SessionFile::decode_image() {
+  while (!image_.empty() && is_zero(ByteSpan(image_).last(kBlockBytes))) {
+    image_.resize(image_.size() - kBlockBytes);
+  }
+  const auto report_damage = [this](size_t slot) {
+    return make_error(ErrorCode::kDamaged,
+                      "record {} of {} is damaged or of another version; stop the clients that "
+                      "used this address, delete the file and restart the gateway",
+                      slot, path_);
+  };
   RecordMap records;
   ByteSpan bytes = image_;
+  size_t first_zero_slot = image_.size() / kSlotBytes;
   StoredRecord stored;
   for (size_t slot = 0; consume_struct(bytes, stored); ++slot) {
-    const bool is_valid = stored.checksum == compute_record_checksum(stored) &&
-                          stored.version <= kVersion && stored.role <= SessionRole::kRevoked;
-    if (!is_valid && !is_zero(encode_struct(stored))) {
-      return make_error(ErrorCode::kDamaged,
-                        "record {} of {} is damaged or of another version; stop the clients that "
-                        "used this address, delete the file and restart the gateway",
-                        slot, path_);
+    if (is_zero(encode_struct(stored))) {
+      first_zero_slot = std::min(first_zero_slot, slot);
+    } else if (stored.checksum != compute_record_checksum(stored) || stored.version > kVersion ||
+               stored.role > SessionRole::kRevoked) {
+      return report_damage(slot);
+    } else if (stored.version >= 3) {
+      initialized_block_count_ =
+          std::max<size_t>(initialized_block_count_, stored.initialized_block_count);
     }
-    if (stored.role == SessionRole{}) {
+    const bool is_free = stored.role == SessionRole{};
+    if (is_free) {
       free_slots_.insert(slot);
-      continue;
+    } else {
+      records[slot] = decode_record(stored);
     }
-    records[slot] = decode_record(stored);
+    copy_bytes(encode_struct(is_free ? StoredRecord() : encode_record(records[slot])),
+               &image_[slot * kSlotBytes]);
+  }
+  if (first_zero_slot / kSlotsPerBlock < initialized_block_count_) {
+    return report_damage(first_zero_slot);
   }
   return records;
 }
@@ -184,14 +199,31 @@ void SessionFile::start_write() {
     auto file = runtime_.open_file(path_);
     if (!file) return finish_write(tl::unexpected(file.error()));
     file_ = std::move(*file);
-    offset_bytes = 0;
-    end_bytes = image_.size();
+    initialized_block_count_ = 0;
   }
-  const Buffer blocks = Buffer::allocate_aligned(end_bytes - offset_bytes);
-  copy_bytes(ByteSpan(image_).subspan(offset_bytes, blocks.size()), blocks.data());
   is_writing_ = true;
-  file_->write(offset_bytes, {blocks}, /*is_durable=*/true,
-               [this](const Result<>& result) { finish_write(result); });
+  if (initialized_block_count_ * kBlockBytes == image_.size()) {
+    return write_slots(offset_bytes, end_bytes, std::bind_front(&SessionFile::finish_write, this));
+  }
+  // A power loss can leave some slots of new blocks zero, so only a second write counts them.
+  write_slots(0, image_.size(), [this, size_bytes = image_.size()](const Result<>& result) {
+    if (!result) return finish_write(result);
+    initialized_block_count_ = size_bytes / kBlockBytes;
+    write_slots(0, size_bytes, std::bind_front(&SessionFile::finish_write, this));
+  });
+}
+
+void SessionFile::write_slots(size_t offset_bytes, size_t end_bytes, Callback callback) {
+  const Buffer blocks = Buffer::allocate_aligned(end_bytes - offset_bytes);
+  std::byte* destination = blocks.data();
+  ByteSpan bytes = ByteSpan(image_).subspan(offset_bytes, blocks.size());
+  for (StoredRecord stored; consume_struct(bytes, stored);) {
+    stored.version = kVersion;
+    stored.initialized_block_count = std::min<size_t>(initialized_block_count_, UINT16_MAX);
+    stored.checksum = compute_record_checksum(stored);
+    destination = copy_bytes(encode_struct(stored), destination);
+  }
+  file_->write(offset_bytes, {blocks}, /*is_durable=*/true, std::move(callback));
 }
 
 void SessionFile::finish_write(const Result<>& result) {

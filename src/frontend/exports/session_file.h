@@ -1,7 +1,9 @@
 #pragma once
 
 // Keeps the sessions of one listen address across restarts of the gateway. The file is an array of
-// checksummed 512-byte records, so each record changes atomically.
+// checksummed 512-byte records, so each record changes atomically. Free slots have a checksum too,
+// and each slot counts the blocks that were completely written before it, so a slot that reads as
+// zero in one of those is damage.
 
 #include <functional>
 #include <map>
@@ -32,6 +34,9 @@ struct SessionRecord {
     peer_id = peer.id;
     parent_id = peer.parent_id;
     is_process = peer.is_process;
+  }
+  bool has_version_1_claim() const {
+    return claim.owner_limit == claim.owner && claim.is_handover();
   }
 
   std::string volume_name;
@@ -73,6 +78,8 @@ class SessionFile {
   Result<RecordMap> decode_image();
   void set_slot(size_t slot, ByteSpan bytes);
   void start_write();
+  // Writes that range of image_, with checksums.
+  void write_slots(size_t offset_bytes, size_t end_bytes, Callback callback);
   void finish_write(const Result<>& result);
 
   Runtime& runtime_;
@@ -81,6 +88,8 @@ class SessionFile {
   std::unique_ptr<File> file_;
   std::function<void(Result<RecordMap>)> on_loaded_;
   std::vector<std::byte> image_;
+  // The blocks at the start of file_ that are durable and have no slot that was never written.
+  size_t initialized_block_count_ = 0;
   std::set<size_t> free_slots_;
   std::set<size_t> dirty_slots_;
 

@@ -139,8 +139,7 @@ void SessionTable::remove_ended_processes() {
   std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     Session& session = *(next++)->second;
-    if (session.is_broken && session.sockets.empty() && session.record.tag.empty() &&
-        has_client_ended(session.record)) {
+    if (session.is_broken && session.sockets.empty() && has_client_ended(session.record)) {
       remove_session(session);
     }
   }
@@ -188,7 +187,9 @@ void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
 }
 
 bool SessionTable::has_client_ended(const SessionRecord& record) const {
-  return !is_anonymous(options_, record) && !options_.is_process_running(record.peer_id);
+  // A tag outlives the process that presented it.
+  return record.tag.empty() && !is_anonymous(options_, record) &&
+         !options_.is_process_running(record.peer_id);
 }
 
 }  // namespace buddy

@@ -1,5 +1,7 @@
 #include "frontend/exports/write_arbiter.h"
 
+#include <algorithm>
+
 #include "frontend/exports/client_matcher.h"
 
 namespace buddy {
@@ -12,10 +14,12 @@ WriteArbiter::WriteArbiter(Runtime& runtime, const GatewayOptions& options,
       on_finished_(std::move(on_finished)),
       retries_(runtime) {}
 
-ClaimOptions WriteArbiter::get_claim_options(const std::string& volume_name,
-                                             const Export& target) const {
+ClaimOptions WriteArbiter::get_claim_options(const std::string& volume_name, const Export& target,
+                                             Duration waited) const {
   return {.is_forced = options_.is_attach_forced,
-          .has_other_writer = !list_writers(volume_name, target).empty()};
+          .has_other_writer = std::ranges::any_of(
+              list_writers(volume_name, target),
+              [&](const auto& writer) { return has_live_connection(*writer, waited); })};
 }
 
 void WriteArbiter::attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
@@ -33,7 +37,8 @@ void WriteArbiter::start_attach(const Attach& attach) {
   bool is_ready = !target.is_attaching;
   if (!record.claim.is_handover()) {
     for (const auto& writer : list_writers(record.volume_name, target)) {
-      is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time);
+      is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time,
+                                         /*may_close_silent=*/true);
     }
   }
   if (!is_ready) return retries_.push([this, attach] { start_attach(attach); });

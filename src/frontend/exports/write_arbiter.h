@@ -14,7 +14,9 @@ class WriteArbiter {
   WriteArbiter(Runtime& runtime, const GatewayOptions& options, const SessionTable& sessions,
                std::function<void()> on_finished);
 
-  ClaimOptions get_claim_options(const std::string& volume_name, const Export& target) const;
+  // `waited` is as in has_live_connection.
+  ClaimOptions get_claim_options(const std::string& volume_name, const Export& target,
+                                 Duration waited = {}) const;
   // On success, the session's owner is `target`'s writing_owner. `callback` never runs inside this
   // call, nor if the session has no connection left by its turn.
   void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
