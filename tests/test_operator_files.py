@@ -1,0 +1,131 @@
+"""Files that `buddy init` and `buddy control backup` create, replace or delete."""
+
+import contextlib
+import json
+import os
+import random
+import subprocess
+
+import pytest
+
+from harness import BUDDY, MIB, connect_uri, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
+
+
+def format_server(network, number):
+    return f'[[server]]\nhost = "{network}.{number}"\nzone = "z{number}"\nrack = "r"\n'
+
+
+class Deployment:
+    """Runs the files of `buddy init` in its output directory, without systemd."""
+
+    def __init__(self, directory, data_directory):
+        self.network = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
+        self.topology = directory / "topology.toml"
+        self.output = directory / "output"
+        self.uri = f"nbd+unix:///disk?socket={directory}/nbd.sock"
+        self.topology.write_text(
+            f'[defaults]\ndata_directory = "{data_directory}"\ndashboard_host = "{{host}}"\n'
+            f'[[gateway]]\nhost = "{self.network}.1"\nlisten = ["unix:{directory}/nbd.sock"]\n'
+            f'[[controller]]\nhost = "{self.network}.1"\nzone = "z1"\n'
+            + format_server(self.network, 1) + format_server(self.network, 2))
+
+    def run(self, *arguments, check=True):
+        return run_buddy(*arguments, config=self.output / "cluster.toml", check=check)
+
+    def run_init(self):
+        return self.run("init", self.topology, "--output", self.output, "--json", check=False)
+
+    @contextlib.contextmanager
+    def start_processes(self, processes):
+        with contextlib.ExitStack() as stack:
+            for process in processes:
+                if process["role"] == "etcd":
+                    self.run("etcd", "--authorize-bootstrap", "--config", process["config"])
+                daemon = stack.enter_context(
+                    subprocess.Popen([BUDDY, process["role"], "--config", process["config"]]))
+                stack.callback(daemon.kill)
+            wait_until(lambda: "Verdict: healthy" in self.run("status", check=False).stdout,
+                       "every process is up")
+            yield
+
+
+@pytest.mark.parametrize("is_relative", [False, pytest.param(True, marks=known_bug(
+    "buddy init accepts a relative data_directory, and its next run deletes the stores"))])
+def test_adding_a_server_keeps_the_stores(scratch_directory, is_relative):
+    prefix = "" if is_relative else f"{scratch_directory}/"
+    deployment = Deployment(scratch_directory, prefix + "data/{name}")
+    result = deployment.run_init()
+    if is_relative and "data_directory" in result.stderr:
+        return  # Refusing the relative path is also correct.
+    with deployment.start_processes(json.loads(result.stdout)):
+        deployment.run("volume", "create", "disk", "--size", "1M")
+        with connect_uri(deployment.uri) as handle:
+            handle.pwrite(os.urandom(MIB), 0)
+        stores = set(scratch_directory.rglob("loop-0.store"))
+        assert len(stores) == 2
+
+        with deployment.topology.open("a") as file:
+            file.write(format_server(deployment.network, 3))
+        deployment.run_init()
+        with check_known_bug():
+            assert set(scratch_directory.rglob("loop-0.store")) == stores
+
+
+@known_bug("buddy init deletes the session files that a gateway keeps beside its configuration")
+def test_repeated_init_keeps_session_files(scratch_directory):
+    deployment = Deployment(scratch_directory, f"{scratch_directory}/data/{{name}}")
+    address = f"{deployment.network}.1:10809"
+    deployment.topology.write_text(
+        deployment.topology.read_text().replace(f"unix:{scratch_directory}/nbd.sock", address))
+    with deployment.start_processes(json.loads(deployment.run_init().stdout)):
+        deployment.run("volume", "create", "disk", "--size", "1M")
+        with connect_uri(f"nbd://{address}/disk+guest") as handle:
+            handle.pwrite(os.urandom(MIB), 0)
+            session_files = set(scratch_directory.rglob("*.sessions"))
+            assert session_files
+            deployment.run_init()
+            with check_known_bug():
+                assert set(scratch_directory.rglob("*.sessions")) == session_files
+
+
+@known_bug("buddy init deletes hosts in a directory whose credentials/ belongs to another program")
+def test_init_keeps_files_of_other_programs(scratch_directory):
+    deployment = Deployment(scratch_directory, "/var/lib/buddy/{name}")
+    (deployment.output / "credentials").mkdir(parents=True)
+    (deployment.output / "credentials/vault_password").write_text("password\n")
+    inventory = deployment.output / "hosts"
+    inventory.write_text("[storage]\nstore-1\n")
+    assert deployment.run_init().returncode == 1
+    with check_known_bug():
+        assert inventory.is_file()
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+@known_bug("control backup writes through an existing FILE.partial, and keeps its mode")
+def test_backup_ignores_an_existing_partial_file(create_cluster, scratch_directory, is_link):
+    cluster = create_cluster("--servers", 2)
+    backup = scratch_directory / "control.backup"
+    partial = scratch_directory / "control.backup.partial"
+    other_file = scratch_directory / "other"
+    other_file.write_bytes(b"content")
+    other_file.chmod(0o666)
+    partial.symlink_to(other_file) if is_link else partial.hardlink_to(other_file)
+    cluster.run("control", "backup", backup, check=False)
+    with check_known_bug():
+        assert other_file.read_bytes() == b"content"
+        assert not backup.exists() or backup.stat().st_mode & 0o077 == 0
+
+
+@known_bug("control backup replaces a symbolic link instead of its target, and reports success")
+def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 2)
+    link = scratch_directory / "stdout"  # Like /dev/stdout, which the bug would replace.
+    link.symlink_to("/proc/self/fd/1")
+    backup = scratch_directory / "control.backup"
+    with backup.open("wb") as file:
+        result = subprocess.run([BUDDY, "control", "backup", link, "--config", cluster.config],
+                                stdout=file, timeout=60)
+    with check_known_bug():
+        assert link.is_symlink()
+        assert result.returncode != 0 or not backup.read_bytes().startswith(b"Wrote")

@@ -1,0 +1,83 @@
+"""Commands in scripts, which run concurrently, pass variables and rely on the exit status."""
+
+import subprocess
+
+import pytest
+
+from harness import BUDDY, MIB, SECTOR, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
+
+
+def start_command(cluster, *arguments, **options):
+    return subprocess.Popen([BUDDY, "--config", cluster.config, *arguments], **options)
+
+
+@known_bug("concurrent relative resizes succeed, but growths are lost", is_intermittent=True)
+def test_every_successful_relative_resize_grows_the_volume(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    success_count = 0
+    for _ in range(5):
+        commands = [start_command(cluster, "volume", "resize", "disk", "--size", "+1M")
+                    for _ in range(4)]
+        success_count += sum(command.wait(60) == 0 for command in commands)
+    assert success_count > 0
+    size_bytes = cluster.get_volume("disk")["size_bytes"]
+    with check_known_bug():
+        assert size_bytes == (1 + success_count) * MIB
+
+
+@pytest.mark.parametrize("value", ["false", pytest.param("", marks=known_bug(
+    "a flag with an empty value, as from --force=$UNSET, counts as set"))])
+def test_force_without_a_true_value_keeps_an_attached_volume(create_cluster, value):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    with cluster.connect("disk") as handle:
+        handle.pwrite(SECTOR, 0)
+        result = cluster.run("volume", "delete", "disk", f"--force={value}", check=False)
+    with check_known_bug():
+        assert result.returncode != 0
+
+
+@known_bug("a command exits with 0 although its buffered output could not be written")
+def test_failed_output_fails_the_command(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    with open("/dev/full", "w") as file:
+        exit_status = start_command(cluster, "volume", "list", "--json", stdout=file).wait(60)
+    with check_known_bug():
+        assert exit_status == 1
+
+
+@pytest.mark.parametrize("name", ["server-1", pytest.param("etcd-1", marks=known_bug(
+    "an etcd member's file is refused as --config, although it has a [cluster] table"))])
+def test_daemon_file_works_as_config(create_cluster, name):
+    cluster = create_cluster("--servers", 2)
+    [config] = cluster.directory.glob(f"config/*/{name}.toml")
+    result = run_buddy("status", config=config, check=False)
+    with check_known_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@known_bug("drain succeeds if the server's disk is lost before its copies have moved")
+def test_drain_does_not_succeed_before_the_copies_are_rebuilt(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    server = cluster.create_volume("disk", "4M")["primary"]
+    cluster.write_volume("disk", b"data" * MIB)
+    cluster.run("budget", "set", "--server", "0")
+    with start_command(cluster, "server-admin", "drain", server) as drain:
+        try:
+            wait_until(lambda: cluster.get_servers()[server]["mode"] == "draining",
+                       "the drain has started")
+            cluster.destroy(server)
+            cluster.start(server)
+            wait_until(lambda: cluster.get_servers()[server]["copy_count"] == 0,
+                       "the previous disk is recorded as lost")
+            exit_status = drain.wait(10)
+        except subprocess.TimeoutExpired:
+            exit_status = None
+        finally:
+            drain.kill()
+    assert sum(copy["is_complete"] for copy in cluster.get_volume("disk")["copies"]) == 1
+    with check_known_bug():
+        assert exit_status != 0
