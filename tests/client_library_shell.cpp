@@ -1,0 +1,66 @@
+// Calls one method of the client library per line of standard input: COMMAND NAME. Prints one line
+// per call: its result, or the name of its error code.
+
+#include <array>
+#include <iostream>
+#include <map>
+#include <string>
+
+#include <buddy/client.h>
+
+namespace {
+
+using buddy::api::Client;
+using buddy::api::ErrorCode;
+using buddy::api::Volume;
+
+std::string get_error_name(ErrorCode code) {
+  static const std::map<ErrorCode, std::string> kNames = {
+      {ErrorCode::kInvalidArgument, "kInvalidArgument"},       {ErrorCode::kNotFound, "kNotFound"},
+      {ErrorCode::kFailedPrecondition, "kFailedPrecondition"}, {ErrorCode::kTimeout, "kTimeout"},
+      {ErrorCode::kAttachedElsewhere, "kAttachedElsewhere"},   {ErrorCode::kFenced, "kFenced"}};
+  return kNames.contains(code) ? kNames.at(code) : std::to_string(static_cast<int>(code));
+}
+
+std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
+                        const std::string& command, const std::string& name) {
+  std::array<std::byte, 512> sector{};
+  if (command == "look_up_size_bytes") return std::to_string(client.look_up_size_bytes(name));
+  if (command == "attach_volume") {
+    volumes.emplace(name, client.attach_volume(name));
+  } else if (command == "open_snapshot") {
+    volumes.emplace(name, client.open_snapshot(name));
+  } else if (command == "create_snapshot") {
+    client.create_snapshot(name);
+  } else if (command == "read") {
+    volumes.at(name).read(0, sector);
+  } else if (command == "write") {
+    volumes.at(name).write(0, sector);
+  } else if (command == "detach") {
+    volumes.at(name).detach();
+  } else if (command == "destroy") {
+    volumes.erase(name);
+  } else {
+    throw std::invalid_argument("unknown command " + command);
+  }
+  return "ok";
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    std::cerr << "usage: client_library_shell CONFIG_FILE IO_TIMEOUT_SECONDS\n";
+    return 2;
+  }
+  Client client(arguments[1], std::chrono::seconds(std::stoi(arguments[2])));
+  std::map<std::string, Volume> volumes;
+  for (std::string command, name; std::cin >> command >> name;) {
+    try {
+      std::cout << run_command(client, volumes, command, name) << std::endl;
+    } catch (const buddy::api::Error& error) {
+      std::cerr << command << ' ' << name << ": " << error.what() << '\n';
+      std::cout << get_error_name(error.get_code()) << std::endl;
+    }
+  }
+}

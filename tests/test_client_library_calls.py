@@ -1,0 +1,124 @@
+"""Single calls of the client library, around refusals and timeouts."""
+
+import contextlib
+import subprocess
+import time
+
+import pytest
+
+from harness import BUDDY, MIB, REPOSITORY, wait_until
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import run_tool, start_tool
+
+
+class LibraryClient:
+    """A process with one Client."""
+
+    def __init__(self, process):
+        self.process = process
+
+    def call_method(self, command, name):
+        print(command, name, file=self.process.stdin, flush=True)
+        result = self.process.stdout.readline()
+        assert result, "the client has exited"
+        return result.strip()
+
+    def attach_volume(self, name):
+        """Repeats the attach after a timeout."""
+        wait_until(lambda: self.call_method("attach_volume", name) == "ok", f"{name} is attached")
+
+
+@pytest.fixture(scope="module")
+def shell_program(tmp_path_factory):
+    program = tmp_path_factory.mktemp("library") / "client_library_shell"
+    run_tool("c++", "-std=c++20", f"-I{REPOSITORY / 'include'}", "-o", program,
+             REPOSITORY / "tests/client_library_shell.cpp", f"-L{BUDDY.parent}", "-lbuddy",
+             f"-Wl,-rpath,{BUDDY.parent}")
+    return program
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk", "1M")
+    return cluster
+
+
+@pytest.fixture
+def start_client(cluster, shell_program):
+    with contextlib.ExitStack() as stack:
+        def start(io_timeout_seconds=30):
+            return LibraryClient(stack.enter_context(start_tool(
+                shell_program, cluster.config, io_timeout_seconds, stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE)))
+
+        yield start
+
+
+@pytest.mark.parametrize("has_refused_write", [
+    False, pytest.param(True, marks=known_bug("a standby whose write was refused never detaches"))])
+def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_write):
+    holder, standby = start_client(), start_client()
+    # These keep the standby's connections to the servers open.
+    for index in range(4):
+        cluster.create_volume(f"other{index}", "1M")
+        standby.attach_volume(f"other{index}")
+    holder.attach_volume("disk")
+    cluster.run("volume", "allow-handover", "disk")
+    standby.attach_volume("disk")
+    cluster.run("volume", "allow-handover", "disk", "--revoke")
+    if has_refused_write:
+        assert standby.call_method("write", "disk") == "kAttachedElsewhere"
+    for client in (standby, holder):
+        assert client.call_method("detach", "disk") == "ok"
+        assert client.call_method("destroy", "disk") == "ok"
+
+    result = start_client().call_method("attach_volume", "disk")
+    with check_known_bug():
+        assert result == "ok"
+
+
+@known_bug("a detach cannot be repeated after a timeout, and the volume stays attached")
+def test_detach_can_be_repeated_after_a_timeout(cluster, start_client):
+    client = start_client(io_timeout_seconds=2)
+    client.attach_volume("disk")
+    servers = cluster.get_processes("server")
+    cluster.kill(*servers)
+    assert client.call_method("detach", "disk") == "kTimeout"
+    cluster.start(*servers)
+    cluster.wait_until_healthy()
+
+    result = wait_until(lambda: {client.call_method("detach", "disk")} - {"kTimeout"},
+                        "the detach has a result")
+    with check_known_bug():
+        assert result == {"ok"}
+    assert start_client().call_method("attach_volume", "disk") == "ok"
+
+
+@known_bug("look_up_size_bytes returns 0 for a snapshot")
+def test_size_lookup_of_a_snapshot_is_correct_or_fails(cluster, start_client):
+    cluster.run("snapshot", "create", "disk@first")
+    result = start_client().call_method("look_up_size_bytes", "disk@first")
+    with check_known_bug():
+        assert result in (str(MIB), "kNotFound", "kInvalidArgument")
+
+
+@known_bug("a snapshot can be read after its detach")
+def test_detached_snapshot_refuses_reads(cluster, start_client):
+    cluster.run("snapshot", "create", "disk@first")
+    client = start_client()
+    assert client.call_method("open_snapshot", "disk@first") == "ok"
+    assert client.call_method("detach", "disk@first") == "ok"
+    result = client.call_method("read", "disk@first")
+    with check_known_bug():
+        assert result == "kFailedPrecondition"
+
+
+@known_bug("administrative calls ignore io_timeout while the control plane has a leader")
+def test_create_snapshot_observes_io_timeout(cluster, start_client):
+    client = start_client(io_timeout_seconds=2)
+    cluster.kill(*cluster.get_processes("server"))
+    start_time = time.monotonic()
+    assert client.call_method("create_snapshot", "disk@first") == "kTimeout"
+    with check_known_bug():
+        assert time.monotonic() - start_time < 15
