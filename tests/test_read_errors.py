@@ -1,0 +1,62 @@
+"""A temporary read error destroys no data."""
+
+import os
+import random
+import time
+
+import nbd
+
+from harness import KIB, MIB, wait_until
+from known_bugs import check_known_bug, known_bug
+from namespaces import in_private_namespaces, run_tool
+from read_errors import UnreliableFile
+from test_damage import BLOCK_BYTES, get_store
+
+
+def write_in_random_order(cluster, name, data, write_bytes=8 * KIB):
+    offsets = list(range(0, len(data), write_bytes))
+    random.Random(1).shuffle(offsets)
+    with cluster.connect(name) as handle:
+        for offset in offsets:
+            handle.aio_pwrite(data[offset:offset + write_bytes], offset)
+            while handle.aio_in_flight() > (0 if offset == offsets[-1] else 32):
+                handle.poll(-1)
+
+
+def try_read_block(cluster, name, offset):
+    """Returns the data, or the name of the error."""
+    with cluster.connect(name) as handle:
+        try:
+            return handle.pread(BLOCK_BYTES, offset)
+        except nbd.Error as error:
+            return error.errno
+
+
+@known_bug("defragmentation replaces a block that is temporarily unreadable with filler bytes")
+@in_private_namespaces
+def test_defragmentation_keeps_a_temporarily_unreadable_block(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.run("settings", "set", "scrub_bytes_per_second=0")
+    # A store defragments a copy of at least 16 MiB after it has been idle for 3 s.
+    data = os.urandom(20 * MIB)
+    offset = 10 * MIB
+    block = data[offset:offset + BLOCK_BYTES]
+    cluster.kill("server-1")
+    with UnreliableFile(get_store(cluster, "server-1")) as store:
+        cluster.start("server-1")
+        cluster.create_volume("disk")
+        store.unreadable_data = block
+        write_in_random_order(cluster, "disk", data)
+        wait_until(lambda: store.error_count > 0, "the defragmentation reads the block")
+        time.sleep(3)  # Outlasts the immediate retries.
+        cluster.kill("server-1")
+
+    cluster.start("server-1")
+    cluster.wait_until_healthy()
+    cluster.destroy("server-2")
+    cluster.run("server-admin", "remove", "server-2")
+    cluster.start("server-2")
+    result = try_read_block(cluster, "disk", offset)
+    with check_known_bug():
+        assert result == block
