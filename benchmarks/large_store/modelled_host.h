@@ -86,6 +86,8 @@ class ModelledHost final : public Runtime {
    public:
     explicit DeviceFile(ModelledHost& host) : host_(host) {}
 
+    // The model never loses a superblock, which is when the store asks.
+    uint64_t get_initial_size_bytes() const override { return 0; }
     void read(uint64_t offset_bytes, Buffer destination, Callback callback) override {
       host_.run_uncharged(
           [&] { host_.disk_.read_blocks(offset_bytes / kBlockBytes, destination); });

@@ -135,7 +135,9 @@ class Request : public std::enable_shared_from_this<Request> {
 
 class DirectFile final : public File {
  public:
-  explicit DirectFile(FileState state) : state_(std::make_shared<FileState>(std::move(state))) {}
+  explicit DirectFile(FileState state)
+      : state_(std::make_shared<FileState>(std::move(state))),
+        initial_size_bytes_(state_->status.stx_size) {}
 
   // Queued requests name the descriptor by number, so they are submitted before it can be reused.
   // The kernel then holds the file and its lock until they finish.
@@ -143,6 +145,8 @@ class DirectFile final : public File {
     while (state_->ring.has_queued_requests()) state_->ring.submit();
     state_->descriptor = FileDescriptor();
   }
+
+  uint64_t get_initial_size_bytes() const override { return initial_size_bytes_; }
 
   void read(uint64_t offset_bytes, Buffer destination, Callback callback) override {
     start_request({.action = Action::kRead,
@@ -185,6 +189,7 @@ class DirectFile final : public File {
   }
 
   std::shared_ptr<FileState> state_;
+  uint64_t initial_size_bytes_;
 };
 
 }  // namespace

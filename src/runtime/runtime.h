@@ -102,6 +102,8 @@ class File {
 
   virtual ~File() = default;
 
+  // The size at opening. It tells a new file from one whose content reads as zero.
+  virtual uint64_t get_initial_size_bytes() const = 0;
   // Bytes that were never written read as zero, also past the end of the file.
   virtual void read(uint64_t offset_bytes, Buffer destination, Callback callback) = 0;
   // Writes the concatenation of `buffers`. With `is_durable`, this write alone is durable when the

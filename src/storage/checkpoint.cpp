@@ -13,8 +13,13 @@ Task<> move_victim_tails(Engine& engine) {
   const auto is_in_victim = [&engine](const BlockPointer& block) {
     return engine.table.is_in_victim(block.location);
   };
+  const auto has_damaged_blocks = [](const LogEntry& entry) {
+    return !entry.damaged_blocks.empty();
+  };
   for (auto& [volume, copy] : engine.copies.get_copies()) {
     if (std::ranges::none_of(copy.tail_blocks, is_in_victim)) continue;
+    // Its new copy would have a damage marker in place of a block that was only unreadable.
+    if (std::ranges::any_of(copy.state.tail, has_damaged_blocks)) continue;
     const uint64_t needed_blocks = copy.tail_blocks.size() + engine.cleaner.get_remaining_blocks();
     if (engine.pool.get_free_blocks() < needed_blocks + engine.geometry.get_reserved_blocks() / 2) {
       continue;
@@ -158,6 +163,10 @@ Task<bool> write_checkpoint(Engine& engine, MergePolicy policy) {
   engine.copies.erase_old_releases();
   Manifest manifest;
   engine.copies.freeze_state(manifest);
+  // tail_blocks marks the lost blocks, and these operations would mark the unreadable ones too.
+  std::erase_if(manifest.operations, [](const Operation& operation) {
+    return operation.code == OperationCode::kDamageTailBlock;
+  });
   const LogCursor log_start = engine.log.close_batch();
   // The checkpoint refers to data in the log.
   co_await engine.log.wait_until_durable(log_start);

@@ -13,6 +13,7 @@ constexpr uint64_t kRecordsPerYield = 2048;
 constexpr int kBlockReadAttempts = 3;
 constexpr int kReliabilityReads = 32;
 constexpr Duration kSpaceRetryInterval = 1s;
+constexpr Duration kReadRetryInterval = 100ms;
 
 bool is_aligned(const Buffer& buffer) {
   return reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0;
@@ -37,6 +38,9 @@ Device::Device(Runtime& runtime, std::unique_ptr<File> file, std::function<void(
   });
   retry_timer_ = runtime.create_timer([this] {
     if (!has_failed_) retry_due_.notify_all();
+  });
+  read_retry_timer_ = runtime.create_timer([this] {
+    if (!has_failed_) read_retry_due_.notify_all();
   });
 }
 
@@ -86,6 +90,38 @@ Task<std::vector<Location>> Device::read(Location location, Buffer destination,
   if (!completion.result) unreadable = co_await read_blocks_singly(location, destination);
   if (is_background) end_background_operation(destination.size());
   co_return unreadable;
+}
+
+Task<std::optional<size_t>> Device::read_valid_copy(std::span<const Location> copies,
+                                                    Buffer destination,
+                                                    std::function<bool(ByteSpan)> is_valid,
+                                                    IoPriority priority) {
+  // It starts with the first retry, because a background read may queue behind others.
+  std::optional<std::list<MonotonicTime>::iterator> start_time;
+  std::optional<size_t> valid_index;
+  while (true) {
+    std::optional<Location> unreadable_copy;
+    for (size_t index = 0; index < copies.size() && !valid_index; ++index) {
+      const std::vector<Location> unreadable = co_await read(copies[index], destination, priority);
+      if (!unreadable.empty()) {
+        unreadable_copy = copies[index];
+      } else if (is_valid(destination.span())) {
+        valid_index = index;
+      }
+    }
+    if (valid_index || !unreadable_copy) break;
+    if (!are_read_retries_enabled_) {
+      co_await fail(
+          ErrorCode::kIoError,
+          fmt::format("the metadata at offset_bytes={} is unreadable, and has no other valid copy",
+                      *unreadable_copy * kBlockBytes));
+    }
+    if (!start_time) start_time = start_times_.insert(start_times_.end(), runtime_.get_time());
+    if (!read_retry_timer_->is_started()) read_retry_timer_->start(kReadRetryInterval);
+    co_await read_retry_due_.wait();
+  }
+  if (start_time) start_times_.erase(*start_time);
+  co_return valid_index;
 }
 
 Task<Result<>> Device::try_read(Location location, Buffer destination) {
@@ -220,8 +256,8 @@ Duration Device::get_oldest_io_age() const {
   return start_times_.empty() ? Duration::zero() : runtime_.get_time() - start_times_.front();
 }
 
-Task<> read_locations(Device& device, std::span<const Location> locations, Buffer destination,
-                      IoPriority priority) {
+Task<std::set<Location>> read_locations(Device& device, std::span<const Location> locations,
+                                        Buffer destination, IoPriority priority) {
   std::vector<Task<std::vector<Location>>> reads;
   for (size_t first = 0, end = 1; first < locations.size(); first = end++) {
     if (locations[first] == 0) continue;
@@ -230,7 +266,12 @@ Task<> read_locations(Device& device, std::span<const Location> locations, Buffe
                                 destination.slice(first * kBlockBytes, (end - first) * kBlockBytes),
                                 priority));
   }
-  for (auto& read : reads) co_await read;
+  std::set<Location> all_unreadable;
+  for (auto& read : reads) {
+    const std::vector<Location> unreadable = co_await read;
+    all_unreadable.insert(unreadable.begin(), unreadable.end());
+  }
+  co_return all_unreadable;
 }
 
 }  // namespace buddy::storage

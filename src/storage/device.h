@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "runtime/runtime.h"
 #include "storage/format.h"
@@ -32,6 +33,12 @@ class Device {
   // too, the device fails instead.
   Task<std::vector<Location>> read(Location location, Buffer destination,
                                    IoPriority priority = IoPriority::kForeground);
+  // Reads the copies of one block in turn, and returns the index of the first valid one. Returns
+  // nothing only if all were readable. Otherwise it retries, and counts as one running operation
+  // meanwhile, so that a lasting error appears as a hang.
+  Task<std::optional<size_t>> read_valid_copy(std::span<const Location> copies, Buffer destination,
+                                              std::function<bool(ByteSpan)> is_valid,
+                                              IoPriority priority = IoPriority::kForeground);
   // Copies the buffers if any is unaligned. A write that is not durable is a background operation.
   Task<> write(Location location, std::vector<Buffer> buffers, bool is_durable);
   // Durably writes `content`, padded to one block, or nothing if the file system is full.
@@ -49,6 +56,8 @@ class Device {
   Task<> wait_for_space();
   // Makes writes wait for space. Before this call, a full file system is a failure.
   void enable_write_retries() { are_write_retries_enabled_ = true; }
+  // Makes read_valid_copy retry. Before this call, it fails the device with kIoError instead.
+  void enable_read_retries() { are_read_retries_enabled_ = true; }
 
   bool is_write_waiting_for_space() const { return waiting_write_count_ > 0; }
 
@@ -56,6 +65,7 @@ class Device {
   std::suspend_always fail(ErrorCode code, std::string message);
   bool has_failed() const { return has_failed_; }
 
+  uint64_t get_initial_size_bytes() const { return file_->get_initial_size_bytes(); }
   bool is_idle() const { return !has_failed_ && start_times_.empty(); }
   Duration get_oldest_io_age() const;
   const Counters& get_counters() const { return counters_; }
@@ -87,6 +97,7 @@ class Device {
   std::function<void(Error)> on_failed_;
   bool has_failed_ = false;
   bool are_write_retries_enabled_ = false;
+  bool are_read_retries_enabled_ = false;
   size_t waiting_write_count_ = 0;
   std::list<MonotonicTime> start_times_;
   Counters counters_;
@@ -98,11 +109,13 @@ class Device {
   std::unique_ptr<Timer> yield_timer_;
   Condition retry_due_;
   std::unique_ptr<Timer> retry_timer_;
+  Condition read_retry_due_;
+  std::unique_ptr<Timer> read_retry_timer_;
 };
 
 // Reads locations[i] into block i of `destination`, with one operation per consecutive run. Blocks
-// whose location is 0 are left unchanged.
-Task<> read_locations(Device& device, std::span<const Location> locations, Buffer destination,
-                      IoPriority priority);
+// whose location is 0 are left unchanged. Returns the locations that are unreadable.
+Task<std::set<Location>> read_locations(Device& device, std::span<const Location> locations,
+                                        Buffer destination, IoPriority priority);
 
 }  // namespace buddy::storage

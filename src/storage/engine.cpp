@@ -66,14 +66,16 @@ Task<> Engine::probe_device() {
   const uint64_t min_generation = superblock.generation - 1;
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   Result<Superblock> stored;
-  for (const Location location : kSuperblockLocations) {
-    co_await device.read(location, block);
-    stored = decode_superblock(block.span());
-    if (stored && stored->log_secret == superblock.log_secret &&
-        stored->generation >= min_generation) {
-      co_await device.write_if_space(kProbeLocation, ByteSpan());
-      co_return;
-    }
+  const std::function<bool(ByteSpan)> is_current = [&](ByteSpan bytes) {
+    stored = decode_superblock(bytes);
+    return stored && stored->log_secret == superblock.log_secret &&
+           stored->generation >= min_generation;
+  };
+  const std::optional<size_t> index =
+      co_await device.read_valid_copy(kSuperblockLocations, block, is_current);
+  if (index) {
+    co_await device.write_if_space(kProbeLocation, ByteSpan());
+    co_return;
   }
   if (!stored && stored.error().code == ErrorCode::kDamaged) {
     co_await device.fail(ErrorCode::kDamaged, "no valid superblock: " + stored.error().message);

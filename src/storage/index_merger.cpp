@@ -310,7 +310,7 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
   locations.reserve(records.size());
   for (const Record* record : records) locations.push_back(record->entry.get_location());
   // One part is read while the previous one is appended.
-  std::deque<std::pair<Buffer, Task<>>> parts;
+  std::deque<std::pair<Buffer, Task<std::set<Location>>>> parts;
   for (size_t read_count = 0, moved_count = 0; moved_count < records.size();) {
     if (read_count < records.size() && parts.size() < 2) {
       const size_t count = std::min(kBlocksPerMove, records.size() - read_count);
@@ -322,14 +322,16 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
       continue;
     }
     auto& [data, read] = parts.front();
-    Task<>& oldest = read;
-    co_await oldest;
+    Task<std::set<Location>>& oldest = read;
+    const std::set<Location> unreadable = co_await oldest;
     co_await data_writer_.wait_for_capacity();
     const size_t count = data.size() / kBlockBytes;
     const bool has_space = co_await cleaner_.wait_for_move_space(count);
     for (size_t index = 0; has_space && index < count; ++index) {
-      // Keeping the old checksum keeps damaged data detectable.
       BlockEntry& entry = records[moved_count + index]->entry;
+      // The error may end, so the block keeps its segment until it is repaired or overwritten.
+      if (unreadable.contains(entry.get_location())) continue;
+      // Keeping the old checksum keeps damaged data detectable.
       const BlockPointer moved{data_writer_.append_block(get_block(data, index)),
                                entry.get_checksum()};
       output_.table.add_references(moved.location, 1);

@@ -31,7 +31,8 @@ class LogReplay {
   std::optional<Batch> decode_batch(Location location, const Buffer& blocks,
                                     uint64_t batch_number) const;
   bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
-  bool is_torn(const Batch& batch) const;
+  bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
+  Task<> check_readable(Location first, uint64_t block_count);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
 
@@ -77,7 +78,8 @@ std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const
                              header->checksums.size() * kBlockBytes),
                 bytes.slice(0, header->get_encoded_bytes()), index > 0};
     // An earlier session may have left the trailer of a torn batch with this number.
-    if (batch.needs_repair && batch_number < superblock_.session_first_batch && is_torn(batch))
+    if (batch.needs_repair && batch_number < superblock_.session_first_batch &&
+        is_torn(batch, /*is_unreadable_torn=*/true))
       continue;
     return batch;
   }
@@ -95,17 +97,28 @@ bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_numb
   return false;
 }
 
-// An unreadable block may have been acknowledged, so it counts as
-// damage.
-bool LogReplay::is_torn(const Batch& batch) const {
+// An unreadable block may have been acknowledged, so by default it counts as damage.
+bool LogReplay::is_torn(const Batch& batch, bool is_unreadable_torn) const {
   for (size_t index = 0; index < batch.header.checksums.size(); ++index) {
     if (compute_block_checksum(get_block(batch.data, index).span()) !=
             batch.header.checksums[index] &&
-        !unreadable_locations_.contains(batch.location + batch.header.data_offset_blocks + index)) {
+        (is_unreadable_torn || !unreadable_locations_.contains(
+                                   batch.location + batch.header.data_offset_blocks + index))) {
       return true;
     }
   }
   return false;
+}
+
+// Any block in the rest of the segment may hold a copy of a missing header, or its confirmation.
+Task<> LogReplay::check_readable(Location first, uint64_t block_count) {
+  const auto unreadable = unreadable_locations_.lower_bound(first);
+  if (unreadable == unreadable_locations_.end() || *unreadable >= first + block_count) co_return;
+  co_await engine_.device.fail(
+      ErrorCode::kIoError,
+      fmt::format(
+          "the end of the log is unknown: offset_bytes={} size_bytes={} has unreadable blocks",
+          first * kBlockBytes, block_count * kBlockBytes));
 }
 
 Task<ReplayedLog> LogReplay::replay_batches() {
@@ -120,6 +133,7 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     }
     std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
+      co_await check_readable(location, blocks.size() / kBlockBytes);
       if (!is_confirmed(blocks, batch_number)) break;
       co_await engine_.device.fail(
           ErrorCode::kDamaged,

@@ -69,8 +69,14 @@ Task<std::vector<Buffer>> PageCache::read_pages(std::vector<PageReference> refer
 
 Task<> PageCache::repair_page(PageReference reference, Buffer block, IoPriority priority) {
   const uint64_t offset_bytes = reference.location * kBlockBytes;
-  co_await device_.read(reference.location + 1, block, priority);
-  if (!reference.is_valid_page(block.span())) {
+  // The first copy is read again, since its error may have ended.
+  const std::array<Location, kMetadataCopies> copies = {reference.location + 1, reference.location};
+  const std::function<bool(ByteSpan)> is_valid =
+      std::bind_front(&PageReference::is_valid_page, reference);
+  const std::optional<size_t> index =
+      co_await device_.read_valid_copy(copies, block, is_valid, priority);
+  if (index && copies[*index] == reference.location) co_return;
+  if (!index) {
     co_await device_.fail(
         ErrorCode::kDamaged,
         fmt::format("both copies of the page at offset_bytes={} are damaged", offset_bytes));

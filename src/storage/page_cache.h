@@ -25,7 +25,8 @@ struct PageReference {
 // Reads metadata pages, and keeps the most recently used index pages.
 //
 // A read repairs a damaged or unreadable first copy from the second, and fails the store if both
-// are lost. The caller keeps the pages' segments from being freed meanwhile.
+// are damaged. It waits while a copy that it needs is unreadable. The caller keeps the pages'
+// segments from being freed meanwhile.
 class PageCache {
  public:
   PageCache(Device& device, const Geometry& geometry) : device_(device), geometry_(geometry) {}

@@ -15,9 +15,11 @@ namespace {
 Task<std::optional<Superblock>> read_superblock(Device& device) {
   std::optional<Superblock> newest;
   std::optional<Error> error;
+  bool is_any_unreadable = false;
   for (const Location location : kSuperblockLocations) {
     const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-    co_await device.read(location, block);
+    const std::vector<Location> unreadable = co_await device.read(location, block);
+    is_any_unreadable |= !unreadable.empty();
     const Result<Superblock> decoded = decode_superblock(block.span());
     if (decoded) {
       if (!newest || decoded->generation > newest->generation) newest = *decoded;
@@ -27,8 +29,17 @@ Task<std::optional<Superblock>> read_superblock(Device& device) {
       error = decoded.error();
     }
   }
-  if (!newest && error) co_await device.fail(error->code, "no valid superblock: " + error->message);
-  co_return newest;
+  if (newest) co_return newest;
+  if (is_any_unreadable)
+    co_await device.fail(ErrorCode::kIoError, "no valid superblock: a copy is unreadable");
+  if (error) co_await device.fail(error->code, "no valid superblock: " + error->message);
+  // A format writes nothing else until the superblock at location 0 is durable.
+  if (device.get_initial_size_bytes() > kBlockBytes) {
+    co_await device.fail(ErrorCode::kDamaged,
+                         fmt::format("no valid superblock: both copies are zero, but size_bytes={}",
+                                     device.get_initial_size_bytes()));
+  }
+  co_return std::nullopt;
 }
 
 Superblock create_superblock(Runtime& runtime, const StoreOptions& options) {
@@ -48,7 +59,8 @@ Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
     locations.push_back(block.location == kDamagedLocation ? 0 : block.location);
   }
   const Buffer data = Buffer::allocate_aligned(locations.size() * kBlockBytes);
-  co_await read_locations(device, locations, data, IoPriority::kBackground);
+  const std::set<Location> unreadable =
+      co_await read_locations(device, locations, data, IoPriority::kBackground);
   size_t index = 0;
   for (LogEntry& entry : copy.state.tail) {
     if (entry.kind != EntryKind::kWrite) continue;
@@ -63,7 +75,8 @@ Task<> load_tail_data(Device& device, VolumeId volume, Copy& copy) {
       log_event(LogLevel::kWarning, "store_tail_damaged", "volume={} sequence={} block={}", volume,
                 entry.sequence, block);
       std::memset(content.data(), 0, kBlockBytes);
-      pointer = {kDamagedLocation};
+      // Applying the entry then indexes the block, which serves again if the error ends.
+      if (!unreadable.contains(pointer.location)) pointer = {kDamagedLocation};
       entry.damaged_blocks.push_back(block);
     }
   }
@@ -135,6 +148,7 @@ Task<> recover_store(Engine& engine, Runtime& runtime, StoreOptions options) {
   }
   co_await engine.pool.start(engine.table.get_page_count() * SegmentTable::kPageSlots);
   engine.device.enable_write_retries();
+  engine.device.enable_read_retries();
   if (!log.last_header.empty()) engine.confirm_log();
 }
 

@@ -92,12 +92,20 @@ Result<std::optional<RecoveredCopy>> recover_copy(SimulatedServer& server, uint3
   host.get_disk().restore_snapshot(server.get_host().get_disk().take_snapshot());
 
   std::optional<Result<>> opened;
-  const auto store = open_store(host,
-                                {.path = options.store_path,
-                                 .capacity_bytes = options.capacity_bytes,
-                                 .cache_bytes = options.cache_bytes},
-                                [&](Result<> result) { opened = std::move(result); });
-  if (!world.run_until([&] { return opened.has_value(); }, kStoreTimeout) || !*opened) {
+  std::unique_ptr<Store> store;
+  const auto try_open = [&] {
+    store.reset();
+    opened.reset();
+    store = open_store(host,
+                       {.path = options.store_path,
+                        .capacity_bytes = options.capacity_bytes,
+                        .cache_bytes = options.cache_bytes},
+                       [&](Result<> result) { opened = std::move(result); });
+    static_cast<void>(world.run_until([&] { return opened.has_value(); }, kStoreTimeout));
+  };
+  try_open();
+  if (opened && !*opened && repair_unreadable_log_end(host.get_disk(), opened->error())) try_open();
+  if (!opened || !*opened) {
     return make_violation("durability: the store cannot be recovered: {}",
                           opened ? opened->error().message : "timeout");
   }

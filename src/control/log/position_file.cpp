@@ -9,6 +9,7 @@ namespace buddy {
 namespace {
 
 constexpr Duration kWriteInterval = 1s;
+constexpr Duration kReadRetryInterval = 1s;
 
 // It fits in one sector, so a write is atomic.
 struct PositionRecord {
@@ -32,22 +33,34 @@ bool is_later_position(const proto::LogPosition& first, const proto::LogPosition
 
 PositionFile::PositionFile(Runtime& runtime, std::unique_ptr<File> file,
                            std::function<void()> on_loaded)
-    : file_(std::move(file)), write_timer_(runtime.create_timer([this] { write_position(); })) {
+    : file_(std::move(file)),
+      on_loaded_(std::move(on_loaded)),
+      read_timer_(runtime.create_timer([this] { read_position(); })),
+      write_timer_(runtime.create_timer([this] { write_position(); })) {
+  read_position();
+}
+
+void PositionFile::read_position() {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
-  file_->read(0, block, [this, block, on_loaded = std::move(on_loaded)](const Result<>& result) {
-    PositionRecord record;
-    ByteSpan bytes = block.span();
-    if (result && consume_struct(bytes, record) &&
-        record.checksum == compute_record_checksum(record)) {
-      position_.set_term(record.term);
-      position_.set_index(record.index);
-      position_.set_term_nonce(record.term_nonce);
-    } else if (record.magic != 0) {
-      log_event(LogLevel::kWarning, "position_file_unreadable", "error=\"{}\"",
-                result ? "checksum mismatch" : result.error().message);
-    }
-    on_loaded();
+  file_->read(0, block, [this, block](Result<> result) {
+    if (result && file_->get_initial_size_bytes() > 0) result = decode_position(block.span());
+    if (result) return on_loaded_();
+    log_event(LogLevel::kError, "position_file_unreadable",
+              "error=\"{}\" action=\"if this lasts, delete log_position in the data directory and "
+              "restart; if there are other controllers, wait until one of them leads\"",
+              result.error().message);
+    read_timer_->start(kReadRetryInterval);
   });
+}
+
+Result<> PositionFile::decode_position(ByteSpan block) {
+  PositionRecord record;
+  if (!consume_struct(block, record) || record.checksum != compute_record_checksum(record))
+    return make_error(ErrorCode::kDamaged, "checksum mismatch");
+  position_.set_term(record.term);
+  position_.set_index(record.index);
+  position_.set_term_nonce(record.term_nonce);
+  return {};
 }
 
 void PositionFile::set_position(const proto::LogPosition& position) {
@@ -75,6 +88,7 @@ void PositionFile::write_position() {
     if (result) return;
     log_event(LogLevel::kWarning, "position_file_write_failed", "error=\"{}\"",
               result.error().message);
+    write_timer_->start(kWriteInterval);
   });
 }
 

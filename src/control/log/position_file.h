@@ -13,7 +13,10 @@ namespace buddy {
 bool is_later_position(const proto::LogPosition& first, const proto::LogPosition& second);
 
 // The highest log position that this controller has seen. It reaches the disk at once when the term
-// changes, and otherwise within a second. A missing or damaged file counts as position 0.
+// changes, and otherwise within a second. A missing or empty file counts as position 0.
+//
+// An unreadable or damaged file is read again every second. Until a read succeeds, on_loaded is not
+// called, and the owner must not call set_position.
 class PositionFile {
  public:
   PositionFile(Runtime& runtime, std::unique_ptr<File> file, std::function<void()> on_loaded);
@@ -22,9 +25,13 @@ class PositionFile {
   void set_position(const proto::LogPosition& position);
 
  private:
+  void read_position();
+  Result<> decode_position(ByteSpan block);
   void write_position();
 
   std::unique_ptr<File> file_;
+  std::function<void()> on_loaded_;
+  std::unique_ptr<Timer> read_timer_;
   std::unique_ptr<Timer> write_timer_;
   proto::LogPosition position_;
   bool is_writing_ = false;

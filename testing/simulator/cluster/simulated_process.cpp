@@ -1,5 +1,7 @@
 #include "simulator/cluster/simulated_process.h"
 
+#include <regex>
+
 #include "common/check.h"
 #include "common/log.h"
 
@@ -36,6 +38,17 @@ void SimulatedProcess::lose_power() {
 void SimulatedProcess::destroy_host() {
   is_destroyed_ = true;
   lose_power();
+}
+
+bool repair_unreadable_log_end(SimulatedDisk& disk, const Error& error) {
+  static const std::regex kPattern(
+      R"(store (\S+): the end of the log is unknown: offset_bytes=(\d+) size_bytes=(\d+))");
+  std::smatch match;
+  if (!std::regex_search(error.message, match, kPattern)) return false;
+  FileContent* file = disk.find_file(match[1]);
+  if (file == nullptr) return false;
+  file->clear_bad_sectors(std::stoull(match[2]), std::stoull(match[3]));
+  return true;
 }
 
 SimulatedServer::SimulatedServer(SimulatedWorld& world, const ServerOptions& options,
@@ -115,7 +128,10 @@ void SimulatedServer::destroy_program() {
 }
 
 void SimulatedServer::handle_loop_stopped(const Result<>& result) {
-  if (!result) log_event(LogLevel::kInfo, "server_failed", "error={}", result.error().message);
+  if (!result) {
+    log_event(LogLevel::kInfo, "server_failed", "error={}", result.error().message);
+    repair_unreadable_log_end(host_.get_disk(), result.error());
+  }
   if (++stopped_loop_count_ == loop_options_.size() || !result) exit_event_.start(0s);
 }
 

@@ -49,6 +49,10 @@ class SimulatedProcess {
   Duration start_time_{};
 };
 
+// A store cannot open while the blocks behind its log are unreadable. If `error` says so, this ends
+// the read errors in the range that it names, as an operator would, and returns true.
+bool repair_unreadable_log_end(SimulatedDisk& disk, const Error& error);
+
 class SimulatedServer final : public SimulatedProcess {
  public:
   // Sets the addresses and the store path of each of options.loop_count event loops. The host has

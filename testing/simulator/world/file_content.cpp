@@ -122,6 +122,11 @@ void FileContent::add_bad_sector(uint64_t offset_bytes, bool is_permanent) {
   bad_blocks_[offset_bytes / kBlockBytes] = is_permanent;
 }
 
+void FileContent::clear_bad_sectors(uint64_t offset_bytes, uint64_t size_bytes) {
+  bad_blocks_.erase(bad_blocks_.lower_bound(offset_bytes / kBlockBytes),
+                    bad_blocks_.lower_bound((offset_bytes + size_bytes) / kBlockBytes));
+}
+
 bool FileContent::has_bad_sector(uint64_t offset_bytes, uint64_t size_bytes) const {
   const auto next = bad_blocks_.lower_bound(offset_bytes / kBlockBytes);
   return next != bad_blocks_.end() && next->first * kBlockBytes < offset_bytes + size_bytes;

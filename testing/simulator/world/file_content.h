@@ -23,6 +23,10 @@ class FileContent {
   void deallocate(uint64_t offset_bytes, uint64_t size_bytes);
   bool is_allocated(uint64_t offset_bytes, uint64_t size_bytes) const;
   uint64_t get_allocated_bytes() const;
+  // Through the last block that is not all zero, since a file grows only with durable content.
+  uint64_t get_size_bytes() const {
+    return blocks_.empty() ? 0 : (blocks_.rbegin()->first + 1) * kBlockBytes;
+  }
 
   // Numbers the block changes. sync_through(n) makes those up to n durable.
   uint64_t get_change_count() const { return change_count_; }
@@ -37,6 +41,8 @@ class FileContent {
   // Reads of the block at offset_bytes fail from now on, also after a restart. Writing the block
   // ends that, as on a device that remaps it, unless is_permanent.
   void add_bad_sector(uint64_t offset_bytes, bool is_permanent = false);
+  // Ends the read errors in a range. The blocks have kept their content.
+  void clear_bad_sectors(uint64_t offset_bytes = 0, uint64_t size_bytes = UINT64_MAX);
   bool has_bad_sector(uint64_t offset_bytes, uint64_t size_bytes) const;
   // Whether a block was ever corrupted or unreadable, which a store may have recorded as damage.
   bool has_read_faults() const { return has_read_faults_; }

@@ -21,7 +21,9 @@ void check_alignment(const Buffer& buffer) {
 class SimulatedDisk::OpenFile final : public File {
  public:
   OpenFile(SimulatedDisk& disk, std::shared_ptr<FileRecord> record)
-      : disk_(disk), record_(std::move(record)) {
+      : disk_(disk),
+        record_(std::move(record)),
+        initial_size_bytes_(record_->content.get_size_bytes()) {
     record_->open_file = this;
   }
   ~OpenFile() override { close(); }
@@ -36,6 +38,8 @@ class SimulatedDisk::OpenFile final : public File {
       }
     }
   }
+
+  uint64_t get_initial_size_bytes() const override { return initial_size_bytes_; }
 
   void read(uint64_t offset_bytes, Buffer destination, Callback callback) override {
     check_alignment(offset_bytes);
@@ -121,7 +125,8 @@ class SimulatedDisk::OpenFile final : public File {
     if (needs_space) {
       operation->result = make_error(ErrorCode::kNoSpace, "simulated disk is full");
       operation->apply = nullptr;
-    } else if (random.generate_bool(conditions.error_probability)) {
+    } else if (random.generate_bool(conditions.error_probability) ||
+               operation->number == conditions.failing_operation_number) {
       operation->result = make_error(ErrorCode::kIoError, "simulated input/output error");
       if (is_read) record_->content.record_read_fault();
       if (random.generate_bool(0.5)) operation->apply = nullptr;
@@ -161,6 +166,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   SimulatedDisk& disk_;
   std::shared_ptr<FileRecord> record_;
+  uint64_t initial_size_bytes_;
   std::map<uint64_t, std::shared_ptr<Operation>> operations_;
   uint64_t operation_count_ = 0;
 };

@@ -17,6 +17,8 @@ struct DiskConditions {
   Duration maximum_latency = 300us;
   // Of each operation. A failed write may have been applied.
   double error_probability = 0;
+  // Unless 0, this operation of each open file fails, counting from 1.
+  uint64_t failing_operation_number = 0;
   // Operations that need new file-system space fail with kNoSpace.
   bool is_full = false;
   // No operation completes until this is cleared.

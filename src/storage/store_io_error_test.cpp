@@ -1,0 +1,186 @@
+// Errors that end, and zeros in place of metadata, must not cost any stored byte.
+
+#include "storage/testing/store_fixture.h"
+
+namespace buddy::storage {
+namespace {
+
+class StoreIoErrorTest : public StoreTestBase {
+ protected:
+  static constexpr uint64_t kIndexedBlockCount = 8;
+  static constexpr uint64_t kBlockCount = 40;
+
+  // Block n has version n + 1. The first blocks are in the index, and the others in a log of
+  // several segments. The last one is in the tail, and its batch is unconfirmed.
+  StoreIoErrorTest() {
+    for (uint64_t block = 0; block + 1 < kBlockCount; ++block) {
+      if (block == kIndexedBlockCount) run_checkpoint();
+      write_blocks(kVolume, block, 1);
+      wait_until_durable();
+    }
+    store->append_entry(kVolume, make_write(kBlockCount, kBlockCount - 1, 1));
+    wait_until_durable();
+    position = store->get_position();
+    disk_id = store->get_disk_id();
+    lose_power();
+    image = get_disk().take_snapshot();
+  }
+
+  void restore_image() {
+    store.reset();
+    get_disk().restore_snapshot(image);
+  }
+
+  void add_bad_sectors(Location first, uint64_t count) {
+    for (Location location = first; location < first + count; ++location) {
+      get_file().add_bad_sector(location * kBlockBytes, /*is_permanent=*/true);
+    }
+  }
+
+  void add_bad_sectors_for_data(uint64_t block) {
+    const Buffer data = make_data(block, 1, block + 1);
+    const auto is_data = [&](ByteSpan stored) { return are_equal(stored, data.span()); };
+    add_bad_sectors(get_file().find_blocks(is_data).at(0) / kBlockBytes, 1);
+  }
+
+  // Writes and releases another copy, which causes a checkpoint unless the store fails or waits.
+  void start_checkpoint() {
+    constexpr VolumeId kOtherVolume{2};
+    store->record_promise(kOtherVolume, Epoch{1}, {});
+    store->append_entry(kOtherVolume, make_write(1, 0, 1));
+    store->release_copy(kOtherVolume, Epoch{2});
+    world.run_for(5s);
+  }
+
+  // Opens and uses the store while errors occur, and then checks it without them.
+  void expect_no_loss_from_errors() {
+    const Result<> opened = open_store();
+    if (opened) start_checkpoint();
+    const std::optional<Error> error = opened ? failure : opened.error();
+    if (error) {
+      EXPECT_EQ(error->code, ErrorCode::kIoError) << error->message;
+    }
+    lose_power();
+    get_file().clear_bad_sectors();
+    get_disk().set_conditions({});
+    ASSERT_TRUE(open_store());
+    expect_all_blocks();
+  }
+
+  void expect_all_blocks() {
+    ASSERT_EQ(store->get_disk_id(), disk_id);
+    ASSERT_GE(store->get_position(), position);
+    store->advance_watermark(kVolume, kBlockCount);
+    for (uint64_t block = 0; block < kBlockCount; ++block) {
+      expect_blocks(kVolume, block, 1, block + 1);
+    }
+  }
+
+  // Overwrites higher blocks, so that the cleaner runs and segments are reused.
+  void write_twice_the_capacity(VolumeId volume) {
+    for (uint64_t count = 0; count < 2 * options.capacity_bytes / kBlockBytes; ++count) {
+      write_blocks(volume, kBlockCount + world.get_random().generate_below(200), 1);
+      wait_until_durable();
+    }
+  }
+
+  StorePosition position = 0;
+  DiskId disk_id{};
+  SimulatedDisk::Snapshot image;
+};
+
+TEST_F(StoreIoErrorTest, UnreadableRangeDuringOneRunLosesNothing) {
+  const uint64_t end_location = get_file().get_size_bytes() / kBlockBytes;
+  for (const uint64_t count : {1, 2, 5, 32}) {
+    for (Location first = 0; first < end_location && !HasFailure(); ++first) {
+      SCOPED_TRACE(fmt::format("first={} count={}", first, count));
+      restore_image();
+      add_bad_sectors(first, count);
+      expect_no_loss_from_errors();
+    }
+  }
+}
+
+TEST_F(StoreIoErrorTest, FailureOfAnyOneOperationLosesNothing) {
+  ASSERT_TRUE(open_store());
+  const auto count_operations = [this] {
+    const SimulatedDisk::Counters& counters = get_disk().get_counters();
+    return counters.read_count + counters.write_count + counters.sync_count;
+  };
+  // This includes the operations that wrote the image, so it exceeds those of one run.
+  start_checkpoint();
+  const uint64_t operation_count = count_operations();
+  for (uint64_t number = 1; number <= operation_count && !HasFailure(); ++number) {
+    SCOPED_TRACE(fmt::format("failing_operation_number={}", number));
+    restore_image();
+    get_disk().set_conditions({.failing_operation_number = number});
+    expect_no_loss_from_errors();
+  }
+}
+
+TEST_F(StoreIoErrorTest, UnreadableIndexCountsAsHangAndEndsWithoutRestart) {
+  ASSERT_TRUE(open_store());
+  world.run_for(5s);
+  ASSERT_TRUE(open_store());
+  add_bad_sectors(kMinSegmentBlocks, get_file().get_size_bytes() / kBlockBytes);
+  std::optional<ReadResult> result;
+  store->read_blocks(kVolume, 0, 1, [&](ReadResult value) { result = std::move(value); });
+  world.run_for(30s);
+  ASSERT_FALSE(failure);
+  EXPECT_FALSE(result);
+  EXPECT_GE(store->get_oldest_io_age(), 29s);
+
+  get_file().clear_bad_sectors();
+  world.run_for(1s);
+  EXPECT_TRUE(result && result->damaged_blocks.empty());
+  EXPECT_LT(store->get_oldest_io_age(), 1s);
+  expect_all_blocks();
+}
+
+TEST_F(StoreIoErrorTest, CleanerKeepsUnreadableBlock) {
+  ASSERT_TRUE(open_store());
+  store->advance_watermark(kVolume, kBlockCount);
+  add_bad_sectors_for_data(1);
+  write_twice_the_capacity(kVolume);
+  ASSERT_GT(get_metric("unreadable_blocks_total"), 0U);
+  get_file().clear_bad_sectors();
+  expect_all_blocks();
+}
+
+TEST_F(StoreIoErrorTest, CleanerKeepsTailBlockThatWasUnreadableAtOpening) {
+  constexpr VolumeId kOtherVolume{2};
+  add_bad_sectors_for_data(kBlockCount - 1);
+  ASSERT_TRUE(open_store());
+  ASSERT_THAT(store->find_copy(kVolume)->tail.back().damaged_blocks, testing::SizeIs(1));
+  get_file().clear_bad_sectors();
+  store->record_promise(kOtherVolume, Epoch{1}, {});
+  write_twice_the_capacity(kOtherVolume);
+  expect_all_blocks();
+}
+
+TEST_F(StoreIoErrorTest, ZeroedSuperblocksAreNotTakenForEmptyFile) {
+  for (const Location location : kSuperblockLocations) {
+    get_file().write(location * kBlockBytes, {Buffer::allocate_zeroed(kBlockBytes)},
+                     /*is_durable=*/true);
+  }
+  const uint64_t write_count = get_disk().get_counters().write_count;
+  expect_open_failure(ErrorCode::kDamaged, "no valid superblock");
+  EXPECT_EQ(get_disk().get_counters().write_count, write_count);
+}
+
+TEST_F(StoreIoErrorTest, UnreadableSuperblockBesideDamagedOneIsNoDamage) {
+  ASSERT_TRUE(open_store());
+  world.run_for(5s);
+  get_file().corrupt_byte(kSuperblockLocations[0] * kBlockBytes);
+  add_bad_sectors(kSuperblockLocations[1], 1);
+  store->probe_device();
+  world.run_for(5s);
+  EXPECT_FALSE(failure);
+  expect_open_failure(ErrorCode::kIoError, "unreadable");
+  get_file().clear_bad_sectors();
+  ASSERT_TRUE(open_store());
+  expect_all_blocks();
+}
+
+}  // namespace
+}  // namespace buddy::storage
