@@ -15,10 +15,32 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kDetachTimeout = 1s;
 constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
+// A primary may not have seen the end of the previous reservation yet, so a request is repeated.
+constexpr Duration kReservationRetryTimeout = 3s;
 
 Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
   if (reply.error_code() == 0) return reply;
   return tl::unexpected(Error{static_cast<ErrorCode>(reply.error_code()), reply.error_message()});
+}
+
+Error make_attached_error(const std::string& name, const AttachmentStatus& status,
+                          bool is_rollback) {
+  std::string message =
+      fmt::format("volume '{}' is attached to {}; stop that client", name, describe_holder(status));
+  if (!is_rollback || !status.has_active_client) {
+    message += fmt::format(", or force the {} (--force)", is_rollback ? "rollback" : "deletion");
+  }
+  return {ErrorCode::kAttachedElsewhere, std::move(message)};
+}
+
+// For a failure to reach the primary.
+Error make_unchecked_error(Error error, bool is_rollback) {
+  if (!is_retryable(error.code)) return error;
+  error.message = fmt::format(
+      "cannot tell whether a client has the volume attached, so {}: {}",
+      is_rollback ? "it is not rolled back" : "only a forced deletion (--force) is possible",
+      error.message);
+  return error;
 }
 
 }  // namespace
@@ -122,48 +144,104 @@ Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name
 }
 
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
-  if (!is_forced) RETURN_IF_ERROR(check_detached(name, "deletion"));
   proto::AdminRequest request;
   request.mutable_delete_volume()->set_name(name);
-  return call(request).map([](const proto::AdminReply&) {});
+  return (is_forced ? call(request) : call_with_reservation(name, is_forced, request))
+      .map([](const proto::AdminReply&) {});
 }
 
 Result<proto::AdminReply> AdminClient::roll_back_volume(const std::string& path, bool is_forced) {
   const auto request = make_rollback_request(path);
   RETURN_IF_ERROR(request);
-  if (!is_forced) RETURN_IF_ERROR(check_detached(request->roll_back_volume().volume(), "rollback"));
-  return call(*request, kRollbackTimeout);
+  return call_with_reservation(request->roll_back_volume().volume(), is_forced, *request);
 }
 
-Result<> AdminClient::check_detached(const std::string& name, std::string_view operation) {
-  proto::AdminRequest request;
-  request.mutable_show_volume()->set_name(name);
-  const auto reply = call(request);
-  RETURN_IF_ERROR(reply);
-  if (reply->volume().epoch() == 0) return {};  // It has never started.
-  const MonotonicTime deadline = loop_->get_time() + kDetachTimeout;
+Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& name,
+                                                             bool is_forced,
+                                                             proto::AdminRequest request) {
+  const bool is_rollback = request.has_roll_back_volume();
+  proto::VolumeReservation& reservation =
+      is_rollback ? *request.mutable_roll_back_volume()->mutable_reservation()
+                  : *request.mutable_delete_volume()->mutable_reservation();
+  proto::AdminRequest query;
+  query.mutable_show_volume()->set_name(name);
+  std::optional<MonotonicTime> deadline;
+  std::optional<uint64_t> generation;
   while (true) {
-    auto status = control_attachment(name, {});
-    if (status && status->may_omit_clients && loop_->get_time() >= deadline + kEpochChangeTimeout) {
-      status = make_error(ErrorCode::kTimeout, "the epoch of volume '{}' keeps changing", name);
-    }
-    if (!status && is_retryable(status.error().code)) {
-      return make_error(status.error().code,
-                        "cannot tell whether a client has the volume attached, so only a forced "
-                        "{} (--force) is possible: {}",
-                        operation, status.error().message);
-    }
-    RETURN_IF_ERROR(status);
-    const std::string holder = describe_holder(*status);
-    if (holder.empty() && !status->may_omit_clients) return {};
-    if (!holder.empty() && loop_->get_time() >= deadline) {
-      return make_error(ErrorCode::kAttachedElsewhere,
-                        "volume '{}' is attached to {}; stop that client, or force the {} "
-                        "(--force)",
-                        name, holder, operation);
+    const auto shown = call(query);
+    RETURN_IF_ERROR(shown);
+    // A repetition must not reach a later volume of that name.
+    if (reservation.volume() == 0) reservation.set_volume(shown->volume().id());
+    const Result<uint64_t> number =
+        reserve_volume(shown->volume(), is_rollback, is_forced, generation);
+    RETURN_IF_ERROR(number);
+    reservation.set_number(*number);
+    if (!deadline) deadline = loop_->get_time() + kReservationRetryTimeout;
+    Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
+    if (reply || reply.error().code != ErrorCode::kFenced) return reply;
+    if (loop_->get_time() >= *deadline) {
+      return tl::unexpected(Error{ErrorCode::kFailedPrecondition, reply.error().message});
     }
     pause(kDetachPollInterval);
   }
+}
+
+Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& volume,
+                                             bool is_rollback, bool is_forced,
+                                             std::optional<uint64_t>& generation) {
+  using Kind = AttachmentCommand::Kind;
+  const std::string& name = volume.name();
+  // The controller could not end a reservation of such a volume.
+  if (volume.reason() == kUnconfirmedReason) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is unconfirmed after a restore{}", name,
+                      is_rollback ? "" : ", so only a forced deletion (--force) is possible");
+  }
+  if (!volume.rollback_snapshot().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being rolled back", name);
+  }
+  if (volume.epoch() == 0) {  // It has never started.
+    generation = 0;
+    return 0;
+  }
+  const auto check_status = [&](const AttachmentStatus& status) -> Result<> {
+    if (status.volume != VolumeId{volume.id()}) {
+      return make_error(ErrorCode::kNotFound, "volume '{}' has been deleted", name);
+    }
+    if (generation.value_or(status.generation) == status.generation) return {};
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume '{}' was used after the check for clients, so the request has changed nothing",
+        name);
+  };
+  const MonotonicTime deadline = loop_->get_time() + kDetachTimeout;
+  const Duration timeout = is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout;
+  while (loop_->get_time() < deadline + kEpochChangeTimeout) {
+    auto status = control_attachment(name, {}, timeout);
+    if (!status) return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
+    RETURN_IF_ERROR(check_status(*status));
+    const bool is_attached =
+        is_forced ? status->has_active_client : !describe_holder(*status).empty();
+    if (is_attached && loop_->get_time() >= deadline) {
+      return tl::unexpected(make_attached_error(name, *status, is_rollback));
+    }
+    if (!is_attached && (is_forced || !status->may_omit_clients)) {
+      status =
+          control_attachment(name, {is_forced ? Kind::kReserveByForce : Kind::kReserve}, timeout);
+      if (status) {
+        RETURN_IF_ERROR(check_status(*status));
+        generation = status->generation;
+        return status->reservation;
+      }
+      if (status.error().code != ErrorCode::kAttachedElsewhere) {
+        return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
+      }
+    }
+    pause(kDetachPollInterval);
+  }
+  return tl::unexpected(make_unchecked_error(
+      {ErrorCode::kTimeout, fmt::format("the epoch of volume '{}' keeps changing", name)},
+      is_rollback));
 }
 
 void AdminClient::pause(Duration duration) {

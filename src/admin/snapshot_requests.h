@@ -50,10 +50,12 @@ inline Result<proto::AdminRequest> make_delete_snapshot_request(const std::strin
   });
 }
 
+// The caller adds the reservation.
 inline Result<proto::AdminRequest> make_rollback_request(const std::string& path) {
   return parse_snapshot_name(path).map([](const proto::SnapshotName& name) {
     proto::AdminRequest request;
-    *request.mutable_roll_back_volume() = name;
+    request.mutable_roll_back_volume()->set_volume(name.volume());
+    request.mutable_roll_back_volume()->set_name(name.name());
     return request;
   });
 }

@@ -319,15 +319,12 @@ class ResizeCommand : public VolumeCommand {
 
   Result<> execute() override {
     proto::AdminRequest request;
-    if (is_relative_) {
-      request.mutable_show_volume()->set_name(name_);
-      const auto reply = call(request);
-      RETURN_IF_ERROR(reply);
-      size_bytes_ += reply->volume().size_bytes();
-    }
     request.mutable_resize_volume()->set_name(name_);
     request.mutable_resize_volume()->set_size_bytes(size_bytes_);
-    RETURN_IF_ERROR(call_and_print(request));
+    request.mutable_resize_volume()->set_is_relative(is_relative_);
+    const auto reply = call(request);
+    RETURN_IF_ERROR(reply);
+    if (!print_if_json(reply->volume())) print_volume(reply->volume());
     if (!should_reconnect_) return {};
     const auto status =
         get_client().control_attachment(name_, {AttachmentCommand::Kind::kRequestReconnect});
@@ -335,7 +332,7 @@ class ResizeCommand : public VolumeCommand {
     return make_error(
         status.error().code,
         "the volume is resized, but its clients were not told; repeat with --size {}: {}",
-        size_bytes_, status.error().message);
+        reply->volume().size_bytes(), status.error().message);
   }
 
   uint64_t size_bytes_ = 0;

@@ -112,6 +112,10 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
       return {.operation = Operation::kAllowHandover};
     case AttachmentCommand::Kind::kRequestReconnect:
       return {.operation = Operation::kRequestReconnect, .argument = size_bytes};
+    case AttachmentCommand::Kind::kReserve:
+      return {.operation = Operation::kReserve};
+    case AttachmentCommand::Kind::kReserveByForce:
+      return {.operation = Operation::kReserve, .flags = kForceFlag};
     default:
       return {.operation = Operation::kInspect};
   }

@@ -65,6 +65,11 @@ struct AttachmentCommand {
     kRevokeHandover,
     // Runs the reconnect handlers of the attached clients.
     kRequestReconnect,
+    // Keeps all clients out until the controller has carried out or cancelled a deletion or a
+    // rollback. Fails with kAttachedElsewhere if the volume has a client.
+    kReserve,
+    // The same, but only a connected client counts.
+    kReserveByForce,
   };
 
   Kind kind = Kind::kInspect;
@@ -82,6 +87,13 @@ struct AttachmentStatus {
   bool may_omit_clients = false;
   // What remains of the timeout of kAllowHandover, until a standby has written.
   std::chrono::seconds handover_timeout{};
+  // kReserveByForce would fail.
+  bool has_active_client = false;
+  VolumeId volume{};
+  // Increases with each attach, detach and rollback.
+  uint64_t generation = 0;
+  // The number of the reservation in force, or 0.
+  uint64_t reservation = 0;
 };
 
 struct BlockStatus {

@@ -17,7 +17,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kNotPrimary, ErrorCode::kUnavailable, "not the primary"},
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
     {ReplyStatus::kWaitingForWriter, ErrorCode::kUnavailable, "possibly in use by another client"},
-    {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back"},
+    {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back or deleted"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},

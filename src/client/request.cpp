@@ -62,7 +62,11 @@ void pass_result(VolumeRequest& request,
   }
   AttachmentStatus status{.is_holder_connected = report.is_holder_connected != 0,
                           .may_omit_clients = report.may_omit_clients != 0,
-                          .handover_timeout = std::chrono::seconds(report.handover_seconds)};
+                          .handover_timeout = std::chrono::seconds(report.handover_seconds),
+                          .has_active_client = report.has_active_client != 0,
+                          .volume = report.volume,
+                          .generation = report.generation,
+                          .reservation = report.reservation};
   std::istringstream lines({reinterpret_cast<const char*>(payload.data()), payload.size()});
   if (report.has_holder != 0) std::getline(lines, status.holder.emplace());
   for (std::string line; std::getline(lines, line);) {

@@ -6,6 +6,16 @@
 
 namespace buddy {
 
+// Stored values.
+enum class RollbackOutcome : uint64_t {
+  kNone = 0,
+  kComplete = 1,
+  // The snapshot is damaged, and no block has changed.
+  kRefused = 2,
+  // The damage appeared after the first block had changed.
+  kPartial = 3,
+};
+
 // The client that may use a volume. A detached volume has the client 0.
 struct Attachment {
   uint64_t generation = 0;
@@ -15,6 +25,9 @@ struct Attachment {
   uint64_t last_owner = 0;
   uint32_t handover_seconds = 0;
   uint32_t permit_count = 0;
+  // The number under which the volume is reserved for a deletion or a rollback, or 0.
+  uint64_t reservation = 0;
+  RollbackOutcome rollback_outcome{};  // Of that reservation.
 
   bool operator==(const Attachment&) const = default;
 };

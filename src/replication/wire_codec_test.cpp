@@ -16,7 +16,9 @@ Buffer make_blocks(uint64_t block_count, int value) {
 std::deque<LogEntry> make_tail() {
   return {{.sequence = 8, .first_block = 3, .block_count = 2, .data = make_blocks(2, 7)},
           {.sequence = 9, .kind = EntryKind::kZero, .block_count = kMaxVolumeBlocks},
-          {.sequence = 10, .kind = EntryKind::kAttach, .attachment = {4, ClientId{5}, 6, 7, 8, 9}}};
+          {.sequence = 10,
+           .kind = EntryKind::kAttach,
+           .attachment = {4, ClientId{5}, 6, 7, 8, 9, 10, RollbackOutcome::kPartial}}};
 }
 
 TEST(WireCodecTest, TailRoundTrips) {
@@ -25,7 +27,8 @@ TEST(WireCodecTest, TailRoundTrips) {
   EXPECT_EQ(tail[0].first_block, 3U);
   EXPECT_TRUE(std::ranges::equal(tail[0].data.span(), make_blocks(2, 7).span()));
   EXPECT_EQ(tail[1].block_count, kMaxVolumeBlocks);
-  EXPECT_EQ(tail[2].attachment, (Attachment{4, ClientId{5}, 6, 7, 8, 9}));
+  EXPECT_EQ(tail[2].attachment,
+            (Attachment{4, ClientId{5}, 6, 7, 8, 9, 10, RollbackOutcome::kPartial}));
 }
 
 TEST(WireCodecTest, RejectsATailThatIsTruncatedOrNotConsecutive) {

@@ -28,13 +28,15 @@ inline constexpr Duration kClientKeepaliveInterval = 18s;
 inline constexpr Duration kHandoverInterval = 200ms;
 // The longest permit of kAllowHandover.
 inline constexpr Duration kMaxHandoverTimeout = 24h;
+// The primary asks the controller to cancel a reservation that no request has used for this long.
+inline constexpr Duration kReservationTimeout = 10s;
 inline constexpr size_t kMaxClientDescriptionBytes = 256;
 
 // The payload describes the client's process and host, for operators.
 struct ClientHello {
   static constexpr FrameType kType = FrameType::kClientHello;
-  ClientId client{};
-  DiskId server{};  // The server closes the channel if this is not its disk.
+  ClientId client{};  // Odd, or the primary refuses to change an attachment for it.
+  DiskId server{};    // The server closes the channel if this is not its disk.
 };
 
 // The server echoes it at once with its payload, as an urgent frame.
@@ -71,13 +73,16 @@ enum class Operation : uint32_t {
   // is the primary.
   kHandover,
 
-  // The next three need no attachment. The reply's payload is an AttachmentReport.
+  // The next four need no attachment. The reply's payload is an AttachmentReport.
   kInspect,
   // Lets the clients that open the volume within length_bytes seconds take it from its holder,
   // which the first of them to write does. 0 revokes that.
   kAllowHandover,
   // Sends the attached clients a ReconnectNotice with length_bytes as the size.
   kRequestReconnect,
+  // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
+  // client. With kForceFlag, only a connected one counts. See AttachFence.
+  kReserve,
   // The reply's payload is a WriteClaim, which is not granted if the volume is in use.
   kRequestClaim,
 };
@@ -136,7 +141,8 @@ enum class ReplyStatus : uint64_t {
   kGenerationMismatch = 5,
   // Another writer may be alive or have written. A new primary would have to find that out again.
   kWaitingForWriter = 6,
-  // Another primary would refuse it too, and would have to start the rollback again.
+  // The volume is reserved for a deletion or a rollback. Another primary would refuse the request
+  // too, and would have to start the rollback again.
   kRollingBack = 7,
 
   // Final.
@@ -172,9 +178,14 @@ struct ClientReply {
 struct AttachmentReport {
   uint16_t has_holder = 0;
   uint16_t is_holder_connected = 0;
-  uint16_t has_standbys = 0;      // No client has attached since the last permit.
-  uint16_t may_omit_clients = 0;  // They are still announcing themselves in a new epoch.
-  uint64_t handover_seconds = 0;  // What remains of the permit.
+  uint16_t has_standbys = 0;       // No client has attached since the last permit.
+  uint16_t may_omit_clients = 0;   // They are still announcing themselves in a new epoch.
+  uint64_t handover_seconds = 0;   // What remains of the permit.
+  uint64_t has_active_client = 0;  // A forced kReserve would fail.
+  VolumeId volume{};
+  // See Attachment.
+  uint64_t generation = 0;
+  uint64_t reservation = 0;
 };
 
 // Asks a client to close the volume's NBD connections, so that their users learn the size.

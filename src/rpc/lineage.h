@@ -11,6 +11,8 @@
 namespace buddy {
 
 inline constexpr int kMaxSnapshotsPerVolume = 64;
+// The VolumeDescription.reason of a volume whose lineage cannot change until it is confirmed.
+inline constexpr const char* kUnconfirmedReason = "restored, but not confirmed by its servers";
 
 // The block version of what a clone copies from its parent. No write has it, because the first
 // entry of a log is an attach or a snapshot.

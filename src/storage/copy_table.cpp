@@ -27,6 +27,14 @@ void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
   changes.push_back(
       make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
                   uint64_t{attachment.permit_count} << 32 | attachment.handover_seconds));
+  if (attachment.reservation == 0 && attachment.rollback_outcome == RollbackOutcome::kNone) return;
+  changes.push_back(make_change(kSetAttachReservation, volume, attachment.reservation,
+                                to_integer(attachment.rollback_outcome)));
+}
+
+// The target of the operations that follow kAppendAttach or kResetTail.
+Attachment& get_last_attachment(CopyState& state) {
+  return state.tail.empty() ? state.attachment : state.tail.back().attachment;
 }
 
 void describe_text(OperationCode code, VolumeId volume, std::string_view text, Changes& changes) {
@@ -240,7 +248,7 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kDamageTailBlock:
       return damage_tail_block(copy, first);
     case kSetAttachOwners: {
-      Attachment& attachment = state.tail.empty() ? state.attachment : state.tail.back().attachment;
+      Attachment& attachment = get_last_attachment(state);
       attachment = {attachment.generation,
                     attachment.client,
                     first,
@@ -249,6 +257,10 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
                     static_cast<uint32_t>(third >> 32)};
       return true;
     }
+    case kSetAttachReservation:
+      get_last_attachment(state).reservation = first;
+      get_last_attachment(state).rollback_outcome = RollbackOutcome{second};
+      return true;
     case kClearSnapshots:
       if (!state.snapshots.empty()) ++deleted_blocks_;
       state.snapshots.clear();

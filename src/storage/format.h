@@ -15,8 +15,8 @@ namespace buddy::storage {
 // Covers every structure in this file, and the pages of sorted runs.
 // A new operation code needs a new version too: a program that does not know the code takes it for
 // damage, whereas it refuses an unknown version in the superblock, which every opening rewrites.
-inline constexpr uint32_t kFormatVersion = 3;
-// Earlier versions lack some operations, and their index is a radix tree per copy.
+inline constexpr uint32_t kFormatVersion = 4;
+// Earlier versions lack some operations. Before version 3, the index is a radix tree per copy.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
 // A block's index in the file. Segment 0 holds only the superblocks.
@@ -150,6 +150,8 @@ enum class OperationCode : uint16_t {
   // owner, last_owner, permit_count << 32 | handover_seconds: of the last entry, or of the copy if
   // its tail is empty
   kSetAttachOwners,
+  // reservation, rollback_outcome: of the same attachment. Omitted if both are 0.
+  kSetAttachReservation,
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

@@ -118,6 +118,12 @@ void AdminService::send_ticket(const Call& call) {
   reply.set_error_message("the change has no ticket: use the buddy command of this version");
   reply.mutable_ticket()->set_number(to_integer(make_epoch(context_.state.term, ++ticket_count_)));
   reply.mutable_ticket()->set_last_volume_id(to_integer(context_.state.last_volume_id));
+  if (call.request.has_confirm_volume()) {
+    const auto volume = find_volume(context_.state, call.request.confirm_volume().name());
+    reply.mutable_ticket()->set_has_diverged_copy(
+        volume && !(*volume)->is_unconfirmed &&
+        context_.state.diverged_volumes.contains((*volume)->id));
+  }
   context_.connections.send_message(call.connection, FrameType::kAdminReply, reply);
 }
 

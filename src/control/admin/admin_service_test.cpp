@@ -82,6 +82,17 @@ TEST_F(DelayedRequestTest, ChangesSkipLaterVolumeOfSameName) {
   EXPECT_EQ(volume.limits().max_operations_per_second(), 0U);
 }
 
+TEST_F(DelayedRequestTest, EachRelativeResizeAddsItsGrowthOnce) {
+  constexpr auto kGrow = "resize_volume <name: 'x' size_bytes: 1024 is_relative: true>";
+  call(kCreate);
+  const std::vector requests = {begin_change(kGrow), begin_change(kGrow)};
+  for (const int index : {1, 0, 1}) EXPECT_EQ(call(requests[index]).error_message(), "");
+  EXPECT_EQ(get_volume("x").size_bytes, 512U + 2 * 1024);
+  EXPECT_NE(call("resize_volume <name: 'x' size_bytes: {} is_relative: true>", UINT64_MAX - 511)
+                .error_code(),
+            0U);
+}
+
 TEST_F(DelayedRequestTest, ChangeDoesNotUndoLaterChange) {
   const std::string mode = fmt::format("set_server_mode <name: '{}' ", buddy.host.get_name());
   for (const auto& [earlier, later] : std::vector<std::pair<std::string, std::string>>{

@@ -45,7 +45,11 @@ Result<> ChangeWriter::resize_volume(const Request& request) {
   const Result<const Volume*> found = find_volume(context_.state, request.resize_volume().name());
   RETURN_IF_ERROR(found);
   const Volume& volume = **found;
-  const uint64_t size_bytes = request.resize_volume().size_bytes();
+  uint64_t size_bytes = request.resize_volume().size_bytes();
+  // The bound prevents an overflow.
+  if (request.resize_volume().is_relative() && size_bytes <= kMaxVolumeBytes) {
+    size_bytes += volume.size_bytes;
+  }
   RETURN_IF_ERROR(validate_volume_size(size_bytes));
   if (size_bytes < volume.size_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "volume '{}' cannot shrink from {} to {} bytes",
@@ -92,7 +96,12 @@ Result<> ChangeWriter::set_volume_limits(const Request& request) {
 Result<> ChangeWriter::delete_volume(const Request& request) {
   return find_volume(context_.state, request.delete_volume().name())
       .and_then([&](const Volume* volume) -> Result<> {
-        RETURN_IF_ERROR(lineages_.check_deletable(*volume));
+        const proto::DeleteVolume& deletion = request.delete_volume();
+        RETURN_IF_ERROR(lineages_.check_deletable(*volume).or_else(
+            [&](const Error&) { lineages_.cancel_reservation(*volume, deletion.reservation()); }));
+        if (deletion.has_reservation()) {
+          RETURN_IF_ERROR(check_reservation(*volume, deletion.reservation()));
+        }
         log_event(LogLevel::kInfo, "volume_deleted", "volume={} id={}", volume->name, volume->id);
         proto::LogEntry entry = make_entry(request);
         entry.set_delete_volume(to_integer(volume->id));
@@ -112,7 +121,10 @@ Result<> ChangeWriter::change_lineage(const Request& request) {
   if (request.has_delete_snapshot()) {
     return lineages_.delete_snapshot(volume, request.delete_snapshot().name(), make_entry(request));
   }
-  return lineages_.start_rollback(volume, request.roll_back_volume().name(), make_entry(request));
+  const proto::RollBackVolume& rollback = request.roll_back_volume();
+  Result<> result = lineages_.start_rollback(volume, rollback, make_entry(request));
+  if (!result) lineages_.cancel_reservation(volume, rollback.reservation());
+  return result;
 }
 
 Result<> ChangeWriter::confirm_volume(const Request& request) {
@@ -121,6 +133,11 @@ Result<> ChangeWriter::confirm_volume(const Request& request) {
   const Volume& volume = **found;
   if (volume.is_unconfirmed || !context_.state.diverged_volumes.contains(volume.id)) {
     return confirmer_.confirm_volume(volume, request.confirm_volume().is_forced());
+  }
+  if (!request.ticket().has_diverged_copy()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a copy of volume '{}' was found diverged after the request began",
+                      volume.name);
   }
   // The server of the diverged copy may be the only one that can restore the pair.
   const bool has_complete_member =

@@ -15,7 +15,7 @@ std::string make_snapshot_subject(const std::string& volume_name, const std::str
 }
 
 // A resize needs none, because a volume never shrinks. A creation's volumes are protected by
-// RequestTicket.last_volume_id.
+// RequestTicket.last_volume_id, and a rollback's by its reservation.
 std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_delete_volume()) return make_existence_subject(request.delete_volume().name());
   if (request.has_delete_snapshot()) {
@@ -25,6 +25,9 @@ std::string make_subject(const proto::AdminRequest& request) {
   if (request.has_create_snapshot()) {
     return make_snapshot_subject(request.create_snapshot().volume(),
                                  request.create_snapshot().name());
+  }
+  if (request.has_confirm_volume()) {
+    return fmt::format("the confirmation of volume '{}'", request.confirm_volume().name());
   }
   if (request.has_set_volume_limits()) {
     return fmt::format("the limits of volume '{}'", request.set_volume_limits().name());

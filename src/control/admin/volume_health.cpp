@@ -1,6 +1,7 @@
 #include "control/admin/volume_health.h"
 
 #include "control/admin/waiting_disks.h"
+#include "rpc/lineage.h"
 
 namespace buddy {
 namespace {
@@ -74,7 +75,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
                            const Volume& volume, bool lacks_candidate) {
   if (volume.is_unconfirmed) {
     return make_unavailable(
-        "restored, but not confirmed by its servers",
+        kUnconfirmedReason,
         "a report or `buddy control confirm`; `buddy volume confirm` says which");
   }
   if (!volume.has_started()) {

@@ -134,14 +134,24 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
                               "delete snapshots (see `buddy snapshot list`) or add servers",
                               volume_name)};
   }
-  if (code == ErrorCode::kAttachedElsewhere) {
-    return {code, fmt::format("volume '{}' is attached; disconnect its client before a rollback",
+  if (code == ErrorCode::kDamaged) {
+    return {code, fmt::format("volume '{}' is unchanged, because blocks of the snapshot are "
+                              "damaged on every copy",
                               volume_name)};
   }
-  if (code == ErrorCode::kDamaged) {
-    return {code, fmt::format("volume '{}' is only partly rolled back, because blocks of the "
-                              "snapshot are damaged on every copy",
-                              volume_name)};
+  if (code == ErrorCode::kIoError) {
+    return {ErrorCode::kDamaged,
+            fmt::format("volume '{}' is only partly rolled back, because blocks of the snapshot "
+                        "were damaged on every copy during the rollback",
+                        volume_name)};
+  }
+  if (code == ErrorCode::kFenced) {
+    return {ErrorCode::kFailedPrecondition,
+            fmt::format("volume '{}' was not reserved for the rollback", volume_name)};
+  }
+  if (code == ErrorCode::kTimeout) {
+    return {code, fmt::format("volume '{}' has not served for {} s, so the snapshot is cancelled",
+                              volume_name, kSnapshotTimeout / 1s)};
   }
   return {code,
           fmt::format("the snapshot of volume '{}' was deleted before it was taken", volume_name)};
@@ -162,12 +172,30 @@ proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence) {
   lineage.set_revision(to_integer(revision));
   lineage.clear_rollback();
+  lineage.set_decided_reservation(to_integer(revision));
   erase_snapshots(lineage, is_pending);
   // The lost log may have published them.
   for (Snapshot& snapshot : *lineage.mutable_snapshots()) snapshot.clear_is_unreplicated();
   lineage.clear_former_parent();
   lineage.set_restored_sequence(last_snapshot_sequence);
   return lineage;
+}
+
+Result<> check_reservation(const Volume& volume, const proto::VolumeReservation& reservation) {
+  if (volume.id != VolumeId{reservation.volume()}) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' was created after the request began", volume.name);
+  }
+  // The record of an unconfirmed volume may be outdated.
+  const bool is_current =
+      reservation.number() == 0
+          ? !volume.has_started()
+          : reservation.number() == volume.get_lineage().decided_reservation() + 1;
+  if (is_current && !volume.is_unconfirmed) return {};
+  return make_error(ErrorCode::kFenced,
+                    "a client may have used volume '{}' since the check for clients, so the "
+                    "request has changed nothing",
+                    volume.name);
 }
 
 LineageService::LineageService(LeaderContext& context, Placement& placement)
@@ -221,8 +249,9 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
   return {};
 }
 
-Result<> LineageService::start_rollback(const Volume& volume, const std::string& name,
+Result<> LineageService::start_rollback(const Volume& volume, const proto::RollBackVolume& request,
                                         proto::LogEntry entry) {
+  const std::string& name = request.name();
   RETURN_IF_ERROR(check_changeable(volume));
   const auto snapshot = resolve_snapshot(context_.state, volume.name + "@" + name);
   RETURN_IF_ERROR(snapshot);
@@ -231,11 +260,25 @@ Result<> LineageService::start_rollback(const Volume& volume, const std::string&
     return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}@{}' has not been taken yet",
                       volume.name, pending->name());
   }
+  RETURN_IF_ERROR(check_reservation(volume, request.reservation()));
+  lineage.mutable_rollback()->set_reservation(request.reservation().number());
   lineage.mutable_rollback()->set_request_id(entry.request().id());
   lineage.mutable_rollback()->set_sequence(snapshot->sequence());
   log_event(LogLevel::kInfo, "rollback_requested", "volume={} snapshot={}", volume.name, name);
-  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
+  queue_reservation_decision(volume, std::move(lineage), std::move(entry));
   return {};
+}
+
+void LineageService::cancel_reservation(const Volume& volume,
+                                        const proto::VolumeReservation& reservation) {
+  if (reservation.number() == 0 || !check_reservation(volume, reservation)) return;
+  queue_reservation_decision(volume, volume.get_lineage());
+}
+
+void LineageService::queue_reservation_decision(const Volume& volume, proto::Lineage lineage,
+                                                proto::LogEntry entry) {
+  lineage.set_decided_reservation(to_integer(context_.allocate_epoch()));
+  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
 }
 
 Result<> LineageService::check_deletable(const Volume& volume) const {
@@ -297,6 +340,10 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
             ? make_failure_entry(report.rollback_request_id(),
                                  static_cast<ErrorCode>(report.rollback_error_code()))
             : proto::LogEntry());
+  }
+  if (report.expired_reservation() > lineage.decided_reservation()) {
+    log_event(LogLevel::kWarning, "reservation_expired", "volume={}", volume->name);
+    return queue_reservation_decision(*volume, std::move(lineage));
   }
   if (report.held_bytes() == lineage.held_bytes()) return;
   // Growth consumes the headroom first. The blocks exist, so a lack of space cannot refuse them.
@@ -393,17 +440,11 @@ std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const 
   if (lineage.rollback().request_id() == waiter.request_id) return std::nullopt;
   if (const Snapshot* snapshot = find_snapshot(lineage, waiter.request_id, &Snapshot::request_id)) {
     if (is_published(*snapshot)) return Result<>();
-    if (context_.runtime.get_time() < waiter.deadline) return std::nullopt;
-    if (snapshot->is_unreplicated()) {
-      return make_error(ErrorCode::kTimeout,
-                        "a server of volume '{}' has not stored snapshot '{}' within {} s; the "
-                        "snapshot stays pending until both servers report it to the control leader",
-                        waiter.volume_name, snapshot->name(), kSnapshotTimeout / 1s);
-    }
+    if (is_pending(*snapshot) || context_.runtime.get_time() < waiter.deadline) return std::nullopt;
     return make_error(ErrorCode::kTimeout,
-                      "volume '{}' has not served for {} s; snapshot '{}' will be taken when it "
-                      "does, unless it is deleted first",
-                      waiter.volume_name, kSnapshotTimeout / 1s, snapshot->name());
+                      "a server of volume '{}' has not stored snapshot '{}' within {} s; the "
+                      "snapshot stays pending until both servers report it to the control leader",
+                      waiter.volume_name, snapshot->name(), kSnapshotTimeout / 1s);
   }
   // A failure has a second record, after the one that accepted the request.
   const auto record =
@@ -414,8 +455,28 @@ std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const 
       make_failure(static_cast<ErrorCode>(record->error_code()), waiter.volume_name));
 }
 
+void LineageService::cancel_overdue_snapshot(const Waiter& waiter) {
+  const auto entry = context_.state.volume_ids.find(waiter.volume_name);
+  if (context_.runtime.get_time() < waiter.deadline || entry == context_.state.volume_ids.end() ||
+      context_.has_pending_change(entry->second)) {
+    return;
+  }
+  const Volume& volume = *context_.state.volumes.find(entry->second);
+  const Snapshot* overdue =
+      find_snapshot(volume.get_lineage(), waiter.request_id, &Snapshot::request_id);
+  if (volume.is_unconfirmed || overdue == nullptr || !is_pending(*overdue)) return;
+  log_event(LogLevel::kWarning, "snapshot_cancelled", "volume={} snapshot={}", volume.name,
+            overdue->name());
+  proto::Lineage lineage = volume.get_lineage();
+  erase_snapshots(lineage,
+                  [&](const Snapshot& other) { return other.request_id() == waiter.request_id; });
+  queue_lineage(context_, volume, std::move(lineage),
+                make_failure_entry(waiter.request_id, ErrorCode::kTimeout));
+}
+
 void LineageService::finish_waiters() {
   waiters_.remove_if([this](const Waiter& waiter) {
+    cancel_overdue_snapshot(waiter);
     const std::optional<Result<>> outcome = get_outcome(waiter);
     if (outcome) waiter.callback(*outcome);
     return outcome.has_value();

@@ -6,6 +6,9 @@
 // primary acts on it and reports, and the outcome is recorded in turn. Either side may fail at any
 // step, because its successor finds the same pending request. A snapshot's name and a clone's
 // independence become visible only when both members have stored them too.
+//
+// A rollback or an unforced deletion needs a reservation at the primary (see AttachFence). This
+// service decides each reservation once: a request uses it, or it is cancelled.
 
 #include <functional>
 #include <list>
@@ -26,6 +29,9 @@ void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage 
 proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence);
 
+// Fails unless `reservation` still keeps every client away from `volume`.
+Result<> check_reservation(const Volume& volume, const proto::VolumeReservation& reservation);
+
 class LineageService {
  public:
   using Callback = std::function<void(Result<>)>;
@@ -36,7 +42,10 @@ class LineageService {
   Result<> create_snapshot(const Volume& volume, const proto::CreateSnapshot& request,
                            proto::LogEntry entry);
   Result<> delete_snapshot(const Volume& volume, const std::string& name, proto::LogEntry entry);
-  Result<> start_rollback(const Volume& volume, const std::string& name, proto::LogEntry entry);
+  Result<> start_rollback(const Volume& volume, const proto::RollBackVolume& request,
+                          proto::LogEntry entry);
+  // For a refused request, so that clients need not wait for kReservationTimeout.
+  void cancel_reservation(const Volume& volume, const proto::VolumeReservation& reservation);
   // Fails, naming the snapshots, if deleting `volume` would destroy any. Those of an unconfirmed
   // volume cannot be deleted first, so they count only while a clone reads from them.
   Result<> check_deletable(const Volume& volume) const;
@@ -57,11 +66,15 @@ class LineageService {
 
   void handle_report(const Disk& sender, const proto::LineageReport& report);
   void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
+  void queue_reservation_decision(const Volume& volume, proto::Lineage lineage,
+                                  proto::LogEntry entry = {});
   void handle_stored_lineage(const Disk& sender, const proto::StoredLineage& stored);
   // Holds `growth_bytes` on each whole copy of `volume`, unless one of them lacks the space.
   bool try_reserve_space(const Volume& volume, uint64_t growth_bytes);
   // Empty while the request is pending.
   std::optional<Result<>> get_outcome(const Waiter& waiter) const;
+  // Otherwise the snapshot would get writes from after the request's failure.
+  void cancel_overdue_snapshot(const Waiter& waiter);
   void finish_waiters();
 
   LeaderContext& context_;

@@ -12,27 +12,16 @@ void LineageExecutor::poll() {
   advance();
 }
 
-// After a finished rollback, the next primary would repeat it for as long as it is pending.
-bool LineageExecutor::is_rolling_back() const {
-  const proto::Lineage& lineage = view_.get_lineage();
-  const bool is_refused = rollback_outcome_.request_id == lineage.rollback().request_id() &&
-                          rollback_outcome_.error == ErrorCode::kAttachedElsewhere;
-  return fence_.get_rollback_snapshot() != 0 || (lineage.has_rollback() && !is_refused);
-}
-
 void LineageExecutor::advance_requests() {
   if (!view_.is_primary_complete) return;
   // A clone copies its parent only once its log has passed kParentVersion. This changes nothing
   // else.
   if (view_.get_lineage().has_parent() && log_.get_copy().get_last_sequence() < kParentVersion &&
       log_.can_append(EntryKind::kAttach, 0)) {
-    log_.append({.kind = EntryKind::kAttach, .attachment = log_.get_copy().attachment});
+    append_attachment(log_.get_copy().attachment);
   }
-  if (fence_.get_rollback_snapshot() == 0) {
-    take_pending_snapshot();
-    start_requested_rollback();
-  }
-  if (fence_.get_rollback_snapshot() != 0) continue_rollback();
+  if (fence_.get_rollback_snapshot() == 0) take_pending_snapshot();
+  advance_reservation();
   if (!is_reported_) send_report();
 }
 
@@ -49,46 +38,76 @@ void LineageExecutor::take_pending_snapshot() {
   is_reported_ = false;
 }
 
-void LineageExecutor::start_requested_rollback() {
+bool LineageExecutor::is_rollback_requested() const {
   const proto::Lineage& lineage = view_.get_lineage();
-  const proto::Rollback& request = lineage.rollback();
-  if (!lineage.has_rollback() || request.request_id() == rollback_outcome_.request_id ||
+  return lineage.has_rollback() && fence_.is_reserved() &&
+         lineage.rollback().reservation() == log_.get_copy().attachment.reservation;
+}
+
+void LineageExecutor::advance_reservation() {
+  // The search for changes sees only committed entries.
+  if (!fence_.is_reserved() || fence_.is_change_in_flight() ||
       !log_.can_append(EntryKind::kAttach, 0)) {
     return;
   }
-  const AttachFence::Decision decision = fence_.begin_rollback(request.sequence());
-  if (const auto* attachment = std::get_if<Attachment>(&decision)) {
-    log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
-  } else if (std::get<ReplyStatus>(decision) == ReplyStatus::kAttachedElsewhere) {
-    rollback_outcome_ = {request.request_id(), ErrorCode::kAttachedElsewhere};
-    is_reported_ = false;
+  const proto::Lineage& lineage = view_.get_lineage();
+  const Attachment& attachment = log_.get_copy().attachment;
+  if (const Sequence snapshot = fence_.get_rollback_snapshot(); snapshot != 0) {
+    const std::optional<bool> is_intact = advance_rollback(snapshot, Rollback::Mode::kWrite);
+    if (!is_intact || !log_.can_append(EntryKind::kAttach, 0)) return;
+    end_rollback(snapshot, *is_intact ? RollbackOutcome::kComplete : RollbackOutcome::kPartial);
+  } else if (!is_rollback_requested()) {
+    if (attachment.reservation > lineage.decided_reservation()) return;
+    append_attachment(fence_.end_reservation());
+  } else if (attachment.rollback_outcome == RollbackOutcome::kNone) {
+    const Sequence requested = lineage.rollback().sequence();
+    const std::optional<bool> is_intact = advance_rollback(requested, Rollback::Mode::kVerify);
+    if (!is_intact) return;
+    if (!*is_intact) return end_rollback(requested, RollbackOutcome::kRefused);
+    append_attachment(fence_.begin_rollback(requested));
   }
 }
 
-void LineageExecutor::continue_rollback() {
-  const Sequence snapshot = fence_.get_rollback_snapshot();
-  // The search for changes sees only committed entries.
-  if (fence_.is_change_in_flight()) return;
+std::optional<bool> LineageExecutor::advance_rollback(Sequence snapshot, Rollback::Mode mode) {
+  const CopyState& copy = log_.get_copy();
   // Only a restore of the control plane lets the snapshot be deleted meanwhile.
-  const bool is_deleted = !has_snapshot(log_.get_copy(), snapshot);
-  if (!is_deleted) {
-    if (rollback_generation_ != log_.get_copy().attachment.generation) {
-      rollback_generation_ = log_.get_copy().attachment.generation;
-      rollback_.emplace(log_, reader_, snapshot, [this] { advance(); });
-    }
-    rollback_->advance();
-    if (!rollback_->is_finished()) return;
+  if (!has_snapshot(copy, snapshot)) return false;
+  const std::pair attachment(copy.attachment.generation, copy.attachment.reservation);
+  if (std::exchange(rollback_attachment_, attachment) != attachment || !rollback_) {
+    rollback_.emplace(log_, reader_, snapshot, mode, [this] { advance(); });
   }
-  if (!log_.can_append(EntryKind::kAttach, 0)) return;
-  const bool is_complete = !is_deleted && rollback_->get_damaged_block_count() == 0;
+  rollback_->advance();
+  if (!rollback_->is_finished()) return std::nullopt;
+  return rollback_->get_damaged_block_count() == 0;
+}
+
+void LineageExecutor::end_rollback(Sequence snapshot, RollbackOutcome outcome) {
+  const bool is_complete = outcome == RollbackOutcome::kComplete;
   log_event(is_complete ? LogLevel::kInfo : LogLevel::kError, "rollback_finished",
-            "volume={} sequence={} is_complete={}", log_.get_volume(), snapshot, is_complete);
-  const proto::Rollback& request = view_.get_lineage().rollback();
-  rollback_outcome_ = {
-      request.sequence() == snapshot ? request.request_id() : 0,
-      is_complete ? std::nullopt : std::optional(ErrorCode::kDamaged),
-      log_.append({.kind = EntryKind::kAttach, .attachment = fence_.end_rollback()})};
+            "volume={} sequence={} is_complete={} is_refused={}", log_.get_volume(), snapshot,
+            is_complete, outcome == RollbackOutcome::kRefused);
+  append_attachment(fence_.end_rollback(outcome));
   is_reported_ = false;
+}
+
+void LineageExecutor::append_attachment(const Attachment& attachment) {
+  log_.append({.kind = EntryKind::kAttach, .attachment = attachment});
+}
+
+std::optional<uint32_t> LineageExecutor::find_rollback_result() const {
+  if (!view_.get_lineage().has_rollback() || fence_.is_change_in_flight()) return std::nullopt;
+  // An earlier release has recorded the request without a reservation, or the view is outdated.
+  if (!is_rollback_requested()) return to_integer(ErrorCode::kFenced);
+  switch (log_.get_copy().attachment.rollback_outcome) {
+    case RollbackOutcome::kNone:
+      return std::nullopt;
+    case RollbackOutcome::kComplete:
+      return 0;
+    case RollbackOutcome::kRefused:
+      return to_integer(ErrorCode::kDamaged);
+    default:
+      return to_integer(ErrorCode::kIoError);
+  }
 }
 
 void LineageExecutor::send_report() {
@@ -97,14 +116,17 @@ void LineageExecutor::send_report() {
   // A decision covers every earlier entry, so the oldest one comes first.
   const auto undecided = std::ranges::upper_bound(copy.snapshots, lineage.decided_sequence());
   const bool has_undecided_snapshot = undecided != copy.snapshots.end();
-  const bool has_rollback_ended = lineage.has_rollback() &&
-                                  rollback_outcome_.request_id == lineage.rollback().request_id() &&
-                                  rollback_outcome_.sequence <= copy.watermark;
+  const std::optional<uint32_t> rollback_result = find_rollback_result();
+  const bool has_expired_reservation = fence_.has_expired_reservation() &&
+                                       copy.attachment.reservation > lineage.decided_reservation();
   // Each change is an append to the control log, so small ones are not worth it.
   const auto [min_bytes, max_bytes] = std::minmax({copy.snapshot_bytes, lineage.held_bytes()});
   const bool has_outdated_charge =
       !lineage.snapshots().empty() && max_bytes - min_bytes > copy.stored_bytes / 100;
-  if (!has_undecided_snapshot && !has_rollback_ended && !has_outdated_charge) return;
+  if (!has_undecided_snapshot && !rollback_result && !has_expired_reservation &&
+      !has_outdated_charge) {
+    return;
+  }
 
   is_reported_ = true;
   proto::LineageReport& report = *host_.get_control_batch().add_lineage_reports();
@@ -116,11 +138,11 @@ void LineageExecutor::send_report() {
     report.set_snapshot_sequence(*undecided);
     if (*undecided == snapshot_sequence_) report.set_snapshot_request_id(snapshot_request_id_);
   }
-  if (has_rollback_ended) {
-    report.set_rollback_request_id(rollback_outcome_.request_id);
-    if (rollback_outcome_.error)
-      report.set_rollback_error_code(to_integer(*rollback_outcome_.error));
+  if (rollback_result) {
+    report.set_rollback_request_id(lineage.rollback().request_id());
+    report.set_rollback_error_code(*rollback_result);
   }
+  if (has_expired_reservation) report.set_expired_reservation(copy.attachment.reservation);
 }
 
 }  // namespace buddy

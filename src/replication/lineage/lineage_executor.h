@@ -3,8 +3,11 @@
 // The primary's part in snapshots and rollbacks: acts on the pending requests in the view's
 // Lineage, and reports until a later view shows that the controller has recorded the outcome.
 //
-// A rollback first takes the attachment, which fences every earlier client. The attachment names
-// the snapshot, so the log alone obliges each later primary to finish the rollback.
+// A rollback runs only under the reservation that its request names. It first reads every block
+// that it needs, so that a damaged snapshot changes nothing. It then takes the attachment, which
+// fences every earlier client. The attachment names the snapshot, so the log alone obliges each
+// later primary to finish the rollback. The outcome is in the log too, until a view no longer has
+// the request.
 
 #include <optional>
 
@@ -22,25 +25,23 @@ class LineageExecutor {
 
   // Call it when the log has progressed.
   void advance() {
-    if (view_.lineage || fence_.get_rollback_snapshot() != 0) advance_requests();
+    if (view_.lineage || fence_.is_reserved()) advance_requests();
   }
   // Call it periodically, and when the view has changed.
   void poll();
 
-  // Whether no client may attach now.
-  bool is_rolling_back() const;
-
  private:
-  struct RollbackOutcome {
-    uint64_t request_id = 0;
-    std::optional<ErrorCode> error;
-    Sequence sequence = 0;  // It counts once the log is committed through here.
-  };
-
   void advance_requests();
   void take_pending_snapshot();
-  void start_requested_rollback();
-  void continue_rollback();
+  // Whether the view has a rollback for the reservation in force.
+  bool is_rollback_requested() const;
+  void advance_reservation();
+  // Returns whether every block was intact, or nothing while the pass is unfinished.
+  std::optional<bool> advance_rollback(Sequence snapshot, Rollback::Mode mode);
+  void end_rollback(Sequence snapshot, RollbackOutcome outcome);
+  void append_attachment(const Attachment& attachment);
+  // The committed result of the view's rollback: 0 or an ErrorCode. Empty while there is none.
+  std::optional<uint32_t> find_rollback_result() const;
   void send_report();
 
   ReplicaHost& host_;
@@ -53,8 +54,8 @@ class LineageExecutor {
   uint64_t snapshot_request_id_ = 0;
   // It is kept when it has finished, which happens inside its own callback.
   std::optional<Rollback> rollback_;
-  uint64_t rollback_generation_ = 0;  // Of the attachment that rollback_ works for.
-  RollbackOutcome rollback_outcome_;
+  // The generation and the reservation of the attachment that rollback_ works for.
+  std::pair<uint64_t, uint64_t> rollback_attachment_;
   // A report has been sent since the last poll() and would only be repeated.
   bool is_reported_ = false;
 };

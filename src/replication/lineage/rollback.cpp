@@ -12,11 +12,16 @@ constexpr uint64_t kMaxUncommittedBytes = kMiB;
 
 }  // namespace
 
-Rollback::Rollback(PrimaryLog& log, VolumeReader& reader, Sequence snapshot,
+Rollback::Rollback(PrimaryLog& log, VolumeReader& reader, Sequence snapshot, Mode mode,
                    std::function<void()> on_progress)
-    : log_(log), reader_(reader), snapshot_(snapshot), on_progress_(std::move(on_progress)) {}
+    : log_(log),
+      reader_(reader),
+      snapshot_(snapshot),
+      mode_(mode),
+      on_progress_(std::move(on_progress)) {}
 
 void Rollback::advance() {
+  if (mode_ == Mode::kVerify) entries_.clear();
   while (!entries_.empty() && log_.get_copy().tail_bytes < kMaxUncommittedBytes &&
          log_.can_append(entries_.front().kind, entries_.front().block_count)) {
     log_.append(std::move(entries_.front()));

@@ -11,8 +11,11 @@ namespace buddy {
 // Nothing else may write meanwhile. Repeating it is harmless, so the next primary starts again.
 class Rollback {
  public:
+  // kVerify reads the same blocks as kWrite, and appends nothing.
+  enum class Mode { kVerify, kWrite };
+
   // `on_progress` asks for a call of advance().
-  Rollback(PrimaryLog& log, VolumeReader& reader, Sequence snapshot,
+  Rollback(PrimaryLog& log, VolumeReader& reader, Sequence snapshot, Mode mode,
            std::function<void()> on_progress);
 
   // Appends what the log accepts, and starts further queries.
@@ -40,6 +43,7 @@ class Rollback {
   PrimaryLog& log_;
   VolumeReader& reader_;
   const Sequence snapshot_;
+  const Mode mode_;
   std::function<void()> on_progress_;
   uint64_t next_block_ = 0;  // Of the search for changes.
   bool is_searching_ = false;

@@ -51,6 +51,7 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
       start_time_(runtime.get_time()),
       newest_(find_newest_attachment(copy)),
       permit_deadline_(start_time_ + std::chrono::seconds(newest_.handover_seconds)),
+      reservation_deadline_(start_time_ + kReservationTimeout),
       max_last_write_(copy.watermark),
       was_opened_(newest_.last_owner != 0) {
   for (const LogEntry& entry : copy.tail) {
@@ -65,12 +66,13 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
   if (!is_holder(request, header.attach_generation) &&
       !is_bug_seeded("attach_generation_is_ignored")) {
     if (has_flag(header, kReaderFlag | kStandbyFlag) && !is_modification(header.operation)) {
-      return get_rollback_snapshot() != 0 ? ReplyStatus::kRollingBack : admit_user(request);
+      return are_reads_blocked() ? ReplyStatus::kRollingBack : admit_user(request);
     }
     // kFenced is final, so it must rest on a committed entry.
     return header.attach_generation < copy_.attachment.generation ? ReplyStatus::kFenced
                                                                   : ReplyStatus::kUnavailable;
   }
+  if (is_reserved()) return ReplyStatus::kRollingBack;
   if (header.connection_number < highest_connection_number_ &&
       !is_bug_seeded("connection_number_is_ignored"))
     return ReplyStatus::kSuperseded;
@@ -97,16 +99,20 @@ void AttachFence::record_scan(Sequence sequence, bool has_later_write) {
 }
 
 bool AttachFence::may_append(Operation operation) const {
-  return operation != Operation::kInspect &&
+  return operation != Operation::kInspect && !is_reserved() &&
          (operation != Operation::kRequestClaim || newest_.last_owner == 0);
 }
 
-AttachFence::Decision AttachFence::decide_change(const PendingRequest& request) {
+AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
+                                                 uint64_t decided_reservation) {
   const Operation operation = request.header.operation;
   if (operation == Operation::kInspect) return admit_user(request);
+  // An even holder denotes a rollback.
+  if (to_integer(request.client) % 2 == 0) return ReplyStatus::kInvalidRequest;
+  if (is_reserved() && operation != Operation::kReserve) return ReplyStatus::kRollingBack;
   if (!record_change(request)) return ReplyStatus::kSuperseded;
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
-  const Decision decision = decide_operation(request);
+  const Decision decision = decide_operation(request, decided_reservation);
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     if (attachment->generation != newest_.generation) {
       highest_connection_number_ = 0;
@@ -128,21 +134,43 @@ Attachment AttachFence::expire_permit() {
   return newest_ = remove_permit(newest_);
 }
 
+// A rollback that an earlier release began has no reservation number.
+bool AttachFence::is_reserved() const {
+  return newest_.reservation != 0 || get_rollback_snapshot() != 0 ||
+         newest_.rollback_outcome != RollbackOutcome::kNone;
+}
+
+bool AttachFence::has_expired_reservation() const {
+  return newest_.reservation != 0 && runtime_.get_time() >= reservation_deadline_;
+}
+
+bool AttachFence::are_reads_blocked() const {
+  return is_reserved() && newest_.rollback_outcome == RollbackOutcome::kNone;
+}
+
 // Clients have odd identifiers, so an even one can name a snapshot.
-AttachFence::Decision AttachFence::begin_rollback(Sequence snapshot) {
-  if (is_change_in_flight()) return ReplyStatus::kUnavailable;
-  if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk) return status;
+Attachment AttachFence::begin_rollback(Sequence snapshot) {
   const uint64_t owner = generate_owner();
   std::erase_if(users_, [](const auto& user) { return user.second.owner != 0; });
   return newest_ = {.generation = newest_.generation + 1,
                     .client = ClientId{2 * snapshot},
                     .owner = owner,
-                    .last_owner = owner};
+                    .last_owner = owner,
+                    .reservation = newest_.reservation};
 }
 
-Attachment AttachFence::end_rollback() {
-  ++newest_.generation;
-  newest_.client = {};
+Attachment AttachFence::end_rollback(RollbackOutcome outcome) {
+  if (outcome != RollbackOutcome::kRefused) {
+    ++newest_.generation;
+    newest_.client = {};
+  }
+  newest_.rollback_outcome = outcome;
+  return newest_;
+}
+
+Attachment AttachFence::end_reservation() {
+  newest_.reservation = 0;
+  newest_.rollback_outcome = RollbackOutcome::kNone;
   return newest_;
 }
 
@@ -169,17 +197,17 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   const Attachment& attachment = copy_.attachment;
   AttachmentReport report{
       .has_standbys = static_cast<uint16_t>(is_handover_pending()),
-      .may_omit_clients = static_cast<uint16_t>(was_opened_ && is_discovering_clients())};
-  std::string lines;
+      .may_omit_clients = static_cast<uint16_t>(may_omit_clients()),
+      .has_active_client = check_other_writers({}) == ReplyStatus::kAttachedElsewhere ? 1U : 0U,
+      .volume = request.header.volume,
+      .generation = attachment.generation,
+      .reservation = attachment.reservation};
   if (attachment.client != ClientId{}) {
     report.has_holder = 1;
     report.is_holder_connected = may_be_connected(attachment.client) ? 1 : 0;
-    lines = clients_.describe_client(attachment.client) + '\n';
   }
-  for (const auto& [client, user] : users_) {
-    if (client == attachment.client || !is_user_present(client, user)) continue;
-    lines += clients_.describe_client(client) + '\n';
-  }
+  std::string lines;
+  for (const ClientId client : list_clients()) lines += clients_.describe_client(client) + '\n';
   if (has_permit()) {
     report.handover_seconds =
         std::chrono::ceil<std::chrono::seconds>(permit_deadline_ - runtime_.get_time()).count();
@@ -222,6 +250,16 @@ void AttachFence::mark_disconnected_readers() {
   }
 }
 
+std::vector<ClientId> AttachFence::list_clients() const {
+  const ClientId holder = copy_.attachment.client;
+  std::vector<ClientId> clients;
+  if (holder != ClientId{}) clients.push_back(holder);
+  for (const auto& [client, user] : users_) {
+    if (client != holder && is_user_present(client, user)) clients.push_back(client);
+  }
+  return clients;
+}
+
 bool AttachFence::is_user_present(ClientId client, const User& user) const {
   return !user.may_have_ended || may_be_connected(client);
 }
@@ -246,7 +284,8 @@ bool AttachFence::record_change(const PendingRequest& request) {
   return true;
 }
 
-AttachFence::Decision AttachFence::decide_operation(const PendingRequest& request) {
+AttachFence::Decision AttachFence::decide_operation(const PendingRequest& request,
+                                                    uint64_t decided_reservation) {
   const ClientRequest& header = request.header;
   switch (header.operation) {
     case Operation::kAttach:
@@ -256,6 +295,8 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
       return decide_attach(request);
     case Operation::kAllowHandover:
       return allow_handover(header.length_bytes);
+    case Operation::kReserve:
+      return decide_reservation(request, decided_reservation + 1);
     case Operation::kRequestClaim:
       admit_user(request);
       return decide_claim_request(request);
@@ -271,6 +312,24 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
       detached.client = {};
       return detached;
   }
+}
+
+AttachFence::Decision AttachFence::decide_reservation(const PendingRequest& request,
+                                                      uint64_t number) {
+  const bool is_unused = newest_.reservation == number && get_rollback_snapshot() == 0 &&
+                         newest_.rollback_outcome == RollbackOutcome::kNone;
+  if (is_reserved() && !is_unused) return ReplyStatus::kRollingBack;
+  if (!has_flag(request.header, kForceFlag)) {
+    if (!list_clients().empty()) return ReplyStatus::kAttachedElsewhere;
+    if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
+  }
+  if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk) return status;
+  // A repetition does not extend it. Of several requesters, the controller admits one.
+  if (is_unused) return ReplyStatus::kOk;
+  reservation_deadline_ = runtime_.get_time() + kReservationTimeout;
+  Attachment reserved = newest_;
+  reserved.reservation = number;
+  return reserved;
 }
 
 AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& request) const {
@@ -293,11 +352,13 @@ AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) 
     if (client == request.client || user.owner <= newest_.last_owner) continue;
     standby_presence = std::min(standby_presence, clients_.probe_client(client));
   }
-  if (has_permit() && standby_presence == ClientPresence::kUnconfirmed) {
+  // A forced attach fences the holder at once, which a standby would not.
+  const bool may_be_standby = has_permit() && !has_flag(request.header, kForceFlag);
+  if (may_be_standby && standby_presence == ClientPresence::kUnconfirmed) {
     if (!has_flag(request.header, kWaitExpiredFlag)) return ReplyStatus::kWaitingForWriter;
     standby_presence = ClientPresence::kAbsent;
   }
-  if (has_permit() && standby_presence == ClientPresence::kAbsent) {
+  if (may_be_standby && standby_presence == ClientPresence::kAbsent) {
     users_[request.client] = {generate_owner()};
     return ReplyStatus::kOk;
   }
@@ -315,8 +376,11 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
   const bool is_unwritten = max_last_write_ <= claim.sequence ||
                             claim.generation == newest_.generation ||
                             is_bug_seeded("claim_survives_a_write");
-  const bool is_current =
-      claim.is_current(newest_.owner) && claim.owner_limit <= newest_.last_owner + 1;
+  // The claim is the client's input, and its owner number is stored.
+  const bool may_be_granted = claim.owner_limit <= newest_.last_owner + 1 &&
+                              claim.owner >= claim.owner_limit &&
+                              claim.owner < newest_.last_owner + kOwnerStride;
+  const bool is_current = may_be_granted && claim.is_current(newest_.owner);
   if (!(is_current && is_unwritten) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
   const bool has_permit_claim =

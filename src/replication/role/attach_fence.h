@@ -13,6 +13,11 @@
 // is the owner_limit of the claims granted while handover_seconds is not 0, so earlier clients
 // cannot void them, and the first of them to attach voids all others. permit_count counts the
 // permits since the last use or revocation, whose claims may displace a live holder.
+//
+// A reservation makes the check for clients and a deletion or a rollback one step. It is a log
+// entry that keeps every client out, and has the number after the view's decided_reservation. The
+// controller accepts a request only with that number. The primary ends the reservation only after a
+// view has shown it as decided, so a request that the controller accepts finds it in force.
 
 #include <map>
 #include <optional>
@@ -46,16 +51,22 @@ class AttachFence {
 
   // Whether decide_change can return an attachment.
   bool may_append(Operation operation) const;
-  Decision decide_change(const PendingRequest& request);
+  // `decided_reservation` is that of the view's lineage.
+  Decision decide_change(const PendingRequest& request, uint64_t decided_reservation = 0);
   // Whether expire_permit() is due.
   bool has_expired_permit() const;
   // Returns the attachment that the caller must append.
   Attachment expire_permit();
 
-  // A rollback holds the volume like a client that cannot be displaced. It starts like an unforced
-  // attach. The caller must append the returned attachments.
-  Decision begin_rollback(Sequence snapshot);
-  Attachment end_rollback();
+  // From a reservation until end_reservation, no request changes the volume or its attachment.
+  bool is_reserved() const;
+  bool has_expired_reservation() const;
+  // These need a reservation and no change in flight. The caller must append their results.
+  // A rollback holds the volume like a client, and so fences all earlier ones.
+  Attachment begin_rollback(Sequence snapshot);
+  // With kRefused, it replaces begin_rollback.
+  Attachment end_rollback(RollbackOutcome outcome);
+  Attachment end_reservation();
   // The snapshot of the rollback that holds the volume, or 0.
   Sequence get_rollback_snapshot() const;
   bool is_change_in_flight() const { return newest_ != copy_.attachment; }
@@ -81,12 +92,18 @@ class AttachFence {
   // Records a reader or a standby, and returns kOk if it may read.
   ReplyStatus admit_user(const PendingRequest& request);
   void mark_disconnected_readers();
+  // The holder, standbys and readers, with the holder first.
+  std::vector<ClientId> list_clients() const;
+  bool may_omit_clients() const { return was_opened_ && is_discovering_clients(); }
+  // A reserved volume's content may be about to change.
+  bool are_reads_blocked() const;
   bool is_user_present(ClientId client, const User& user) const;
   bool may_be_connected(ClientId client) const;
   bool is_discovering_clients() const;
   // Returns false if the client has sent a later change.
   bool record_change(const PendingRequest& request);
-  Decision decide_operation(const PendingRequest& request);
+  Decision decide_operation(const PendingRequest& request, uint64_t decided_reservation);
+  Decision decide_reservation(const PendingRequest& request, uint64_t number);
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_attach(const PendingRequest& request);
   Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
@@ -111,6 +128,7 @@ class AttachFence {
   Attachment newest_;  // Includes uncommitted entries.
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.
   MonotonicTime permit_deadline_;
+  MonotonicTime reservation_deadline_;  // Likewise.
   // Until then kWaitExpiredFlag is no evidence of an absence, because a writer was connected during
   // the wait.
   MonotonicTime presence_deadline_ = MonotonicTime::min();

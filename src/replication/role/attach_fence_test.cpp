@@ -8,7 +8,7 @@ namespace buddy {
 namespace {
 
 constexpr ClientId kClient{1};
-constexpr ClientId kOtherClient{2};
+constexpr ClientId kOtherClient{5};
 constexpr ClientId kThirdClient{3};
 constexpr uint64_t kOwner = 7;
 
@@ -111,16 +111,55 @@ TEST_F(AttachFenceTest, ClaimOutlastsItsPermitButNotARevocation) {
   EXPECT_EQ(submit_claim(kThirdClient, claim), ReplyStatus::kOk);
 }
 
-TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoAttachesAndAForcedOneSurvivesItsExpiry) {
+TEST_F(AttachFenceTest, PermitAdmitsOneOfTwoAttachesWhichSurvivesItsExpiry) {
   ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
   ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
-  EXPECT_EQ(submit_attach(kOtherClient, kForceFlag), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kOtherClient), ReplyStatus::kOk);
   const WriteClaim claim = decode_claim(report.span()).value();
   EXPECT_EQ(submit_attach(kThirdClient), ReplyStatus::kAttachedElsewhere);
   EXPECT_EQ(copy.attachment.client, kClient);
   start_epoch();
   world.run_for(61s);
   EXPECT_EQ(submit_claim(kOtherClient, claim), ReplyStatus::kOk);
+}
+
+TEST_F(AttachFenceTest, ForcedAttachFencesTheHolderUnderAPermit) {
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  EXPECT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kOk);
+  EXPECT_EQ(copy.attachment.client, kThirdClient);
+}
+
+TEST_F(AttachFenceTest, AttachOfAnEvenClientStartsNoRollback) {
+  EXPECT_EQ(submit_attach(ClientId{4}), ReplyStatus::kInvalidRequest);
+  EXPECT_EQ(fence->get_rollback_snapshot(), 0U);
+}
+
+TEST_F(AttachFenceTest, ClaimWithAnOwnerThatWasNeverGrantedIsRefused) {
+  WriteClaim claim = request_claim(kClient);
+  for (const uint64_t owner :
+       {uint64_t{0}, kOwner - 1, kOwner + kOwnerStride, uint64_t{UINT64_MAX}}) {
+    claim.owner = owner;
+    EXPECT_EQ(submit_claim(kClient, claim), ReplyStatus::kFenced) << owner;
+  }
+}
+
+TEST_F(AttachFenceTest, CancelledReservationLeavesADisconnectedHolderAttached) {
+  ASSERT_EQ(submit_attach(kClient), ReplyStatus::kOk);
+  const PendingRequest write{
+      .header = {.attach_generation = copy.attachment.generation, .operation = Operation::kWrite},
+      .client = kClient};
+  world.run_for(kClientPresenceTimeout);
+  EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0, kForceFlag),
+            ReplyStatus::kAttachedElsewhere);
+  presence = ClientPresence::kAbsent;
+  EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0), ReplyStatus::kAttachedElsewhere);
+  ASSERT_EQ(submit_change(kThirdClient, Operation::kReserve, 0, kForceFlag), ReplyStatus::kOk);
+  EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0), ReplyStatus::kAttachedElsewhere);
+  EXPECT_EQ(fence->check_request(write), ReplyStatus::kRollingBack);
+  EXPECT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kRollingBack);
+  copy.attachment = fence->end_reservation();
+  EXPECT_EQ(fence->check_request(write), ReplyStatus::kOk);
 }
 
 TEST_F(AttachFenceTest, StandbyKeepsOthersOutAfterTheHolderHasDetached) {

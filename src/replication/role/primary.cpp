@@ -141,10 +141,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
       count_requests() >= kMaxQueuedRequests) {
     return ReplyStatus::kUnavailable;
   }
-  if (AttachFence::is_control_operation(header.operation)) {
-    const bool is_change = header.operation != Operation::kInspect;
-    return is_change && lineage_.is_rolling_back() ? ReplyStatus::kRollingBack : ReplyStatus::kOk;
-  }
+  if (AttachFence::is_control_operation(header.operation)) return ReplyStatus::kOk;
   // The client may have learned of a resize first. A block status covers a partial last block
   // whole.
   const uint64_t limit_bytes =
@@ -172,7 +169,7 @@ void Primary::change_attachment(PendingRequest request) {
     scan_for_writes(*sequence);
     return send_refusal(request, ReplyStatus::kWaitingForWriter);
   }
-  const auto decision = fence_.decide_change(request);
+  const auto decision = fence_.decide_change(request, view_.get_lineage().decided_reservation());
   if (const auto* attachment = std::get_if<Attachment>(&decision)) {
     const Sequence sequence = log_.append({.kind = EntryKind::kAttach, .attachment = *attachment});
     return wait_for_commit({{std::move(request)}, sequence});

@@ -23,6 +23,15 @@ void SimulatedAdministrator::submit_request(proto::AdminRequest request, Callbac
   pending_requests_[request_id] = {std::move(request), std::move(callback)};
 }
 
+void SimulatedAdministrator::submit_reserved_request(Client& client, proto::AdminRequest request,
+                                                     Callback callback) {
+  reserve_volume(client, std::move(request),
+                 [this, callback = std::move(callback)](Result<proto::AdminRequest> reserved) {
+                   if (!reserved) return callback(tl::unexpected(reserved.error()));
+                   submit_request(std::move(*reserved), callback);
+                 });
+}
+
 bool SimulatedAdministrator::has_pending_removal() const {
   return std::ranges::any_of(pending_requests_, [](const auto& entry) {
     return entry.second.request.set_server_mode().mode() == proto::MODE_REMOVED;
@@ -69,6 +78,29 @@ void SimulatedAdministrator::handle_frame(const Frame& frame) {
     node.mapped().callback(
         make_error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.error_message()));
   }
+}
+
+void reserve_volume(Client& client, proto::AdminRequest request,
+                    Client::Callback<proto::AdminRequest> callback) {
+  using Kind = AttachmentCommand::Kind;
+  const bool is_rollback = request.has_roll_back_volume();
+  const std::string name =
+      is_rollback ? request.roll_back_volume().volume() : request.delete_volume().name();
+  const auto add_reservation = [is_rollback,
+                                request = std::move(request)](const AttachmentStatus& status) {
+    proto::AdminRequest reserved = request;
+    proto::VolumeReservation& reservation =
+        is_rollback ? *reserved.mutable_roll_back_volume()->mutable_reservation()
+                    : *reserved.mutable_delete_volume()->mutable_reservation();
+    reservation.set_volume(to_integer(status.volume));
+    reservation.set_number(status.reservation);
+    return reserved;
+  };
+  client.control_attachment(
+      name, {is_rollback ? Kind::kReserveByForce : Kind::kReserve},
+      [add_reservation, callback = std::move(callback)](const Result<AttachmentStatus>& status) {
+        callback(status.map(add_reservation));
+      });
 }
 
 proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "client/client.h"
 #include "rpc/admin.pb.h"
 #include "rpc/controller_connection.h"
 
@@ -20,6 +21,9 @@ class SimulatedAdministrator {
 
   // Keeps a request_id that is already set. `callback` may be empty.
   void submit_request(proto::AdminRequest request, Callback callback = {});
+  // For a forced rollback or an unforced deletion. `client` first reserves the volume. A failure of
+  // that also goes to `callback`.
+  void submit_reserved_request(Client& client, proto::AdminRequest request, Callback callback);
   bool is_idle() const { return pending_requests_.empty(); }
   bool has_pending_removal() const;
   // These return whether an unanswered request asks for the change. Each request justifies it once.
@@ -40,6 +44,10 @@ class SimulatedAdministrator {
   std::map<uint64_t, PendingRequest> pending_requests_;
   std::unique_ptr<ControllerConnection> connection_;
 };
+
+// Reserves the volume as for submit_reserved_request, and returns `request` with the reservation.
+void reserve_volume(Client& client, proto::AdminRequest request,
+                    Client::Callback<proto::AdminRequest> callback);
 
 proto::AdminRequest make_create_request(const std::string& name, uint64_t size_bytes);
 proto::AdminRequest make_resize_request(const std::string& name, uint64_t size_bytes);

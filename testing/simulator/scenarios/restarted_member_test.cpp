@@ -252,6 +252,21 @@ TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilTheVolumeIsConfirm
   EXPECT_EQ(get_finding("volumes_diverged"), "");
 }
 
+TEST_F(RestartedMemberTest, DelayedConfirmationKeepsACopyThatDivergedLater) {
+  vouch_for_old_disk();
+  proto::AdminRequest delayed;
+  delayed.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
+  // A valid ticket from before the divergence is known.
+  delayed.mutable_ticket()->set_number(to_integer(make_epoch(cluster->get_state().term, 1000)));
+  delayed.mutable_ticket()->set_last_volume_id(to_integer(volume));
+  old_primary->start();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return cluster->get_state().diverged_volumes.contains(volume); }));
+  ASSERT_TRUE(wait_until_synchronized());
+  EXPECT_FALSE(cluster->execute_request(delayed));
+  EXPECT_NE(get_finding("volumes_diverged"), "");
+}
+
 TEST_F(RestartedMemberTest, ForcedConfirmationFreesTheOnlySpareOfItsDivergedCopy) {
   vouch_for_old_disk();
   for (SimulatedServer& server : cluster->get_servers()) {

@@ -15,6 +15,15 @@ class SnapshotScenarioTest : public ScenarioTest {
     return cluster->execute_request(request.value()).has_value();
   }
 
+  // Reserves the volume for a rollback or a deletion, and returns the request to send.
+  proto::AdminRequest prepare_request(const proto::AdminRequest& request) {
+    const auto reserved = std::make_shared<std::optional<Result<proto::AdminRequest>>>();
+    reserve_volume(cluster->get_control_client(), request,
+                   [reserved](auto result) { *reserved = std::move(result); });
+    EXPECT_TRUE(cluster->run_until([&] { return reserved->has_value(); }));
+    return reserved->value_or(request).value();
+  }
+
   // Block 0 of the snapshot at `index`, from the store of `server`.
   Buffer read_snapshot(const SimulatedServer& server, int index = 0) {
     const Sequence snapshot = cluster->get_volume(volume).get_lineage().snapshots(index).sequence();
@@ -36,12 +45,25 @@ class SnapshotScenarioTest : public ScenarioTest {
     return *handles_.at(clients_.size() - 1);
   }
 
-  void expect_snapshot_content() {
+  Buffer read_block(AttachedVolume& handle, uint64_t block) {
     const auto data = std::make_shared<Buffer>();
-    attach_new_client(/*is_forced=*/true)
-        .read(0, kBlockBytes, [data](const Result<Buffer>& result) { *data = result.value(); });
-    ASSERT_TRUE(cluster->run_until([&] { return !data->empty(); }));
-    EXPECT_TRUE(std::ranges::equal(data->span(), expected_.span()));
+    handle.read(block * kBlockBytes, kBlockBytes,
+                [data](const Result<Buffer>& result) { *data = result.value(); });
+    EXPECT_TRUE(cluster->run_until([&] { return !data->empty(); }));
+    return *data;
+  }
+
+  void expect_snapshot_content() {
+    EXPECT_TRUE(std::ranges::equal(read_block(attach_new_client(/*is_forced=*/true), 0).span(),
+                                   expected_.span()));
+  }
+
+  // Takes the snapshot, and then changes block 0.
+  void overwrite_snapshot() {
+    start_cluster(make_options(kShortWaitSeconds));
+    ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+    expected_ = read_snapshot(*old_primary);
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
   }
 
   void take_backup() {
@@ -91,7 +113,7 @@ TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   cluster->run_for(2s);
   isolate_from_controllers(*old_buddy);
   const SimulatedDisk::Snapshot old_disk = old_buddy->get_host().get_disk().take_snapshot();
-  ASSERT_TRUE(execute_request(make_rollback_request(get_path())));
+  ASSERT_TRUE(execute_request(prepare_request(*make_rollback_request(get_path()))));
   ASSERT_TRUE(execute_request(make_delete_snapshot_request(get_path())));
   const Epoch epoch = get_epoch();
   cluster->crash_server(*old_primary);
@@ -128,13 +150,6 @@ TEST_F(SnapshotScenarioTest, CloneMovesToTheMemberThatReachesItsParent) {
 // The snapshot is damaged on both members, and intact on the absent `old_buddy`.
 class WaitingRollbackTest : public SnapshotScenarioTest {
  protected:
-  void overwrite_snapshot() {
-    start_cluster(make_options(kShortWaitSeconds));
-    ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
-    expected_ = read_snapshot(*old_primary);
-    ASSERT_TRUE(cluster->write_blocks(volume, 0));
-  }
-
   void SetUp() override {
     overwrite_snapshot();
     replace_buddy();
@@ -145,7 +160,7 @@ class WaitingRollbackTest : public SnapshotScenarioTest {
   void start_rollback() {
     if (get_client().find_usable_attachment(volume) != nullptr) get_client().detach_volume(volume);
     cluster->run_for(30s);
-    cluster->get_administrator().submit_request(*make_rollback_request(get_path()),
+    cluster->get_administrator().submit_request(prepare_request(*make_rollback_request(get_path())),
                                                 [this](const auto& reply) { reply_ = reply; });
     cluster->run_for(10s);
   }
@@ -191,7 +206,9 @@ TEST_F(WaitingRollbackTest, WaitsForACopyThatIsUnverifiedAfterAVouch) {
   expect_rollback_after_return();
 }
 
-TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
+TEST_F(WaitingRollbackTest, FailsWithoutAChangeWhenTheIntactCopyIsRemoved) {
+  // The snapshot has zeros here, which no damage keeps from a rollback.
+  ASSERT_TRUE(cluster->write_blocks(volume, kPrefilledBlocks));
   start_rollback();
   for (uint64_t block = 0; block < kPrefilledBlocks; ++block) {
     cluster->get_observations().destroyed_blocks.emplace(volume, block);
@@ -201,6 +218,8 @@ TEST_F(WaitingRollbackTest, FailsWhenTheIntactCopyIsRemoved) {
   ASSERT_TRUE(execute_request(request));
   EXPECT_TRUE(cluster->run_until(
       [&] { return reply_ && !reply_->has_value() && is_damage(reply_->error().code); }));
+  const Buffer block = read_block(attach_new_client(/*is_forced=*/true), kPrefilledBlocks);
+  EXPECT_NE(std::ranges::count(block.span(), std::byte{}), kBlockBytes);
 }
 
 // Each new primary would start the rollback again.
@@ -219,6 +238,90 @@ TEST_F(WaitingRollbackTest, RefusedStandbyCausesNoHandover) {
   cluster->run_for(10s);
   EXPECT_FALSE(reply_);
   EXPECT_EQ(get_epoch(), epoch);
+}
+
+class ReservationTest : public SnapshotScenarioTest {
+ protected:
+  void SetUp() override {
+    overwrite_snapshot();
+    get_client().detach_volume(volume);
+    cluster->run_for(5s);
+  }
+
+  void submit_rollback(const proto::AdminRequest& request) {
+    cluster->get_administrator().submit_request(request,
+                                                [this](const auto& reply) { reply_ = reply; });
+  }
+
+  void expect_refusal(const proto::AdminRequest& request) {
+    const auto reply = cluster->execute_request(request);
+    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kFenced);
+  }
+
+  const Attachment& get_attachment() {
+    return get_primary().list_stores().front()->find_copy(volume)->attachment;
+  }
+
+  std::optional<Result<proto::AdminReply>> reply_;
+};
+
+TEST_F(ReservationTest, AttachWaitsForARollbackThatThePrimaryHasNotReceived) {
+  isolate_from_controllers(*old_primary);
+  submit_rollback(prepare_request(*make_rollback_request(get_path())));
+  cluster->get_world().schedule(kReservationTimeout + 2s,
+                                [this] { get_network().heal_partitions(); });
+  cluster->run_for(kReservationTimeout);
+  ASSERT_TRUE(cluster->get_volume(volume).get_lineage().has_rollback());
+  expect_snapshot_content();
+  EXPECT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
+}
+
+TEST_F(ReservationTest, DelayedRollbackIsRefusedAfterALaterOne) {
+  const proto::AdminRequest delayed = prepare_request(*make_rollback_request(get_path()));
+  ASSERT_TRUE(execute_request(prepare_request(*make_rollback_request(get_path()))));
+  expect_refusal(delayed);
+}
+
+TEST_F(ReservationTest, ReservationOutlastsBothProcessesAndEndsOnlyByTheController) {
+  ASSERT_TRUE(execute_request(make_delete_snapshot_request(get_path())));
+  const proto::AdminRequest delayed =
+      prepare_request(make_delete_request(cluster->get_volume(volume).name));
+  const Epoch epoch = get_epoch();
+  for (SimulatedServer* server : {old_primary, old_buddy}) cluster->crash_server(*server);
+  for (SimulatedServer* server : {old_primary, old_buddy}) server->start();
+  ASSERT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }));
+  cluster->run_for(1s);
+  for (SimulatedServer* server : {&get_primary(), &get_buddy()}) isolate_from_controllers(*server);
+  cluster->run_for(2 * kReservationTimeout);
+  EXPECT_EQ(get_attachment().reservation, delayed.delete_volume().reservation().number());
+  get_network().heal_partitions();
+  EXPECT_TRUE(cluster->write_blocks(volume, 1));
+  expect_refusal(delayed);
+}
+
+TEST_F(ReservationTest, RefusedRequestEndsItsReservationAtOnce) {
+  EXPECT_FALSE(execute_request(prepare_request(*make_rollback_request(get_path() + "-absent"))));
+  EXPECT_LT(measure_write(1), 1s);
+}
+
+TEST_F(ReservationTest, NextPrimaryReportsAFinishedRollbackDespiteAReader) {
+  // The durability checker's history has no rollback, so it would expect the discarded write.
+  cluster->set_sample_probabilities(0, 0);
+  const proto::AdminRequest request = prepare_request(*make_rollback_request(get_path()));
+  const uint64_t generation = get_attachment().generation;
+  submit_rollback(request);
+  ASSERT_TRUE(cluster->run_until([&] { return get_attachment().generation != generation; }));
+  isolate_from_controllers(*old_primary);
+  cluster->run_for(1s);
+  ASSERT_FALSE(reply_);
+  std::shared_ptr<OpenVolume> reader;
+  cluster->get_control_client().open_volume(cluster->get_volume(volume).name,
+                                            [&](auto handle) { reader = handle.value(); });
+  ASSERT_TRUE(cluster->run_until([&] { return reader != nullptr; }));
+  EXPECT_TRUE(std::ranges::equal(read_block(*reader, 0).span(), expected_.span()));
+  cluster->crash_server(*old_primary);
+  read_block(*reader, 0);
+  EXPECT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
 }
 
 // The buddy gets no view, and `old_disk_` is the primary's disk from before any snapshot.

@@ -153,6 +153,11 @@ const Volume& LineageWorkload::get_record(const std::string& name) const {
   return cluster_.get_volume(cluster_.get_state().volume_ids.at(name));
 }
 
+const proto::VolumeSnapshot* LineageWorkload::find_record(const std::string& path) const {
+  return find_snapshot(get_record(snapshots_.at(path).volume_name).get_lineage(),
+                       path.substr(path.find('@') + 1), &proto::VolumeSnapshot::name);
+}
+
 void LineageWorkload::add_volume(const std::string& name, ContentModel content) {
   volumes_[name].model =
       std::make_unique<ModelledVolume>(client_, name, get_record(name).id, std::move(content));
@@ -163,23 +168,29 @@ void LineageWorkload::create_snapshot(const std::string& volume_name) {
   if (snapshots_.size() == kMaxSnapshotCount) return;
   const std::string path = fmt::format("{}@s{:04}", volume_name, ++name_count_);
   snapshots_[path] = {volume_name, volumes_.at(volume_name).model->observe_content()};
-  administrator_.submit_request(
-      *make_create_snapshot_request(path, {}), [this, path](const Reply& reply) {
-        if (has_error(reply, ErrorCode::kNoSpace)) {
-          snapshots_.erase(path);
-        } else if (!has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
-          client_.record_result(path, drop_value(reply));
-        }
-      });
+  administrator_.submit_request(*make_create_snapshot_request(path, {}), [this, path](
+                                                                             const Reply& reply) {
+    if (has_error(reply, ErrorCode::kNoSpace)) {
+      snapshots_.erase(path);
+    } else if (has_error(reply, ErrorCode::kTimeout) && snapshots_.contains(path)) {
+      // The snapshot is either cancelled or already taken.
+      const auto* record = find_record(path);
+      if (record == nullptr) {
+        snapshots_.erase(path);
+      } else if (is_pending(*record)) {
+        client_.record_result(path, make_violation("it is still to be taken after its timeout"));
+      }
+    } else if (snapshots_.contains(path)) {
+      client_.record_result(path, drop_value(reply));
+    }
+  });
 }
 
 // The control log is ahead of any reply, so this checks a shorter interval than a user could.
 void LineageWorkload::publish_snapshots() {
   for (auto& [path, snapshot] : snapshots_) {
     if (snapshot.model) continue;
-    const auto* record =
-        find_snapshot(get_record(snapshot.volume_name).get_lineage(),
-                      path.substr(path.find('@') + 1), &proto::VolumeSnapshot::name);
+    const auto* record = find_record(path);
     if (record == nullptr || is_pending(*record)) continue;
     // The volume does not extend the copy.
     snapshot.candidates = std::make_shared<ContentCandidates>(std::move(*snapshot.candidates));
@@ -295,13 +306,17 @@ void LineageWorkload::roll_back_volume(const std::string& path) {
   const auto on_reply = [=, this, &volume, &snapshot, &session](const Reply& reply) {
     volume.is_busy = snapshot.is_busy = false;
     if (session.has_competitor() && has_error(reply, ErrorCode::kAttachedElsewhere)) return;
+    // The reservation has timed out or ended. Later reads check that the content is unchanged.
+    if (has_error(reply, ErrorCode::kTimeout) || has_error(reply, ErrorCode::kFenced)) return;
     client_.record_result(path, drop_value(reply));
     volume.model->get_content().roll_back(snapshot.model->get_content(),
                                           snapshot.candidates->front());
     client_.count_event("rollback");
   };
-  session.close_handle(
-      [=, this] { administrator_.submit_request(*make_rollback_request(path), on_reply); });
+  session.close_handle([=, this] {
+    administrator_.submit_reserved_request(cluster_.get_control_client(),
+                                           *make_rollback_request(path), on_reply);
+  });
 }
 
 void LineageWorkload::delete_volume(const std::string& name) {

@@ -53,6 +53,8 @@ class LineageWorkload {
   // At least `size_bytes`.
   uint64_t generate_size(uint64_t size_bytes);
   const Volume& get_record(const std::string& name) const;
+  // For a key of snapshots_. Null unless the control log has the snapshot.
+  const proto::VolumeSnapshot* find_record(const std::string& path) const;
   void add_volume(const std::string& name, ContentModel content);
 
   void create_snapshot(const std::string& volume_name);
