@@ -211,14 +211,15 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   const auto& chunk = fill.source->get_chunk();
   if (!chunk) return true;
   // The rate has fallen since the chunk was read, and it would now exceed a burst.
-  if (chunk->payload.size() > 2 * get_chunk_bytes()) {
+  if (chunk->is_oversized(get_chunk_bytes())) {
     fill.source->discard_chunk();
     return true;
   }
   FillData header = chunk->header;
   header.is_rebuild = lease_.is_rebuild() ? 1 : 0;
   if (!try_send(key, fill, header, chunk->payload)) return false;
-  fill.sent_bytes += chunk->data_bytes;
+  // The controller takes this for the progress, so frames without block data must count too.
+  fill.sent_bytes += chunk->payload.size();
   context_.statistics.record_fill(chunk->data_bytes, fill.order.is_full_copy());
   fill.source->advance();
   return true;

@@ -76,6 +76,14 @@ class FillReceiver::Source final : private Connection::Handler {
     MonotonicTime arrival_time{};
   };
 
+  // A frame that splits the versions of a block does not show whether its predecessor was stored.
+  // So the first refusal ends a fill, which must be opened again.
+  struct OpenFill {
+    Epoch number{};
+    bool has_stored_chunk = false;
+    uint64_t received_bytes = 0;
+  };
+
   struct Reply {
     VolumeId volume{};
     FillReply header;
@@ -119,28 +127,34 @@ class FillReceiver::Source final : private Connection::Handler {
     const proto::ServerCondition condition = owner_.host_.get_condition();
     Reply reply{
         header.volume, {header.number, header.next_block, /*is_refused=*/1}, request.arrival_time};
+    const auto fill = open_fills_.find(header.volume);
+    const bool is_fill_open = fill != open_fills_.end() && fill->second.number == header.number;
     flow_.set_class(get_fill_class(header.is_rebuild != 0));
     if (condition == proto::CONDITION_FULL_DISK || condition == proto::CONDITION_FAILED_DISK ||
+        (!request.is_open && !is_fill_open) ||
         !owner_.replicas_.clear_unrecorded_copy(header.volume, request.restore_point)) {
       // The controller plans the fill again.
     } else if (request.is_open) {
       const auto block =
           find_resume_block(store_, header.volume, header.number, request.payload.ranges);
       reply.header = {header.number, block.value_or(0), static_cast<uint16_t>(!block)};
-      received_bytes_.erase(header.volume);
+      if (block) open_fills_[header.volume] = {header.number};
     } else if (!flow_.check_turn(data_bytes)) {
       return false;
     } else if (!store_.can_write(data_bytes)) {
       flow_.wait_for_store();
       return false;
-    } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload))) {
+    } else if (store_fill_chunk(owner_.host_, header, std::move(request.payload),
+                                fill->second.has_stored_chunk)) {
       reply.permit.emplace(flow_.start_operation(data_bytes));
       reply.header.is_refused = 0;
       if (!is_bug_seeded("fill_is_reported_before_durable")) reply.position = store_.get_position();
       reply.finishes_fill = header.next_block == kMaxVolumeBlocks;
-      reply.received_bytes = received_bytes_[header.volume] += data_bytes;
-      if (reply.finishes_fill) received_bytes_.erase(header.volume);
+      fill->second.has_stored_chunk = true;
+      reply.received_bytes = fill->second.received_bytes += data_bytes;
     }
+    if (is_fill_open && (reply.header.is_refused != 0 || reply.finishes_fill))
+      open_fills_.erase(fill);
     replies_.push_back(std::move(reply));
     return true;
   }
@@ -168,7 +182,7 @@ class FillReceiver::Source final : private Connection::Handler {
   std::deque<Request> requests_;
   uint64_t waiting_bytes_ = 0;
   std::deque<Reply> replies_;
-  std::map<VolumeId, uint64_t> received_bytes_;  // Of the unfinished fills.
+  std::map<VolumeId, OpenFill> open_fills_;
   DiskScheduler::Flow flow_{owner_.host_.get_disk_scheduler(), VolumeId{},
                             DiskScheduler::Direction::kWrite, [this] { advance(); }};
 };

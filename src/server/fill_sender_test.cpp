@@ -1,33 +1,11 @@
 #include "server/fill_sender.h"
 
-#include "client/snapshot_client.h"
-#include "replication/disk_scheduler.h"
+#include "replication/lineage/snapshot_list.h"
+#include "server/testing/mock_host.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy {
 namespace {
-
-class MockHost : public ReplicaHost {
- public:
-  MOCK_METHOD(uint64_t, get_incarnation, (), (const, override));
-  MOCK_METHOD(SnapshotClient&, get_snapshot_client, (), (override));
-  MOCK_METHOD(Runtime&, get_runtime, (), (override));
-  MOCK_METHOD(Store&, get_store, (), (override));
-  MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));
-  MOCK_METHOD(BlockRepairer&, get_repairer, (), (override));
-  MOCK_METHOD(DamageTracker&, get_damage_tracker, (), (override));
-  MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));
-  MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));
-  MOCK_METHOD(proto::ServerMessage&, get_control_batch, (), (override));
-  MOCK_METHOD(void, expedite_control_batch, (), (override));
-  MOCK_METHOD(bool, is_mass_failover, (), (const, override));
-  MOCK_METHOD(uint64_t, get_control_session, (), (const, override));
-  MOCK_METHOD(void, notify_when_durable, (VolumeId), (override));
-  MOCK_METHOD(void, notify_when_writable, (VolumeId), (override));
-  MOCK_METHOD(void, retire_disk, (const std::string&), (override));
-  MOCK_METHOD(void, send_reply, (const PendingRequest&, ClientReply, Buffer), (override));
-  MOCK_METHOD(ClientDirectory&, get_clients, (), (override));
-};
 
 // The sender has orders 5 and 6 for one volume, to different targets.
 class FillSenderTest : public storage::StoreTestBase {
@@ -64,6 +42,21 @@ TEST_F(FillSenderTest, ReleaseDropsEveryOrderOfItsVolume) {
   EXPECT_TRUE(sender.has_orders());
   sender.cancel_volume_orders(kVolume);
   EXPECT_FALSE(sender.has_orders());
+}
+
+TEST_F(FillSenderTest, ParentIsCopiedOnlyOnceItsSnapshotIsApplied) {
+  const Sequence snapshot = store->find_copy(kVolume)->get_last_sequence() + 2;
+  store->append_entry(kVolume, storage::make_write(snapshot - 1, 0, 1));
+  store->append_entry(kVolume, {snapshot, EntryKind::kSnapshot});
+  ASSERT_TRUE(merge_snapshots(*store, kVolume, {{snapshot}, snapshot}));
+  proto::FillOrder order;
+  order.set_volume(2);
+  order.set_number(7);
+  order.mutable_parent()->set_volume(to_integer(kVolume));
+  order.mutable_parent()->set_sequence(snapshot);
+  EXPECT_FALSE(FillSource::accept_order(replica_host, order));
+  store->advance_watermark(kVolume, snapshot);
+  EXPECT_TRUE(FillSource::accept_order(replica_host, order));
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) 
     host.retire_disk(fmt::format("volume {}: the fill source lacks its parent's blocks", volume));
     return false;
   }
-  if (order.has_parent()) return copy != nullptr && has_snapshot(*copy, order.parent().sequence());
+  if (order.has_parent())
+    return copy != nullptr && has_applied_snapshot(*copy, order.parent().sequence());
   if (is_bug_seeded("log_end_is_not_checked") && copy != nullptr && copy->exists) {
     store.advance_watermark(volume, std::min(order.keep_through(), copy->get_last_sequence()));
     return true;
@@ -113,32 +114,43 @@ bool FillSource::convert_parent_blocks(ScanResult& result) const {
   std::erase_if(result.extents,
                 [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
   for (Extent& extent : result.extents) extent.version = kParentVersion;
-  return has_snapshot(*host_.get_store().find_copy(source_volume_), parent_snapshot_.value_or(0)) &&
+  const CopyState& copy = *host_.get_store().find_copy(source_volume_);
+  return has_applied_snapshot(copy, parent_snapshot_.value_or(0)) &&
          std::ranges::count(result.extents, ExtentKind::kDamaged, &Extent::kind) == 0;
 }
 
 void FillSource::set_chunk(uint64_t max_data_bytes) {
   is_reading_ = false;
   if (!scan_) return;
-  std::vector<Extent> extents;
-  uint64_t data_bytes = 0;
-  for (const Extent& extent : scan_->extents) {
-    if (data_bytes > 0 && data_bytes + extent.data.size() > max_data_bytes) break;
-    data_bytes += extents.emplace_back(extent).data.size();
-  }
-  chunk_extent_count_ = extents.size();
-  const uint64_t next_block =
-      extents.size() == scan_->extents.size() ? scan_->next_block : next_block_;
   // The target's progress includes this list, so a resumed fill need not repeat it.
   SnapshotList snapshots;
   if (next_block_ == 0 && !parent_snapshot_) {
     const CopyState& copy = *host_.get_store().find_copy(volume_);
     snapshots = {copy.snapshots, copy.watermark};
   }
+  std::vector<Extent> extents;
+  uint64_t data_bytes = 0;
+  uint64_t header_bytes =
+      ranges_.get_ranges().size_bytes() + snapshots.sequences.size() * sizeof(ExtentHeader);
+  for (const Extent& extent : scan_->extents) {
+    const uint64_t next_data_bytes = data_bytes + extent.data.size();
+    header_bytes += sizeof(ExtentHeader);
+    if (!extents.empty() &&
+        ((data_bytes > 0 && next_data_bytes > max_data_bytes) ||
+         header_bytes + next_data_bytes > get_max_payload_bytes(max_data_bytes))) {
+      break;
+    }
+    extents.push_back(extent);
+    data_bytes = next_data_bytes;
+  }
+  chunk_extent_count_ = extents.size();
+  const uint64_t next_block =
+      extents.size() == scan_->extents.size() ? scan_->next_block : next_block_;
   chunk_ = Chunk{{volume_, number_, next_block_, next_block,
                   static_cast<uint32_t>(ranges_.get_ranges().size())},
                  encode_fill_payload(ranges_, extents, snapshots),
-                 data_bytes};
+                 data_bytes,
+                 max_data_bytes};
   on_chunk_ready_();
 }
 

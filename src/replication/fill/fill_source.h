@@ -19,10 +19,18 @@ class FillSource {
     FillData header;
     Buffer payload;
     uint64_t data_bytes = 0;
+    uint64_t max_data_bytes = 0;  // The limit under which it was read.
+
+    // Whether reading it again under `new_max_data_bytes` is needed to keep it within a burst.
+    bool is_oversized(uint64_t new_max_data_bytes) const {
+      return new_max_data_bytes < max_data_bytes &&
+             payload.size() > get_max_payload_bytes(new_max_data_bytes);
+    }
   };
 
   // Returns false if the order is outdated or malformed. Otherwise applies the tail through the
-  // order's keep_through, so that the copy's blocks cover the ranges.
+  // order's keep_through, so that the copy's blocks cover the ranges. A parent's snapshot must have
+  // been applied already, because the order does not establish that the tail is committed.
   static bool accept_order(ReplicaHost& host, const proto::FillOrder& order);
 
   // `on_chunk_ready` may run inside read_chunk, and must not call back into this object.
@@ -43,6 +51,9 @@ class FillSource {
   bool is_finished() const { return is_finished_; }
 
  private:
+  // With the ranges, the snapshot list and the extents' headers.
+  static uint64_t get_max_payload_bytes(uint64_t max_data_bytes) { return 2 * max_data_bytes; }
+
   void handle_scan(ScanResult result, uint64_t max_data_bytes);
   // Returns false if the result must not be sent.
   bool convert_parent_blocks(ScanResult& result) const;

@@ -14,13 +14,17 @@ std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, E
   return copy->exists && copy->fill_progress.ranges == ranges ? copy->fill_progress.next_block : 0;
 }
 
-bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload) {
+bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload,
+                      bool has_predecessor) {
   Store& store = host.get_store();
   const auto resume_block = find_resume_block(store, header.volume, header.number, payload.ranges);
   // A release clears the progress, so a fill that was running then cannot skip the deleted blocks.
   if (!resume_block || header.first_block > *resume_block || header.next_block > kMaxVolumeBlocks) {
     return false;
   }
+  // It also clears the fence, which reveals the loss of chunks that advanced no progress.
+  const CopyState* copy = store.find_copy(header.volume);
+  if (has_predecessor && (copy == nullptr || copy->fill_fence != header.number)) return false;
   if (!is_bug_seeded("fill_omits_snapshots") &&
       !merge_snapshots(store, header.volume, payload.snapshots))
     return false;

@@ -15,7 +15,9 @@ namespace buddy {
 std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, Epoch number,
                                           const SequenceRanges& ranges);
 
-// Stores the chunk, unless it is outdated or does not continue the recorded progress.
-[[nodiscard]] bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload);
+// Stores the chunk, unless it is outdated or does not continue the recorded progress. The caller
+// has stored every earlier chunk since the fill was opened, and `has_predecessor` if there was one.
+[[nodiscard]] bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload,
+                                    bool has_predecessor);
 
 }  // namespace buddy

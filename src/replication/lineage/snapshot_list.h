@@ -28,6 +28,12 @@ inline bool has_snapshot(const CopyState& copy, Sequence snapshot) {
   return std::ranges::binary_search(copy.snapshots, snapshot);
 }
 
+// Whether the copy may serve the snapshot. A fill or a prepare can list it while some of its writes
+// are still in the tail, which queries do not see.
+inline bool has_applied_snapshot(const CopyState& copy, Sequence snapshot) {
+  return snapshot <= copy.watermark && has_snapshot(copy, snapshot);
+}
+
 // The sequence of the newest snapshot in the copy's list or tail, or 0.
 Sequence find_last_snapshot(const CopyState& copy);
 

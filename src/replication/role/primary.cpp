@@ -156,7 +156,7 @@ ReplyStatus Primary::validate_request(const PendingRequest& request) {
 }
 
 ReplyStatus Primary::check_snapshot(Sequence snapshot) const {
-  if (has_snapshot(log_.get_copy(), snapshot)) return ReplyStatus::kOk;
+  if (has_applied_snapshot(log_.get_copy(), snapshot)) return ReplyStatus::kOk;
   return snapshot <= log_.get_copy().watermark ? ReplyStatus::kSnapshotDeleted
                                                : ReplyStatus::kUnavailable;
 }

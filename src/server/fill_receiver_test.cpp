@@ -1,0 +1,95 @@
+#include "server/fill_receiver.h"
+
+#include "replication/wire_codec.h"
+#include "server/testing/mock_host.h"
+#include "storage/testing/store_fixture.h"
+
+namespace buddy {
+namespace {
+
+// The test is the source of a fill whose block 0 has two versions, one in each frame.
+class FillReceiverTest : public storage::StoreTestBase {
+ protected:
+  static constexpr Epoch kNumber{5};
+  static constexpr Sequence kSnapshot = 2;
+
+  FillReceiverTest() {
+    ON_CALL(replica_host_, get_runtime).WillByDefault(testing::ReturnRef(host));
+    ON_CALL(replica_host_, get_store).WillByDefault(testing::ReturnRef(*store));
+    ON_CALL(replica_host_, get_disk_scheduler).WillByDefault(testing::ReturnRef(scheduler_));
+    ON_CALL(replica_host_, get_control_batch).WillByDefault(testing::ReturnRef(control_batch_));
+    ON_CALL(replica_host_, get_condition).WillByDefault(testing::ReturnPointee(&condition));
+    receiver_.emplace(replica_host_, replicas_, statistics_);
+    receiver_->update_gate(/*is_budget_available=*/true);
+    store->set_handlers({[this] { receiver_->handle_store_progress(); }, [](const Error&) {}});
+  }
+
+  // Returns the block at which the fill resumes.
+  uint64_t open_fill(Epoch number) {
+    reply_.reset();
+    channel_->send(FillOpen{kVolume, number, store->get_disk_id()},
+                   encode_fill_payload(ranges_, {}));
+    wait_until([this] { return reply_.has_value(); });
+    EXPECT_EQ(reply_.value().is_refused, 0);
+    return reply_.value().next_block;
+  }
+
+  // Returns whether the frame was stored.
+  bool send_version(Sequence version, uint64_t next_block) {
+    reply_.reset();
+    const Extent extent{ExtentKind::kData, 0, 1, version, storage::make_data(0, 1, version)};
+    channel_->send(FillData{kVolume, kNumber, 0, next_block, /*range_count=*/1},
+                   encode_fill_payload(ranges_, {extent}, {{kSnapshot}, kSnapshot}));
+    wait_until([this] { return reply_.has_value(); });
+    return reply_.value().is_refused == 0;
+  }
+
+  bool send_first_frame() { return send_version(kSnapshot - 1, /*next_block=*/0); }
+  bool send_last_frame() { return send_version(kSnapshot + 1, /*next_block=*/1); }
+
+  proto::ServerCondition condition{};
+
+ private:
+  const SequenceRanges ranges_{{0, kSnapshot + 1}};
+  std::optional<FillReply> reply_;
+  proto::ServerMessage control_batch_;
+  testing::NiceMock<MockHost> replica_host_;
+  DiskScheduler scheduler_{host};
+  ReplicaTable replicas_{replica_host_};
+  TrafficStatistics statistics_;
+  std::optional<FillReceiver> receiver_;
+  Acceptor acceptor_{host, {}, [this](std::unique_ptr<Connection> connection, Frame& frame) {
+                       receiver_->accept_connection(std::move(connection), frame);
+                     }};
+  const std::unique_ptr<Listener> listener_ =
+      host.listen("server:1", [this](auto stream) { acceptor_.accept(std::move(stream)); }).value();
+  const std::unique_ptr<Channel> channel_ = connect_channel(
+      world.add_host("source"), "server:1", {},
+      {.on_frame = [this](Frame& frame) { ASSERT_TRUE(frame.decode_header(reply_.emplace())); },
+       .on_closed = [](const Error& error) { ADD_FAILURE() << error.message; }});
+};
+
+TEST_F(FillReceiverTest, RefusedFrameEndsTheFillUntilItIsOpenedAgain) {
+  open_fill(kNumber);
+  condition = proto::CONDITION_FULL_DISK;
+  EXPECT_FALSE(send_first_frame());
+  condition = {};
+  EXPECT_FALSE(send_last_frame());
+
+  EXPECT_EQ(open_fill(kNumber), 0);
+  EXPECT_TRUE(send_first_frame());
+  EXPECT_TRUE(send_last_frame());
+  EXPECT_EQ(open_fill(kNumber), 1);
+}
+
+TEST_F(FillReceiverTest, ReleaseAndPrepareBetweenTwoFramesEndTheFill) {
+  open_fill(kNumber);
+  EXPECT_TRUE(send_first_frame());
+  store->release_copy(kVolume, Epoch{6});
+  store->accept_prepare(kVolume, {.epoch = Epoch{7}, .start_sequence = kSnapshot + 1});
+  EXPECT_FALSE(send_last_frame());
+  EXPECT_EQ(open_fill(Epoch{8}), 0);
+}
+
+}  // namespace
+}  // namespace buddy
