@@ -9,12 +9,14 @@ Needs qemu-img, qemu-nbd and Python's libnbd binding.
 
 import argparse
 import contextlib
+import fcntl
 import hashlib
 import json
 import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import nbd  # type: ignore[import]
@@ -44,9 +46,8 @@ def open_image(path: str, bitmap: str | None = None) -> nbd.NBD:
     return handle
 
 
-def open_snapshot(uri: str, earlier: str | None) -> tuple[nbd.NBD, str, str | None]:
-    """Returns a connection, and the identifiers of its snapshot and of the snapshot `earlier`."""
-    source = nbd.NBD()
+def open_snapshot(source: nbd.NBD, uri: str, earlier: str | None) -> tuple[str, str | None]:
+    """Connects `source`. Returns the identifiers of its snapshot and of the snapshot `earlier`."""
     source.set_opt_mode(True)
     source.connect_uri(uri)
     contexts: list[str] = []
@@ -63,7 +64,7 @@ def open_snapshot(uri: str, earlier: str | None) -> tuple[nbd.NBD, str, str | No
     source.opt_go()
     if not all(map(source.can_meta_context, selected)):
         raise BackupError(f"a snapshot of {uri} has just been replaced")
-    return source, identifiers["buddy:snapshot"], earlier and identifiers[prefix]
+    return identifiers["buddy:snapshot"], earlier and identifiers[prefix]
 
 
 def list_changes(handle: nbd.NBD) -> Iterator[tuple[int, int, bool]]:
@@ -94,11 +95,19 @@ def read_chain(path: str) -> Any:
 def make_label(path: str, snapshot_id: str) -> str:
     """Returns the name of the dirty bitmap that labels the file, and records later writes to it.
 
-    It also depends on the files further down the chain, so that replacing one voids the label.
+    The bitmap records only writes through QEMU, so the name depends on the modification time of
+    every file of the chain. Adding the bitmap changes the size of `path`, which is thus left out.
     """
-    statuses = [os.stat(image["filename"]) for image in read_chain(path)[1:]]
-    versions = [(status.st_size, status.st_mtime_ns) for status in statuses]
+    statuses = [os.stat(image["filename"]) for image in read_chain(path)]
+    versions = [statuses[0].st_mtime_ns,
+                *((status.st_size, status.st_mtime_ns) for status in statuses[1:])]
     return f"buddy-{snapshot_id}-{hashlib.sha256(repr(versions).encode()).hexdigest()[:16]}"
+
+
+def add_label(path: str, label: str) -> None:
+    status = os.stat(path)
+    run_qemu_img("bitmap", "-f", "qcow2", "--add", path, label)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def is_unmodified_backup(path: str, snapshot_id: str) -> bool:
@@ -113,7 +122,8 @@ def is_unmodified_backup(path: str, snapshot_id: str) -> bool:
 
 
 def write_changes(source: nbd.NBD, backing_file: str, path: str) -> None:
-    backing_path = os.path.join(".", os.path.relpath(backing_file, os.path.dirname(path)))
+    backing_path = os.path.join(
+        ".", os.path.relpath(os.path.realpath(backing_file), os.path.dirname(path)))
     run_qemu_img("create", "-f", "qcow2", "-F", "qcow2", "-b", backing_path, path,
                  str(source.get_size()))
     target = open_image(path)
@@ -131,24 +141,82 @@ def write_changes(source: nbd.NBD, backing_file: str, path: str) -> None:
     target.shutdown()
 
 
+def check_chain(uri: str, earlier: str | None, earlier_id: str, path: str) -> None:
+    backing_file = read_chain(path)[1]["filename"]
+    if is_unmodified_backup(backing_file, earlier_id):
+        return
+    comparison = subprocess.run(["qemu-img", "compare", "-f", "qcow2", "-F", "raw", path, uri],
+                                stdout=subprocess.PIPE, text=True, check=False)
+    if comparison.returncode == 1:
+        raise BackupError(f"{os.path.normpath(backing_file)} is not a backup of the snapshot "
+                          f"'{earlier}': {comparison.stdout.strip()}")
+    comparison.check_returncode()
+
+
 def write_backup(uri: str, earlier: str | None, backing_file: str, path: str) -> None:
-    source, snapshot_id, earlier_id = open_snapshot(uri, earlier)
-    if earlier_id is None:
-        run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writeback", uri, path)
-    else:
-        write_changes(source, backing_file, path)
-        if not is_unmodified_backup(read_chain(path)[1]["filename"], earlier_id):
-            comparison = subprocess.run(
-                ["qemu-img", "compare", "-f", "qcow2", "-F", "raw", path, uri],
-                stdout=subprocess.PIPE, text=True, check=False)
-            if comparison.returncode == 1:
-                raise BackupError(f"{backing_file} is not a backup of the snapshot '{earlier}': "
-                                  f"{comparison.stdout.strip()}")
-            comparison.check_returncode()
-    # qemu-img has opened the snapshot by its name. This read fails if the name was reused.
-    source.pread(512, 0)
-    source.shutdown()
-    run_qemu_img("bitmap", "-f", "qcow2", "--add", path, make_label(path, snapshot_id))
+    """The directory of `path` must contain no symbolic link."""
+    source = nbd.NBD()
+    try:
+        snapshot_id, earlier_id = open_snapshot(source, uri, earlier)
+        if earlier_id is None:
+            run_qemu_img("convert", "-f", "raw", "-O", "qcow2", "-t", "writeback", uri, path)
+        else:
+            write_changes(source, backing_file, path)
+        # Made before the check, so that a modification of the chain after it voids the label.
+        label = make_label(path, snapshot_id)
+        if earlier_id is not None:
+            check_chain(uri, earlier, earlier_id, path)
+        # qemu-img has opened the snapshot by its name. This read fails if the name was reused.
+        source.pread(512, 0)
+    finally:
+        # Without NBD_CMD_DISC, the gateway expects a reconnect.
+        with contextlib.suppress(nbd.Error):
+            source.shutdown()
+    add_label(path, label)
+
+
+@contextlib.contextmanager
+def lock_output(output_file: str) -> Iterator[None]:
+    """Excludes other runs with this `output_file`. QEMU's own locks end with each program."""
+    lock_path = output_file + ".lock"
+    with open(lock_path, "a", encoding="utf-8") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # The previous holder may have deleted the file between the open and the lock.
+            is_locked = os.path.samestat(os.fstat(lock_file.fileno()), os.stat(lock_path))
+        except (BlockingIOError, FileNotFoundError):
+            is_locked = False
+        if not is_locked:
+            raise BackupError(f"another backup is writing {output_file}")
+        try:
+            yield
+        finally:
+            os.unlink(lock_path)
+
+
+def sync_path(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def create_output(output_file: str) -> Iterator[str]:
+    """Yields a path that becomes `output_file` on success, and is deleted otherwise."""
+    directory, name = os.path.split(output_file)
+    directory = os.path.realpath(directory)
+    partial_file = os.path.join(directory, name + ".partial")
+    try:
+        # A program of an interrupted backup may still have the old file open.
+        Path(partial_file).unlink(missing_ok=True)
+        yield partial_file
+        sync_path(partial_file)
+        os.rename(partial_file, output_file)
+        sync_path(directory)
+    finally:
+        Path(partial_file).unlink(missing_ok=True)
 
 
 def main() -> None:
@@ -160,17 +228,14 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.earlier is not None and arguments.backing_file is None:
         parser.error(f"the earlier snapshot '{arguments.earlier}' needs a backing_file")
-    if os.path.lexists(arguments.output_file):
-        parser.error(f"{arguments.output_file} already exists")
 
-    # An interrupted backup must not look like a complete one.
-    partial_file = os.path.abspath(arguments.output_file + ".partial")
     try:
-        write_backup(arguments.uri, arguments.earlier, arguments.backing_file, partial_file)
-        os.rename(partial_file, arguments.output_file)
+        with lock_output(arguments.output_file):
+            if os.path.lexists(arguments.output_file):
+                parser.error(f"{arguments.output_file} already exists")
+            with create_output(arguments.output_file) as partial_file:
+                write_backup(arguments.uri, arguments.earlier, arguments.backing_file, partial_file)
     except (BackupError, nbd.Error, subprocess.CalledProcessError, OSError) as error:
-        with contextlib.suppress(OSError):
-            os.unlink(partial_file)
         sys.exit(f"{parser.prog}: {error}")
 
 

@@ -3,16 +3,20 @@
 import json
 import os
 import re
+import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import MIB
+from harness import MIB, wait_until
 from nbd_tools import run_tool
 from test_monitoring import fetch_text
 
 SCRIPT = Path(__file__).parent.parent / "examples/incremental_backup.py"
+NBD_REQUEST_MAGIC = 0x25609513
+NBD_CMD_DISC = 2
 
 
 class Backups:
@@ -23,9 +27,12 @@ class Backups:
         cluster.create_volume("disk", "8M")
         for index, name in enumerate(("monday", "tuesday", "wednesday")):
             self.take_snapshot(f"disk@{name}", index * MIB)
-        # Records the subcommands that the script runs.
+        # Records the subcommands that the script runs. One waits if `pause-SUBCOMMAND` exists.
         wrapper = directory / "qemu-img"
-        wrapper.write_text('#!/bin/sh\necho "$1" >> commands\nexec /usr/bin/qemu-img "$@"\n')
+        wrapper.write_text('#!/bin/sh\necho "$1" >> commands\n'
+                           'if mv "pause-$1" paused 2>/dev/null; then\n'
+                           '  while [ -e paused ]; do sleep 0.05; done\n'
+                           'fi\nexec /usr/bin/qemu-img "$@"\n')
         wrapper.chmod(0o755)
 
     def take_snapshot(self, export, offset):
@@ -114,3 +121,60 @@ def test_compares_a_chain_without_labels_once(backups):
     backups.cluster.run("volume", "resize", "disk", "--size", "16M")
     backups.take_snapshot("disk@larger", 12 * MIB)
     backups.assert_written("disk@larger", "tuesday", "tuesday", "larger")
+
+
+def test_second_run_for_one_output_is_refused_and_leaves_the_first_intact(backups):
+    backups.assert_written("disk@monday", "monday")
+    job = ("disk@tuesday", "monday", "monday", "tuesday")
+    paused = backups.directory / "paused"
+    (backups.directory / "pause-bitmap").touch()
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(backups.run_script, *job)
+        try:
+            wait_until(paused.exists, "the first run is about to label its file")
+            second = backups.run_script(*job)
+        finally:
+            paused.unlink(missing_ok=True)
+    assert second.returncode == 1 and "another backup is writing tuesday" in second.stderr
+    assert (first.result().returncode, first.result().stderr) == (0, "")
+    assert [path.name for path in backups.directory.glob("tuesday*")] == ["tuesday"]
+    run_tool("qemu-img", "compare", "-F", "raw", backups.directory / "tuesday",
+             backups.cluster.get_uri("disk@tuesday"))
+
+
+def test_refuses_a_backing_file_whose_modification_its_bitmap_does_not_record(backups):
+    backups.assert_written("disk@tuesday", "shrunk")
+    run_tool("qemu-img", "resize", "--shrink", backups.directory / "shrunk", "1M")
+    backups.assert_refused("disk@wednesday", "tuesday", "shrunk")
+
+    backups.assert_written("disk@tuesday", "overwritten")
+    with open(backups.directory / "overwritten", "r+b") as file:
+        file.seek(file.read().index(backups.cluster.read_volume("disk@tuesday", 4096)))
+        file.write(bytes(4096))
+    backups.assert_refused("disk@wednesday", "tuesday", "overwritten")
+
+
+def test_follows_symbolic_links_to_the_directory_and_the_backing_file(backups):
+    (backups.directory / "disks/second/daily").mkdir(parents=True)
+    (backups.directory / "daily").symlink_to("disks/second/daily")
+    backups.assert_written("disk@monday", "monday")
+    backups.assert_written("disk@tuesday", "monday", "monday", "daily/tuesday")
+    (backups.directory / "latest").symlink_to("daily/tuesday")
+    backups.assert_written("disk@wednesday", "tuesday", "latest", "wednesday")
+
+
+def test_failed_backup_ends_its_connection_with_a_disconnect_request(backups):
+    proxy_path, sent_path = (backups.cluster.directory / name for name in ("proxy.sock", "sent"))
+    with subprocess.Popen(["socat", "-r", sent_path, f"UNIX-LISTEN:{proxy_path}",
+                           f"UNIX-CONNECT:{backups.cluster.directory / 'nbd.sock'}"]) as proxy:
+        try:
+            wait_until(proxy_path.exists, "the proxy listens")
+            result = subprocess.run(
+                ["/usr/bin/python3", SCRIPT, f"nbd+unix:///disk@tuesday?socket={proxy_path}",
+                 "monday", "absent", "tuesday"], cwd=backups.directory, capture_output=True)
+            proxy.wait(timeout=30)
+        finally:
+            proxy.kill()
+    assert result.returncode == 1 and b"absent" in result.stderr
+    magic, _, command = struct.unpack(">IHH", sent_path.read_bytes()[-28:-20])
+    assert (magic, command) == (NBD_REQUEST_MAGIC, NBD_CMD_DISC)
