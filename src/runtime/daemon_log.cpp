@@ -1,7 +1,10 @@
 #include "runtime/daemon_log.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <condition_variable>
+#include <csignal>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -9,14 +12,26 @@
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include "common/check.h"
 #include "runtime/log_rate_limiter.h"
 
 namespace buddy {
 namespace {
 
 constexpr Duration kSummaryInterval = 5s;
+constexpr Duration kFlushTimeout = 2s;
 constexpr size_t kMaxQueuedRecords = 4096;
 constexpr size_t kMaxFieldsBytes = 4096;
+
+// The exit flushes stderr, and would wait for its lock while a write is blocked. So the log has its
+// own stream, without a buffer that the exit would flush.
+spdlog::sink_ptr create_error_sink() {
+  FILE* stream = fdopen(STDERR_FILENO, "w");
+  CHECK(stream != nullptr);
+  std::setvbuf(stream, nullptr, _IONBF, 0);
+  return std::make_shared<spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>>(
+      stream);
+}
 
 // Writes on its own thread, so that a slow standard error never blocks an event loop. The thread
 // sleeps while nothing is logged.
@@ -37,7 +52,7 @@ class DaemonLog {
     std::unique_lock lock(mutex_);
     limiter_.finish_interval();
     condition_.notify_all();
-    condition_.wait(lock, [this] { return queue_.empty() && !is_writing_; });
+    condition_.wait_for(lock, kFlushTimeout, [this] { return queue_.empty() && !is_writing_; });
   }
 
  private:
@@ -82,7 +97,7 @@ class DaemonLog {
     condition_.notify_all();
   }
 
-  spdlog::logger logger_{"", std::make_shared<spdlog::sinks::stderr_sink_st>()};
+  spdlog::logger logger_{"", create_error_sink()};
   std::mutex mutex_;
   std::condition_variable_any condition_;
   LogRateLimiter limiter_{std::bind_front(&DaemonLog::queue_record, this)};
@@ -97,6 +112,7 @@ DaemonLog* installed_log = nullptr;
 }  // namespace
 
 void install_daemon_log(LogLevel minimum_level) {
+  std::signal(SIGPIPE, SIG_IGN);
   installed_log = new DaemonLog;
   set_log_sink(minimum_level, std::bind_front(&DaemonLog::write_record, installed_log));
   std::atexit(flush_daemon_log);
