@@ -9,7 +9,6 @@ import subprocess
 import pytest
 
 from harness import BUDDY, MIB, connect_uri, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def format_server(network, number):
@@ -50,8 +49,7 @@ class Deployment:
             yield
 
 
-@pytest.mark.parametrize("is_relative", [False, pytest.param(True, marks=known_bug(
-    "buddy init accepts a relative data_directory, and its next run deletes the stores"))])
+@pytest.mark.parametrize("is_relative", [False, True])
 def test_adding_a_server_keeps_the_stores(scratch_directory, is_relative):
     prefix = "" if is_relative else f"{scratch_directory}/"
     deployment = Deployment(scratch_directory, prefix + "data/{name}")
@@ -68,11 +66,9 @@ def test_adding_a_server_keeps_the_stores(scratch_directory, is_relative):
         with deployment.topology.open("a") as file:
             file.write(format_server(deployment.network, 3))
         deployment.run_init()
-        with check_known_bug():
-            assert set(scratch_directory.rglob("loop-0.store")) == stores
+        assert set(scratch_directory.rglob("loop-0.store")) == stores
 
 
-@known_bug("buddy init deletes the session files that a gateway keeps beside its configuration")
 def test_repeated_init_keeps_session_files(scratch_directory):
     deployment = Deployment(scratch_directory, f"{scratch_directory}/data/{{name}}")
     address = f"{deployment.network}.1:10809"
@@ -85,11 +81,9 @@ def test_repeated_init_keeps_session_files(scratch_directory):
             session_files = set(scratch_directory.rglob("*.sessions"))
             assert session_files
             deployment.run_init()
-            with check_known_bug():
-                assert set(scratch_directory.rglob("*.sessions")) == session_files
+            assert set(scratch_directory.rglob("*.sessions")) == session_files
 
 
-@known_bug("buddy init deletes hosts in a directory whose credentials/ belongs to another program")
 def test_init_keeps_files_of_other_programs(scratch_directory):
     deployment = Deployment(scratch_directory, "/var/lib/buddy/{name}")
     (deployment.output / "credentials").mkdir(parents=True)
@@ -97,12 +91,10 @@ def test_init_keeps_files_of_other_programs(scratch_directory):
     inventory = deployment.output / "hosts"
     inventory.write_text("[storage]\nstore-1\n")
     assert deployment.run_init().returncode == 1
-    with check_known_bug():
-        assert inventory.is_file()
+    assert inventory.is_file()
 
 
 @pytest.mark.parametrize("is_link", [False, True])
-@known_bug("control backup writes through an existing FILE.partial, and keeps its mode")
 def test_backup_ignores_an_existing_partial_file(create_cluster, scratch_directory, is_link):
     cluster = create_cluster("--servers", 2)
     backup = scratch_directory / "control.backup"
@@ -112,12 +104,10 @@ def test_backup_ignores_an_existing_partial_file(create_cluster, scratch_directo
     other_file.chmod(0o666)
     partial.symlink_to(other_file) if is_link else partial.hardlink_to(other_file)
     cluster.run("control", "backup", backup, check=False)
-    with check_known_bug():
-        assert other_file.read_bytes() == b"content"
-        assert not backup.exists() or backup.stat().st_mode & 0o077 == 0
+    assert other_file.read_bytes() == b"content"
+    assert not backup.exists() or backup.stat().st_mode & 0o077 == 0
 
 
-@known_bug("control backup replaces a symbolic link instead of its target, and reports success")
 def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_directory):
     cluster = create_cluster("--servers", 2)
     link = scratch_directory / "stdout"  # Like /dev/stdout, which the bug would replace.
@@ -126,6 +116,5 @@ def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_
     with backup.open("wb") as file:
         result = subprocess.run([BUDDY, "control", "backup", link, "--config", cluster.config],
                                 stdout=file, timeout=60)
-    with check_known_bug():
-        assert link.is_symlink()
-        assert result.returncode != 0 or not backup.read_bytes().startswith(b"Wrote")
+    assert link.is_symlink()
+    assert result.returncode != 0 or not backup.read_bytes().startswith(b"Wrote")

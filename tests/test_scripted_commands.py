@@ -27,36 +27,30 @@ def test_every_successful_relative_resize_grows_the_volume(create_cluster):
         assert size_bytes == (1 + success_count) * MIB
 
 
-@pytest.mark.parametrize("value", ["false", pytest.param("", marks=known_bug(
-    "a flag with an empty value, as from --force=$UNSET, counts as set"))])
+@pytest.mark.parametrize("value", ["false", ""])
 def test_force_without_a_true_value_keeps_an_attached_volume(create_cluster, value):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
     with cluster.connect("disk") as handle:
         handle.pwrite(SECTOR, 0)
         result = cluster.run("volume", "delete", "disk", f"--force={value}", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0
 
 
-@known_bug("a command exits with 0 although its buffered output could not be written")
 def test_failed_output_fails_the_command(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
     with open("/dev/full", "w") as file:
         exit_status = start_command(cluster, "volume", "list", "--json", stdout=file).wait(60)
-    with check_known_bug():
-        assert exit_status == 1
+    assert exit_status == 1
 
 
-@pytest.mark.parametrize("name", ["server-1", pytest.param("etcd-1", marks=known_bug(
-    "an etcd member's file is refused as --config, although it has a [cluster] table"))])
+@pytest.mark.parametrize("name", ["server-1", "etcd-1"])
 def test_daemon_file_works_as_config(create_cluster, name):
     cluster = create_cluster("--servers", 2)
     [config] = cluster.directory.glob(f"config/*/{name}.toml")
     result = run_buddy("status", config=config, check=False)
-    with check_known_bug():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @known_bug("drain succeeds if the server's disk is lost before its copies have moved")

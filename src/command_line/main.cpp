@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <list>
 #include <map>
+#include <span>
 
 #include <CLI/CLI.hpp>
 
@@ -101,6 +103,17 @@ std::string describe_parse_error(CLI::App& parser, const CLI::ParseError& error)
                      suggest_name(word, {names.begin(), names.end()}));
 }
 
+// CLI11 takes "--name=" for "--name", which would set a flag or take the next argument as the
+// value.
+void check_values_not_empty(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(fmt::format("{} has an empty value", argument));
+    }
+  }
+}
+
 int run_program(int argument_count, char** arguments, bool is_json_requested) {
   CLI::App root(kProgramDescription, "buddy");
   root.set_version_flag("--version", fmt::format("buddy {}", get_product_version()));
@@ -114,6 +127,7 @@ int run_program(int argument_count, char** arguments, bool is_json_requested) {
 
   std::string full_name = "buddy";
   try {
+    check_values_not_empty({arguments, static_cast<size_t>(argument_count)});
     root.parse(argument_count, arguments);
   } catch (const CLI::Success& success) {
     return root.exit(success);
@@ -138,8 +152,11 @@ int run_program(int argument_count, char** arguments, bool is_json_requested) {
     return kUsageExitStatus;
   }
   if (auto* unparsed = selected->command->get_unparsed_arguments()) *unparsed = parser.remaining();
-  const Result<> result = selected->command->run(global);
-  std::fflush(stdout);
+  Result<> result = selected->command->run(global);
+  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && result) {
+    result = make_error(ErrorCode::kIoError, "cannot write the standard output: {}",
+                        std::strerror(errno));
+  }
   if (!result) print_error(result.error(), global.is_json);
   return result ? EXIT_SUCCESS : EXIT_FAILURE;
 }

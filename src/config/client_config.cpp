@@ -10,7 +10,7 @@ Result<ClientConfig> load_cluster_table(const std::filesystem::path& path,
   auto root = ConfigTable::load_file(path);
   RETURN_IF_ERROR(root);
   ClientConfig config = read_client_config(*root, required_access);
-  root->ignore({"server", "controller", "gateway", "settings"});
+  root->ignore({"server", "controller", "gateway", "etcd", "settings"});
   RETURN_IF_ERROR(root->finish());
   return config;
 }

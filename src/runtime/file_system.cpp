@@ -28,10 +28,9 @@ Result<std::string> read_content(const FileDescriptor& file, const std::string& 
   return make_error(ErrorCode::kInvalidArgument, "{} exceeds {} bytes", path, max_bytes);
 }
 
-// `open_flag` is O_EXCL or O_TRUNC.
-Result<> write_file(const std::string& path, std::string_view content, int open_flag,
-                    bool is_durable) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | open_flag, 0600));
+// `file` is the result of creating `path`.
+Result<> write_content(const FileDescriptor& file, const std::string& path,
+                       std::string_view content, bool is_durable) {
   if (!file.is_open()) return make_file_error("create", path);
   while (!content.empty()) {
     const ssize_t written_bytes = write(file.get(), content.data(), content.size());
@@ -72,22 +71,30 @@ Result<> create_private_directory(const std::string& path) {
 }
 
 Result<> create_private_file(const std::string& path, std::string_view content) {
-  RETURN_IF_ERROR(write_file(path, content, O_EXCL, /*is_durable=*/true));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_EXCL, 0600));
+  RETURN_IF_ERROR(write_content(file, path, content, /*is_durable=*/true));
   return sync_parent_directory(path);
 }
 
 Result<> replace_file(const std::filesystem::path& path, std::string_view content,
                       bool is_durable) {
   const auto status = std::filesystem::status(path);
-  if (exists(status) && !is_regular_file(status)) {
+  if (exists(symlink_status(path)) && !is_regular_file(status)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.string());
   }
   if (exists(status) && read_file(path) == content) return {};
   RETURN_IF_ERROR(create_private_directory(absolute(path).parent_path()));
-  const std::string temporary_path = path.string() + ".partial";
-  RETURN_IF_ERROR(write_file(temporary_path, content, O_TRUNC, is_durable));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
-  return is_durable ? sync_parent_directory(path) : Result<>();
+  const std::string target_path = weakly_canonical(path);
+  // A fixed name could belong to a concurrent writer, or be a link to another file.
+  std::string temporary_path = target_path + ".partial-XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  Result<> result = write_content(file, target_path, content, is_durable);
+  if (result && rename(temporary_path.c_str(), target_path.c_str()) != 0) {
+    result = make_file_error("replace", path);
+  }
+  if (!result && file.is_open()) unlink(temporary_path.c_str());
+  RETURN_IF_ERROR(result);
+  return is_durable ? sync_parent_directory(target_path) : Result<>();
 }
 
 Result<> replace_public_file(const std::filesystem::path& path, std::string_view content) {

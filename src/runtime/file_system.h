@@ -23,7 +23,7 @@ Result<> create_private_directory(const std::string& path);
 Result<> create_private_file(const std::string& path, std::string_view content);
 
 // Atomically replaces `path` with a file that only its owner can access, and creates its parent
-// directories. Does nothing if it already has this content.
+// directories. Follows symbolic links. Does nothing if it already has this content.
 Result<> replace_file(const std::filesystem::path& path, std::string_view content,
                       bool is_durable = false);
 

@@ -17,6 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kGeneratedHeader =
+    "# Generated from the topology file, and overwritten when that is applied.\n";
+
 class TomlWriter {
  public:
   void begin_table(std::string_view header) { text_ += fmt::format("\n{}\n", header); }
@@ -45,7 +48,7 @@ class TomlWriter {
     text_ += fmt::format("{} = {}\n", key, literal);
   }
 
-  std::string text_ = "# Generated from the topology file, and overwritten when that is applied.\n";
+  std::string text_{kGeneratedHeader};
 };
 
 void add_cluster_table(TomlWriter& writer, const Topology& topology, const std::string& key_file) {
@@ -78,6 +81,40 @@ void add_control_keys(TomlWriter& writer, const Topology& topology,
 Result<> copy_credential(const fs::path& source, const fs::path& destination) {
   return read_file(source).and_then(
       [&](const std::string& content) { return replace_file(destination, content); });
+}
+
+// Relative to the credentials, and to a host's directory.
+std::vector<fs::path> list_key_files() {
+  const TlsFiles tls = get_tls_files(kTlsDirectory);
+  return {kClientKeyFile, kClusterKeyFile, tls.certificate_path, tls.key_path};
+}
+
+void remove_if_empty(const fs::path& directory) {
+  if (fs::is_directory(fs::symlink_status(directory)) && fs::is_empty(directory))
+    fs::remove(directory);
+}
+
+Result<> remove_generated_configs(const fs::path& directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (!entry.is_regular_file() || entry.path().extension() != ".toml") continue;
+    const Result<std::string> text = read_file(entry.path());
+    RETURN_IF_ERROR(text);
+    if (text->starts_with(kGeneratedHeader)) fs::remove(entry.path());
+  }
+  return {};
+}
+
+// Keeps everything else, such as the stores and session files of daemons that run in place.
+Result<> remove_generated_files(const fs::path& host_directory) {
+  for (const fs::path& file : list_key_files()) fs::remove(host_directory / file);
+  RETURN_IF_ERROR(remove_generated_configs(host_directory));
+  for (const fs::directory_entry& entry : fs::directory_iterator(host_directory)) {
+    if (!entry.is_directory()) continue;
+    RETURN_IF_ERROR(remove_generated_configs(entry.path()));
+    remove_if_empty(entry.path());
+  }
+  remove_if_empty(host_directory);
+  return {};
 }
 
 Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
@@ -183,7 +220,11 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
                     fs::perm_options::add);
   }
   RETURN_IF_ERROR(create_credentials(credentials));
-  fs::remove_all(hosts);
+  for (const fs::path& file : list_key_files()) RETURN_IF_ERROR(read_file(credentials / file));
+  RETURN_IF_ERROR(create_private_directory(hosts));
+  for (const fs::directory_entry& entry : fs::directory_iterator(hosts)) {
+    if (entry.is_directory()) RETURN_IF_ERROR(remove_generated_files(entry.path()));
+  }
 
   std::map<std::string, std::set<Role>> roles_by_host;
   for (const ProcessSpecification& process : topology.processes) {

@@ -29,7 +29,8 @@ Result<> write_client_config(const Topology& topology, const std::filesystem::pa
 Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);
 
 // Writes credentials/ unless it exists, then replaces cluster.toml, prometheus_targets.json and
-// hosts/HOST, a configuration directory with only the keys that the host's processes need.
+// hosts/HOST, a configuration directory with only the keys that the host's processes need. It
+// deletes only files that it has generated.
 Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);
 
 }  // namespace buddy
