@@ -1,8 +1,10 @@
 // Run by test_client_library.py with the configuration of a cluster that has a 64 MiB volume
 // "disk".
 
+#include <array>
 #include <atomic>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include <buddy/client.h>
@@ -157,6 +159,70 @@ TEST(ClientLibraryTest, CallbackCannotBlockButMayDestroyVolumeAndClient) {
   Client client(config_path);
   while (get_error_code([&] { client.attach_volume("disk"); }) == ErrorCode::kAttachedElsewhere) {
   }
+}
+
+TEST(ClientLibraryTest, CallbackMayUseTheVolumeWhoseDestructorWaitsForIt) {
+  Client client(config_path);
+  std::array<std::byte, 4096> block{};
+  for (int round = 0; round < 20; ++round) {
+    int callback_count = 0;
+    {
+      Volume volume = client.attach_volume("disk");
+      volume.read_async(0, block, [&](const std::optional<Error>&) {
+        EXPECT_GT(volume.get_size_bytes(), 0);
+        volume.write_async(0, block, [&](const std::optional<Error>&) {
+          volume.write_zeroes_async(0, 1, [&](const std::optional<Error>&) { ++callback_count; });
+        });
+      });
+    }
+    EXPECT_EQ(callback_count, 1);
+  }
+}
+
+TEST(ClientLibraryTest, AttachWaitsForTheWritesOfABackgroundDetach) {
+  constexpr int kWriteCount = 2000;
+  Client client(config_path, std::chrono::seconds(60));
+  const std::vector block(4096, std::byte{9});
+  std::latch destroyed(1);
+  std::atomic<int> success_count = 0;
+  auto volume = std::make_unique<Volume>(client.attach_volume("disk"));
+  std::latch submitted(1);
+  volume->write_async(0, block, [&](const std::optional<Error>&) {
+    submitted.wait();
+    for (size_t index = 0; index < kWriteCount; ++index) {
+      volume->write_async(index * block.size(), block,
+                          [&](const std::optional<Error>& error) { success_count += !error; });
+    }
+    volume.reset();
+    destroyed.count_down();
+  });
+  submitted.count_down();
+  destroyed.wait();
+  std::vector<std::byte> result(block.size());
+  client.attach_volume("disk").read((kWriteCount - 1) * block.size(), result);
+  EXPECT_EQ(success_count, kWriteCount);
+  EXPECT_EQ(result, block);
+}
+
+TEST(ClientLibraryTest, AttachmentHasTheNewSizeWhenResizeReturns) {
+  Client client(config_path, std::chrono::seconds(60));
+  client.create_volume("growing", 4096);
+  Volume volume = client.attach_volume("growing");
+  // The callback keeps the library's thread from receiving the route that the controller pushes.
+  std::latch blocked(1);
+  std::promise<void> resized;
+  volume.write_zeroes_async(0, 1, [&](const std::optional<Error>&) {
+    blocked.count_down();
+    if (resized.get_future().wait_for(std::chrono::seconds(2)) == std::future_status::ready) {
+      EXPECT_EQ(volume.get_size_bytes(), 8192);
+    }
+  });
+  blocked.wait();
+  client.resize_volume("growing", 8192);
+  resized.set_value();
+  EXPECT_EQ(get_error_code([&] { volume.write_zeroes(8191, 1); }), std::nullopt);
+  volume.detach();
+  client.delete_volume("growing");
 }
 
 }  // namespace

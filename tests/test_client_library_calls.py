@@ -55,8 +55,7 @@ def start_client(cluster, shell_program):
         yield start
 
 
-@pytest.mark.parametrize("has_refused_write", [
-    False, pytest.param(True, marks=known_bug("a standby whose write was refused never detaches"))])
+@pytest.mark.parametrize("has_refused_write", [False, True])
 def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_write):
     holder, standby = start_client(), start_client()
     # These keep the standby's connections to the servers open.
@@ -74,11 +73,9 @@ def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_wr
         assert client.call_method("destroy", "disk") == "ok"
 
     result = start_client().call_method("attach_volume", "disk")
-    with check_known_bug():
-        assert result == "ok"
+    assert result == "ok"
 
 
-@known_bug("a detach cannot be repeated after a timeout, and the volume stays attached")
 def test_detach_can_be_repeated_after_a_timeout(cluster, start_client):
     client = start_client(io_timeout_seconds=2)
     client.attach_volume("disk")
@@ -90,17 +87,14 @@ def test_detach_can_be_repeated_after_a_timeout(cluster, start_client):
 
     result = wait_until(lambda: {client.call_method("detach", "disk")} - {"kTimeout"},
                         "the detach has a result")
-    with check_known_bug():
-        assert result == {"ok"}
+    assert result == {"ok"}
     assert start_client().call_method("attach_volume", "disk") == "ok"
 
 
-@known_bug("look_up_size_bytes returns 0 for a snapshot")
 def test_size_lookup_of_a_snapshot_is_correct_or_fails(cluster, start_client):
     cluster.run("snapshot", "create", "disk@first")
     result = start_client().call_method("look_up_size_bytes", "disk@first")
-    with check_known_bug():
-        assert result in (str(MIB), "kNotFound", "kInvalidArgument")
+    assert result in (str(MIB), "kNotFound", "kInvalidArgument")
 
 
 @known_bug("a snapshot can be read after its detach")

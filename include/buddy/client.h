@@ -99,7 +99,7 @@ class Volume {
   // background.
   ~Volume();
 
-  // Grows after a resize.
+  // Grows with Client::resize_volume, and shortly after a resize by another client.
   uint64_t get_size_bytes() const;
 
   void read(uint64_t offset_bytes, std::span<std::byte> destination);

@@ -127,11 +127,14 @@ class NativeClient final : public Client, public ReadSessionSource {
     context_.directory = create_route_source(runtime, context_.options);
     context_.link_timer = runtime.create_timer([this] { tick_links(); });
     context_.session_timer = runtime.create_timer([this] { tick_sessions(); });
+    drain_timer_ = runtime.create_timer([this] {
+      for (const std::function<void()>& retry : std::exchange(deferred_sessions_, {})) retry();
+    });
   }
 
   void attach_volume(const std::string& name, bool is_forced,
                      Callback<std::shared_ptr<AttachedVolume>> callback) override {
-    context_.directory->look_up(
+    look_up_for_session(
         name, [this, is_forced, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
           start_attach(*route, {.is_forced = is_forced}, callback);
@@ -140,7 +143,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void open_volume(const std::string& name,
                    Callback<std::shared_ptr<OpenVolume>> callback) override {
-    context_.directory->look_up(
+    look_up_for_session(
         name, [this, callback = std::move(callback)](const Result<proto::Route>& route) {
           callback(route.and_then([this](const proto::Route& found) { return open_route(found); }));
         });
@@ -148,7 +151,7 @@ class NativeClient final : public Client, public ReadSessionSource {
 
   void control_attachment(const std::string& name, const AttachmentCommand& command,
                           Callback<AttachmentStatus> callback) override {
-    context_.directory->look_up(
+    look_up_for_session(
         name, [this, command, callback = std::move(callback)](Result<proto::Route> route) {
           if (!route) return callback(tl::unexpected(std::move(route.error())));
           if (command.kind == AttachmentCommand::Kind::kAllowHandover &&
@@ -167,7 +170,7 @@ class NativeClient final : public Client, public ReadSessionSource {
   }
 
   void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
-    context_.directory->look_up(name, [callback = std::move(callback)](Result<proto::Route> route) {
+    look_up_volume_route(name, [callback = std::move(callback)](Result<proto::Route> route) {
       if (!route) return callback(tl::unexpected(std::move(route.error())));
       callback(VolumeInfo{.id = VolumeId{route->volume()}, .size_bytes = route->size_bytes()});
     });
@@ -224,6 +227,29 @@ class NativeClient final : public Client, public ReadSessionSource {
     return options.shared_routes != nullptr
                ? options.shared_routes->create_source(runtime, options, std::move(handlers))
                : std::make_unique<RouteDirectory>(runtime, options, std::move(handlers));
+  }
+
+  void look_up_volume_route(const std::string& name, RouteSource::RouteCallback callback) {
+    context_.directory->look_up(
+        name, [name, callback = std::move(callback)](Result<proto::Route> route) {
+          if (!route || !route->has_snapshot()) return callback(std::move(route));
+          callback(make_error(ErrorCode::kNotFound, "'{}' is a snapshot, expected a volume", name));
+        });
+  }
+
+  // A new session replaces a detaching one, so it waits until that one's requests have finished.
+  // Their own timeouts bound the wait.
+  void look_up_for_session(const std::string& name, RouteSource::RouteCallback callback) {
+    look_up_volume_route(
+        name, [this, name, callback = std::move(callback)](Result<proto::Route> route) {
+          const auto session = route ? sessions_.find(VolumeId{route->volume()}) : sessions_.end();
+          if (session == sessions_.end() || !session->second->is_draining()) {
+            return callback(std::move(route));
+          }
+          deferred_sessions_.emplace_back(
+              [this, name, callback] { look_up_for_session(name, callback); });
+          schedule_tick(*drain_timer_);
+        });
   }
 
   Result<std::shared_ptr<OpenVolume>> open_route(const proto::Route& route) {
@@ -322,6 +348,8 @@ class NativeClient final : public Client, public ReadSessionSource {
   boost::unordered_flat_map<VolumeId, std::shared_ptr<VolumeSession>> sessions_;
   boost::unordered_flat_map<VolumeId, std::weak_ptr<VolumeHandle>> open_volumes_;
   std::list<std::shared_ptr<VolumeHandle>> attaching_volumes_;
+  std::vector<std::function<void()>> deferred_sessions_;
+  std::unique_ptr<Timer> drain_timer_;
 };
 
 }  // namespace

@@ -99,10 +99,8 @@ void VolumeSession::apply_route(const proto::Route& route) {
 bool VolumeSession::handle_tick(MonotonicTime now) {
   while (!queue_.is_empty() && queue_.get_oldest()->deadline <= now) {
     ++context_.counters.timeout_count;
-    // The writes that follow a standby's attach must not be sent without it.
     if (queue_.get_oldest()->operation == Operation::kAttach) {
-      is_taking_over_ = false;
-      fail_all_requests(make_timeout_error());
+      fail_attach(make_timeout_error());
     } else {
       has_io_timed_out_ |= queue_.get_oldest()->has_range();
       fail_request(queue_.get_oldest(), make_timeout_error());
@@ -202,7 +200,8 @@ void VolumeSession::handle_notice(const ReconnectNotice& notice) {
 
 Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
   if (close_reason_) return tl::unexpected(*close_reason_);
-  if (is_detaching_) {
+  // A detach that has timed out may be repeated.
+  if (is_detaching_ && (request.operation != Operation::kDetach || !queue_.is_empty())) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is detaching", name_);
   }
   if (request.offset_bytes > size_bytes_ ||
@@ -400,6 +399,8 @@ void VolumeSession::requeue_claim(PartIterator part) {
 
 void VolumeSession::handle_final_error(const RequestPart& part, ReplyStatus status) {
   Error error = make_reply_error(name_, part, status);
+  // The primary still counts the standby as a user, so the session must stay able to detach.
+  if (part.operation == Operation::kAttach && attach_.is_standby()) return fail_attach(error);
   const bool is_lost = status == ReplyStatus::kFenced || part.operation == Operation::kAttach ||
                        part.operation == Operation::kDetach;
   if (is_lost && !attach_.is_reader()) return close(std::move(error));
@@ -456,6 +457,12 @@ void VolumeSession::fail_request(RequestList::iterator request, Error error) {
 
 void VolumeSession::fail_all_requests(const Error& error) {
   while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
+}
+
+// The writes that follow a standby's attach must not be sent without it.
+void VolumeSession::fail_attach(const Error& error) {
+  is_taking_over_ = false;
+  fail_all_requests(error);
 }
 
 Error VolumeSession::make_timeout_error() const {

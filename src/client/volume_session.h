@@ -58,6 +58,11 @@ class VolumeSession final : public ServerLink::User,
   uint64_t get_generation() const { return attach_.get_generation(); }
   bool is_closed() const { return close_reason_.has_value(); }
   bool is_detaching() const { return is_detaching_; }
+  // Whether a detach still waits for earlier requests.
+  bool is_draining() {
+    return is_detaching_ && !queue_.is_empty() &&
+           queue_.get_oldest()->operation != Operation::kDetach;
+  }
 
  private:
   using PartIterator = std::vector<RequestPart>::iterator;
@@ -92,6 +97,7 @@ class VolumeSession final : public ServerLink::User,
   void finish_request(RequestList::iterator request);
   void fail_request(RequestList::iterator request, Error error);
   void fail_all_requests(const Error& error);
+  void fail_attach(const Error& error);
   Error make_timeout_error() const;
 
   ClientContext& context_;

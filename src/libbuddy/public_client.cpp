@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 
 #include "admin/snapshot_requests.h"
 #include "buddy/client.h"
@@ -10,10 +11,28 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaxIoTimeout = std::chrono::days(365);
 
-AttachedVolume::Callback<void> adapt_callback(Volume::Callback callback) {
-  return [callback = std::move(callback)](const Result<>& result) {
+// Shared, because a callback may destroy its volume.
+using CallbackCount = std::shared_ptr<std::atomic<uint64_t>>;
+
+// `pending_count` includes the callback until it has returned.
+AttachedVolume::Callback<void> adapt_callback(Volume::Callback callback,
+                                              const CallbackCount& pending_count) {
+  ++*pending_count;
+  return [callback = std::move(callback), pending_count](const Result<>& result) {
     callback(result ? std::nullopt : std::optional(convert_error(result.error())));
+    --*pending_count;
   };
+}
+
+// The detach keeps `volume` and `thread_owner` alive until it has finished.
+std::future<void> post_detach(const ClientThread& thread, std::shared_ptr<AttachedVolume> volume,
+                              std::shared_ptr<ClientThread> thread_owner = nullptr) {
+  const auto finished = std::make_shared<std::promise<void>>();
+  std::future<void> future = finished->get_future();
+  thread.post([volume = std::move(volume), finished, thread_owner = std::move(thread_owner)] {
+    volume->detach([volume, finished, thread_owner](const Result<>&) { finished->set_value(); });
+  });
+  return future;
 }
 
 ClientOptions load_options(const std::string& config_path, std::chrono::milliseconds io_timeout) {
@@ -42,6 +61,7 @@ std::string check_name(const std::string& name) {
 struct Volume::State {
   std::shared_ptr<ClientThread> thread;
   std::shared_ptr<AttachedVolume> volume;
+  CallbackCount pending_count = std::make_shared<CallbackCount::element_type>();
 };
 
 Volume::Volume(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -50,15 +70,13 @@ Volume::Volume(Volume&&) noexcept = default;
 
 Volume::~Volume() {
   if (state_ == nullptr) return;
-  const bool is_in_callback = state_->thread->is_current_thread();
-  const auto finished = std::make_shared<std::promise<void>>();
-  const std::future<void> future = finished->get_future();
-  // The callback keeps the volume alive, and also the thread if nobody waits for it.
-  state_->thread->post([volume = std::move(state_->volume), finished,
-                        thread = is_in_callback ? state_->thread : nullptr] {
-    volume->detach([volume, finished, thread](const Result<>&) { finished->set_value(); });
-  });
-  if (!is_in_callback) future.wait();
+  if (state_->thread->is_current_thread()) {
+    post_detach(*state_->thread, std::move(state_->volume), state_->thread);
+    return;
+  }
+  // A callback may call this volume's methods, and so start further requests.
+  while (*state_->pending_count > 0) post_detach(*state_->thread, state_->volume).wait();
+  post_detach(*state_->thread, std::move(state_->volume)).wait();
 }
 
 uint64_t Volume::get_size_bytes() const {
@@ -127,7 +145,8 @@ void Volume::detach() {
 void Volume::read_async(uint64_t offset_bytes, std::span<std::byte> destination,
                         Callback callback) {
   auto store_data = [destination,
-                     callback = adapt_callback(std::move(callback))](const Result<Buffer>& data) {
+                     callback = adapt_callback(std::move(callback), state_->pending_count)](
+                        const Result<Buffer>& data) {
     if (!data) return callback(tl::unexpected(data.error()));
     std::ranges::copy(data->span(), destination.begin());
     callback({});
@@ -139,17 +158,19 @@ void Volume::read_async(uint64_t offset_bytes, std::span<std::byte> destination,
 
 void Volume::write_async(uint64_t offset_bytes, std::span<const std::byte> data,
                          Callback callback) {
-  state_->thread->post([offset_bytes, volume = state_->volume.get(), copy = Buffer::copy_from(data),
-                        callback = adapt_callback(std::move(callback))]() mutable {
-    volume->write(offset_bytes, std::move(copy), std::move(callback));
-  });
+  state_->thread->post(
+      [offset_bytes, volume = state_->volume.get(), copy = Buffer::copy_from(data),
+       callback = adapt_callback(std::move(callback), state_->pending_count)]() mutable {
+        volume->write(offset_bytes, std::move(copy), std::move(callback));
+      });
 }
 
 void Volume::write_zeroes_async(uint64_t offset_bytes, uint64_t length_bytes, Callback callback) {
-  state_->thread->post([offset_bytes, length_bytes, volume = state_->volume.get(),
-                        callback = adapt_callback(std::move(callback))]() mutable {
-    volume->write_zeroes(offset_bytes, length_bytes, std::move(callback));
-  });
+  state_->thread->post(
+      [offset_bytes, length_bytes, volume = state_->volume.get(),
+       callback = adapt_callback(std::move(callback), state_->pending_count)]() mutable {
+        volume->write_zeroes(offset_bytes, length_bytes, std::move(callback));
+      });
 }
 
 Client::Client(const std::string& config_path, std::chrono::milliseconds io_timeout)
@@ -210,6 +231,8 @@ void Client::resize_volume(const std::string& name, uint64_t size_bytes) {
   request.mutable_resize_volume()->set_name(check_name(name));
   request.mutable_resize_volume()->set_size_bytes(size_bytes);
   get_value_or_throw(thread_->connect_admin_client()->call(request));
+  // The answer's route raises the size of this client's attachment, which a push does only later.
+  look_up_size_bytes(name);
 }
 
 void Client::delete_volume(const std::string& name, DeleteMode mode) {
