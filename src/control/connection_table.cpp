@@ -12,7 +12,6 @@ constexpr Duration kMinAnnouncementSliceInterval = 20ms;
 // A refused daemon tries again within this time.
 constexpr Duration kRefusalLifetime = 5s;
 constexpr size_t kMaxConnectionCount = 200'000;
-constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
 }  // namespace
 
@@ -55,7 +54,7 @@ void ConnectionTable::send_message(ConnectionId id, FrameType type,
                                    const google::protobuf::MessageLite& message) {
   const auto* entry = channels_.find(id);
   if (entry == nullptr) return;
-  if ((*entry)->get_unsent_bytes() > kMaxUnsentBytes) return close(id, "send queue is full");
+  if ((*entry)->is_send_queue_full()) return close(id, "send queue is full");
   if (deferred_ids_.erase(id) != 0) announce_leadership(**entry);
   (*entry)->send_message(type, message);
 }

@@ -8,6 +8,7 @@
 #include "common/version.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
+#include "rpc/message_fragments.h"
 
 namespace buddy {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kHandshakeTimeout = 5s;
 constexpr size_t kMaxStreamBacklogBytes = 512 * kKiB;
 // Below this size, a copy is cheaper than another I/O vector.
 constexpr size_t kMinSharedPayloadBytes = 512;
+constexpr size_t kMaxUnsentBytes = 64 * kMiB;
+constexpr Duration kSendStallTimeout = 3s;
 
 class StreamChannel final : public Channel {
  public:
@@ -41,6 +44,7 @@ class StreamChannel final : public Channel {
 
   void send_hello() {
     state_ = State::kAwaitingChallenge;
+    is_connector_ = true;
     hello_.level = credential_.level;
     runtime_.generate_secret(hello_.nonce);
     send_handshake(hello_);
@@ -53,9 +57,30 @@ class StreamChannel final : public Channel {
     if (is_ready() && (is_urgent || (normal_frames_.empty() && has_stream_capacity()))) {
       return write_frame(head.get_bytes(), std::move(payload));
     }
+    if (queued_bytes_ == 0) queue_progress_time_ = runtime_.get_time();
     queued_bytes_ += head.get_bytes().size() + payload.size();
     (is_urgent ? urgent_frames_ : normal_frames_)
         .push_back({Buffer::copy_from(head.get_bytes()), std::move(payload)});
+  }
+
+  void send_message(FrameType type, const google::protobuf::MessageLite& message) override {
+    const size_t size_bytes = message.ByteSizeLong();
+    if (size_bytes > kMaxMessageBytes) {
+      // The first fragment makes the peer close the channel, so both sides learn of the loss.
+      log_event(LogLevel::kError, "message_too_large", "type={} size_bytes={}", type, size_bytes);
+      return send(MessageFragment{.total_bytes = size_bytes, .type = type});
+    }
+    Buffer payload = Buffer::allocate(size_bytes);
+    if (!payload.empty()) {
+      message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(payload.data()));
+    }
+    if (size_bytes <= kMaxFramePayloadBytes) {
+      return send_frame(type, {}, std::move(payload), Priority::kNormal);
+    }
+    for (size_t offset = 0; offset < size_bytes; offset += kFragmentBytes) {
+      send(MessageFragment{.total_bytes = size_bytes, .type = type},
+           payload.slice(offset, std::min(kFragmentBytes, size_bytes - offset)));
+    }
   }
 
   bool is_ready() const override { return state_ == State::kReady; }
@@ -64,6 +89,13 @@ class StreamChannel final : public Channel {
 
   size_t get_unsent_bytes() const override {
     return stream_ ? queued_bytes_ + stream_->get_unsent_bytes() : 0;
+  }
+
+  bool is_send_queue_full() const override {
+    const size_t unsent_bytes = get_unsent_bytes();
+    return unsent_bytes > kMaxUnsentBytes &&
+           (peer_access_ != AccessLevel::kCluster || unsent_bytes > 2 * kMaxMessageBytes ||
+            runtime_.get_time() - queue_progress_time_ > kSendStallTimeout);
   }
 
   void set_send_deadline(MonotonicTime deadline) override {
@@ -106,6 +138,7 @@ class StreamChannel final : public Channel {
 
   void write_first_frame(std::list<QueuedFrame>& frames) {
     QueuedFrame& frame = frames.front();
+    queue_progress_time_ = runtime_.get_time();
     queued_bytes_ -= frame.head.size() + frame.payload.size();
     write_frame(frame.head.span(), std::move(frame.payload));
     frames.pop_front();
@@ -122,12 +155,21 @@ class StreamChannel final : public Channel {
     write_frame(EncodedFrameHead(Header::kType, encode_struct(header), {}).get_bytes(), {});
   }
 
+  // The first fragment allocates the whole message.
+  bool accepts_fragments() const {
+    return is_ready() && (is_connector_ || peer_access_ == AccessLevel::kCluster);
+  }
+
   void handle_data(ByteSpan bytes) {
     last_receive_time_ = runtime_.get_time();
     const std::shared_ptr<SharedState> shared = shared_;
     const Lifetime::Observer lifetime(lifetime_);
     while (!bytes.empty() && !lifetime.has_ended()) {
       Result<std::optional<Frame>> frame = shared->decoder.decode_frame(bytes);
+      if (frame && *frame && (*frame)->type == MessageFragment::kType && accepts_fragments()) {
+        frame = assembler_.add_fragment(**frame);
+        if (frame && !*frame) continue;
+      }
       if (!frame) return reject_peer(frame.error());
       if (!*frame) return;
       if (is_ready() && (*frame)->type >= kFirstApplicationFrameType) {
@@ -247,6 +289,8 @@ class StreamChannel final : public Channel {
   const Credential credential_;
   const std::shared_ptr<SharedState> shared_;
   State state_ = State::kAwaitingHello;
+  bool is_connector_ = false;
+  MessageAssembler assembler_;
 
   std::unique_ptr<Timer> handshake_timer_;
   HandshakeHello hello_;
@@ -260,6 +304,7 @@ class StreamChannel final : public Channel {
   std::list<QueuedFrame> urgent_frames_;  // Only before the handshake has finished.
   std::list<QueuedFrame> normal_frames_;
   size_t queued_bytes_ = 0;
+  MonotonicTime queue_progress_time_{};
   Lifetime lifetime_;
 };
 
@@ -267,14 +312,6 @@ class StreamChannel final : public Channel {
 
 bool Frame::decode_message(google::protobuf::MessageLite& message) const {
   return message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
-}
-
-void Channel::send_message(FrameType type, const google::protobuf::MessageLite& message) {
-  Buffer payload = Buffer::allocate(message.ByteSizeLong());
-  if (!payload.empty()) {
-    message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(payload.data()));
-  }
-  send_frame(type, {}, std::move(payload), Priority::kNormal);
 }
 
 std::unique_ptr<Channel> connect_channel(Runtime& runtime, const std::string& address,

@@ -60,8 +60,10 @@ class Channel {
     send_frame(Header::kType, encode_struct(header), std::move(payload), priority);
   }
 
-  // Sends `message` as the payload of a frame with an empty header.
-  void send_message(FrameType type, const google::protobuf::MessageLite& message);
+  // The peer receives `message` as the payload of one frame with an empty header. Above
+  // kMaxFramePayloadBytes it travels in fragments, which a listener accepts only with the cluster
+  // key.
+  virtual void send_message(FrameType type, const google::protobuf::MessageLite& message) = 0;
 
   virtual bool is_ready() const = 0;
   virtual AccessLevel get_peer_access() const = 0;
@@ -69,6 +71,10 @@ class Channel {
   virtual MonotonicTime get_last_receive_time() const = 0;
   // Senders bound their queues with this.
   virtual size_t get_unsent_bytes() const = 0;
+  // Whether a sender that cannot bound its queue must close the channel. The reports or views of
+  // one disk can exceed any small limit, so a peer with the cluster key may lag while it keeps
+  // reading.
+  virtual bool is_send_queue_full() const = 0;
   // See Stream::set_send_deadline. It covers the handshake too.
   virtual void set_send_deadline(MonotonicTime deadline) = 0;
   // See Stream::set_low_priority.

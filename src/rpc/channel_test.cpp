@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/control.pb.h"
 #include "rpc/frame_codec.h"
 #include "rpc/handshake.h"
+#include "rpc/message_fragments.h"
 #include "simulator/simulated_world.h"
 
 namespace buddy {
@@ -22,6 +24,10 @@ struct Endpoint {
   Channel::Handlers make_handlers() {
     return {.on_frame =
                 [this](Frame& frame) {
+                  if (frame.type == FrameType::kLeadership) {
+                    ASSERT_TRUE(frame.decode_message(message));
+                    return numbers.push_back(static_cast<uint32_t>(message.term()));
+                  }
                   NumberHeader header;
                   ASSERT_TRUE(frame.decode_header(header));
                   numbers.push_back(header.number);
@@ -32,9 +38,19 @@ struct Endpoint {
 
   std::unique_ptr<Channel> channel;
   std::vector<uint32_t> numbers;
+  proto::Leadership message;
   std::optional<ErrorCode> error_code;
   bool is_destroyed_by_frame = false;
 };
+
+proto::Leadership make_large_message(uint64_t term, size_t size_bytes) {
+  proto::Leadership message;
+  message.set_term(term);
+  for (size_t index = 0; index < size_bytes / 1000; ++index) {
+    message.mutable_log_error()->append(1000, static_cast<char>('a' + index % 26));
+  }
+  return message;
+}
 
 class ChannelTest : public testing::Test {
  protected:
@@ -146,6 +162,57 @@ TEST_F(ChannelTest, UrgentFrameOvertakesBulkData) {
   EXPECT_LE(std::ranges::find(server_.numbers, 0U) - server_.numbers.begin(), 2);
   std::erase(server_.numbers, 0U);
   EXPECT_TRUE(std::ranges::is_sorted(server_.numbers));
+}
+
+TEST_F(ChannelTest, MessageAboveTheFrameLimitArrivesWholeAndInOrder) {
+  connect(kCredential);
+  world_.run_for(1s);
+  const proto::Leadership message = make_large_message(2, kMaxFramePayloadBytes + kMiB);
+  for (auto [sender, receiver] : {std::pair(&client_, &server_), std::pair(&server_, &client_)}) {
+    sender->channel->send_message(FrameType::kLeadership, message);
+    sender->channel->send(NumberHeader{3});
+    sender->channel->send(NumberHeader{1}, {}, Priority::kUrgent);
+    world_.run_for(10s);
+    EXPECT_THAT(receiver->numbers, ElementsAre(1, 2, 3));
+    EXPECT_TRUE(receiver->message.log_error() == message.log_error());
+  }
+}
+
+TEST_F(ChannelTest, ClientKeyReceivesFragmentsButSendsNone) {
+  connect(derive_client_credential(kCredential));
+  world_.run_for(1s);
+  const proto::Leadership message = make_large_message(1, kMaxFramePayloadBytes + kMiB);
+  server_.channel->send_message(FrameType::kLeadership, message);
+  world_.run_for(10s);
+  EXPECT_THAT(client_.numbers, ElementsAre(1));
+  client_.channel->send_message(FrameType::kLeadership, message);
+  world_.run_for(10s);
+  EXPECT_EQ(server_.error_code, ErrorCode::kProtocolViolation);
+  EXPECT_TRUE(server_.numbers.empty());
+}
+
+TEST_F(ChannelTest, RefusesAFragmentThatDoesNotContinueItsMessage) {
+  constexpr FrameType kType = FrameType::kLeadership;
+  for (const MessageFragment& second :
+       {MessageFragment{10, kType}, MessageFragment{100, kType},
+        MessageFragment{10, FrameType::kAppend}, MessageFragment{kMaxMessageBytes + 1, kType}}) {
+    server_ = {};
+    connect(kCredential);
+    client_.channel->send(MessageFragment{10, kType}, Buffer::allocate_zeroed(6));
+    client_.channel->send(second, Buffer::allocate_zeroed(6));
+    world_.run_for(1s);
+    EXPECT_EQ(server_.error_code, ErrorCode::kProtocolViolation);
+  }
+}
+
+TEST_F(ChannelTest, SendQueueIsFullOnlyOnceAClusterPeerStopsReading) {
+  connect(kCredential);
+  world_.run_for(1s);
+  server_.channel->set_receive_paused(true);
+  client_.channel->send_message(FrameType::kLeadership, make_large_message(1, 96 * kMiB));
+  EXPECT_FALSE(client_.channel->is_send_queue_full());
+  world_.run_for(5s);
+  EXPECT_TRUE(client_.channel->is_send_queue_full());
 }
 
 TEST_F(ChannelTest, HandlerMayDestroyTheChannel) {

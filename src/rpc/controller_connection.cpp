@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
-// A channel to a controller that reads nothing is reopened rather than left to grow.
-constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
 class LeaderFollower final : public ControllerConnection {
  public:
@@ -80,7 +78,8 @@ class LeaderFollower final : public ControllerConnection {
 
   void send_message(Link& link, FrameType type, const google::protobuf::MessageLite& message) {
     link.channel->send_message(type, message);
-    if (link.channel->get_unsent_bytes() > kMaxUnsentBytes) link.timer->start(Duration::zero());
+    // A channel to a controller that reads nothing is reopened rather than left to grow.
+    if (link.channel->is_send_queue_full()) link.timer->start(Duration::zero());
   }
 
   void open_link(Link& link) {
@@ -109,7 +108,7 @@ class LeaderFollower final : public ControllerConnection {
   void handle_timer(Link& link) {
     if (!link.channel) return open_link(link);
     const Duration silence = runtime_.get_time() - link.channel->get_last_receive_time();
-    if (silence >= kSilenceTimeout || link.channel->get_unsent_bytes() > kMaxUnsentBytes) {
+    if (silence >= kSilenceTimeout || link.channel->is_send_queue_full()) {
       return close_link(link, {ErrorCode::kTimeout, link.address + " does not respond"});
     }
     link.timer->start(kSilenceTimeout - silence);

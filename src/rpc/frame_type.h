@@ -6,7 +6,7 @@ namespace buddy {
 
 // Every frame type of every native connection. Never reuse a number.
 enum class FrameType : uint16_t {
-  // 1-15 are reserved for the channel's handshake.
+  // 1-15 are reserved for the channel's handshake and fragments.
 
   // Client and server: client_messages.h.
   kClientHello = 16,

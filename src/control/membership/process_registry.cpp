@@ -90,13 +90,14 @@ void ProcessRegistry::handle_report(ConnectionId connection, AccessLevel access,
       (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(process.name()))) {
     return;
   }
+  if (gateway_names_.try_emplace(connection, process.name()).first->second != process.name())
+    return;
   // A client key vouches for nothing else.
   Entry& entry = gateways_[process.name()] = {.connection = connection, .report_time = now};
   entry.process.set_role("gateway");
   entry.process.set_name(process.name());
   entry.process.set_state("up");
   entry.process.set_version(process.version());
-  gateway_names_[connection] = process.name();
 }
 
 void ProcessRegistry::handle_closed_connection(ConnectionId connection) {
