@@ -62,7 +62,11 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
     if (error.code == ErrorCode::kDamaged && !is_bug_seeded("damaged_metadata_is_not_quarantined"))
       retire_disk(error.message);
   };
-  store_.set_handlers({on_progress, on_failed});
+  const auto on_damage_found = [this](VolumeId volume, const std::vector<DamagedBlock>& blocks) {
+    // A store must not change before a controller has accepted it. The scrub finds the rest.
+    if (control_.is_accepted()) damage_.record_damage(volume, blocks);
+  };
+  store_.set_handlers({on_progress, on_failed, on_damage_found});
   tick_timer_->start(add_jitter(runtime, kHeartbeatInterval));
 }
 

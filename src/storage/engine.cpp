@@ -14,7 +14,7 @@ Engine::Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& han
       data_writer(device, geometry, pool, cache),
       run_output{geometry, cache, table, page_writer},
       cleaner(device, geometry, table, pool),
-      merger(device, run_output, data_writer, cleaner, progress),
+      merger(device, run_output, data_writer, cleaner, progress, handlers.on_damage_found),
       reader(device, cache, log) {}
 
 void Engine::commit_changes(Changes& changes, Commit commit) {

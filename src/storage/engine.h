@@ -13,6 +13,7 @@ struct Engine {
     // Batches have become durable, or the free space has changed.
     std::function<void()> on_progress;
     std::function<void(Error)> on_failed;
+    IndexMerger::DamageHandler on_damage_found;
   };
 
   Engine(Runtime& runtime, std::unique_ptr<File> file, const Handlers& handlers);

@@ -258,7 +258,8 @@ Task<Shards> IndexMerger::merge_runs(MergeJob job, JobProgress& progress) {
     }
     for (const Location location : dropped) table.remove_references(location, 1);
 
-    co_await move_blocks(select_moved_records(records, job), progress, step_count * record_work);
+    co_await move_blocks(job.volume, select_moved_records(records, job), progress,
+                         step_count * record_work);
     co_await output_.writer.wait_for_capacity();
     base_writer ? base_writer->append_records(records) : upper_writer->append_records(records);
     co_await device_.yield_periodically(std::max(step_count, records.size()));
@@ -304,7 +305,8 @@ std::vector<Record*> IndexMerger::select_moved_records(Records& records, MergeJo
   return moved;
 }
 
-Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progress, double work) {
+Task<> IndexMerger::move_blocks(VolumeId volume, std::vector<Record*> records,
+                                JobProgress& progress, double work) {
   if (records.empty()) progress.record_work(work);
   std::vector<Location> locations;
   locations.reserve(records.size());
@@ -327,8 +329,11 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
     co_await data_writer_.wait_for_capacity();
     const size_t count = data.size() / kBlockBytes;
     const bool has_space = co_await cleaner_.wait_for_move_space(count);
+    std::vector<DamagedBlock> damaged_blocks;
     for (size_t index = 0; has_space && index < count; ++index) {
       BlockEntry& entry = records[moved_count + index]->entry;
+      if (compute_block_checksum(get_block(data, index).span()) != entry.get_checksum())
+        damaged_blocks.push_back({records[moved_count + index]->first_block, entry.get_version()});
       // The error may end, so the block keeps its segment until it is repaired or overwritten.
       if (unreadable.contains(entry.get_location())) continue;
       // Keeping the old checksum keeps damaged data detectable.
@@ -338,6 +343,7 @@ Task<> IndexMerger::move_blocks(std::vector<Record*> records, JobProgress& progr
       output_.table.remove_references(entry.get_location(), 1);
       entry = BlockEntry(entry.get_version(), moved);
     }
+    if (!damaged_blocks.empty()) on_damage_found_(volume, std::move(damaged_blocks));
     progress.record_work(work * count / records.size());
     moved_count += count;
     parts.pop_front();

@@ -9,13 +9,17 @@ namespace buddy::storage {
 // stay readable until the checkpoint frees their segments.
 class IndexMerger {
  public:
+  using DamageHandler = std::function<void(VolumeId, std::vector<DamagedBlock>)>;
+
+  // `on_damage_found` receives the blocks that were to be moved, and are corrupt or unreadable.
   IndexMerger(Device& device, RunOutput& output, SegmentWriter& data_writer, Cleaner& cleaner,
-              CheckpointProgress& progress)
+              CheckpointProgress& progress, DamageHandler on_damage_found)
       : device_(device),
         output_(output),
         data_writer_(data_writer),
         cleaner_(cleaner),
-        progress_(progress) {}
+        progress_(progress),
+        on_damage_found_(std::move(on_damage_found)) {}
 
   // Applies plan.jobs to plan.indexes.
   Task<> run_jobs(MergePlan& plan);
@@ -34,7 +38,8 @@ class IndexMerger {
   Task<bool> refers_to_victims(const SortedRun& run, JobProgress& progress);
   Task<Shards> merge_runs(MergeJob job, JobProgress& progress);
   std::vector<Record*> select_moved_records(Records& records, MergeJob& job);
-  Task<> move_blocks(std::vector<Record*> records, JobProgress& progress, double work);
+  Task<> move_blocks(VolumeId volume, std::vector<Record*> records, JobProgress& progress,
+                     double work);
   void release_run(std::shared_ptr<SortedRun> run);
 
   Device& device_;
@@ -42,6 +47,7 @@ class IndexMerger {
   SegmentWriter& data_writer_;
   Cleaner& cleaner_;
   CheckpointProgress& progress_;
+  DamageHandler on_damage_found_;
   std::vector<std::shared_ptr<SortedRun>> released_runs_;
   uint64_t defragmented_block_count_ = 0;
 };

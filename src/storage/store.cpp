@@ -35,7 +35,8 @@ class LogStructuredStore final : public Store {
     engine_ = std::make_unique<Engine>(
         runtime, std::move(*file),
         Engine::Handlers{[this] { record_progress(); },
-                         [this](const Error& error) { record_failure(error); }});
+                         [this](const Error& error) { record_failure(error); },
+                         std::bind_front(&LogStructuredStore::report_damage, this)});
     tasks_.adopt(open_engine(std::move(options)));
   }
 
@@ -196,6 +197,14 @@ class LogStructuredStore final : public Store {
       scheduler_->start_checkpoint_if_needed();
       // The copy outlives a handler that destroys the store.
       if (const std::function<void()> on_progress = handlers_.on_progress) on_progress();
+    });
+  }
+
+  void report_damage(VolumeId volume, std::vector<DamagedBlock> blocks) {
+    queue_callback([this, volume, blocks = std::move(blocks)] {
+      const CopyState* copy = find_copy(volume);
+      const auto on_damage_found = handlers_.on_damage_found;
+      if (on_damage_found && copy != nullptr && copy->exists) on_damage_found(volume, blocks);
     });
   }
 

@@ -168,8 +168,10 @@ class Store {
     // get_durable_position() has advanced, or can_write() may have become true.
     std::function<void()> on_progress;
     // A write or sync has failed, the file was unlinked or replaced, or both copies of some
-    // metadata are unreadable or damaged. Called once; the state in memory stays readable.
+    // metadata are damaged. Called once; the state in memory stays readable.
     std::function<void(const Error&)> on_failed;
+    // Cleaning or defragmentation has met corrupt or unreadable blocks of an existing copy.
+    std::function<void(VolumeId, const std::vector<DamagedBlock>&)> on_damage_found{};
   };
 
   virtual ~Store() = default;

@@ -147,6 +147,15 @@ TEST_F(StoreIoErrorTest, CleanerKeepsUnreadableBlock) {
   expect_all_blocks();
 }
 
+TEST_F(StoreIoErrorTest, CleanerReportsUnreadableAndCorruptBlocks) {
+  ASSERT_TRUE(open_store());
+  store->advance_watermark(kVolume, kBlockCount);
+  add_bad_sectors_for_data(1);
+  corrupt_data_block(2, 3);
+  write_twice_the_capacity(kVolume);
+  EXPECT_THAT(reported_blocks, testing::ElementsAre(1, 2));
+}
+
 TEST_F(StoreIoErrorTest, CleanerKeepsTailBlockThatWasUnreadableAtOpening) {
   constexpr VolumeId kOtherVolume{2};
   add_bad_sectors_for_data(kBlockCount - 1);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "common/check.h"
@@ -48,7 +50,11 @@ class StoreFixture {
     open_result_.reset();
     failure.reset();
     store = buddy::open_store(host, options, [this](Result<> result) { open_result_ = result; });
-    store->set_handlers({[this] { ++progress_count_; }, [this](Error error) { failure = error; }});
+    store->set_handlers({[this] { ++progress_count_; }, [this](Error error) { failure = error; },
+                         [this](VolumeId, const std::vector<DamagedBlock>& blocks) {
+                           for (const DamagedBlock& damaged : blocks)
+                             reported_blocks.insert(damaged.block);
+                         }});
   }
 
   // Kills the process if the store is open.
@@ -172,6 +178,7 @@ class StoreFixture {
   SimulatedHost& host = world.add_host("server");
   StoreOptions options{.path = "store", .capacity_bytes = 32 * kMiB};
   std::optional<Error> failure;
+  std::set<uint64_t> reported_blocks;  // By on_damage_found.
   std::unique_ptr<Store> store;
 
  private:
