@@ -4,12 +4,15 @@ import os
 import signal
 import struct
 
+import nbd
+
 from harness import MIB, wait_until
 from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
 
 # In the superblock: after the envelope and nine 64-bit fields. See docs/storage-format.md.
 MANIFEST_POINTER_OFFSET = 24 + 9 * 8
+READ_WAIT_MILLISECONDS = 5000
 
 
 def write_zeros(path, offset, length):
@@ -67,7 +70,7 @@ def test_store_survives_two_adjacent_damaged_blocks(create_cluster):
            is_intermittent=True)
 def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster):
     """The bug does not show if the store confirms the batch before the server is paused."""
-    cluster = create_cluster("--servers", 2)
+    cluster = create_cluster("--servers", 3)
     volume = cluster.create_volume("disk")
     survivor, partner = volume["buddy"], volume["primary"]
     old_block, new_block = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
@@ -81,7 +84,12 @@ def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster):
         corrupt_block(get_store(cluster, survivor), new_block)
         cluster.start(survivor)
         cluster.run("vouch", check=False)
+        # The read may rightly wait for the partner.
+        buffer = nbd.Buffer(BLOCK_BYTES)
+        cookie = handle.aio_pread(buffer, 0)
+        handle.poll(READ_WAIT_MILLISECONDS)
         cluster.start(partner)
-        block = handle.pread(BLOCK_BYTES, 0)
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
     with check_known_bug():
-        assert block == new_block
+        assert buffer.to_bytearray() == new_block
