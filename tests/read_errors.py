@@ -14,18 +14,22 @@ GETATTR, OPEN, READ, WRITE, FSYNC, INIT, INTERRUPT, FALLOCATE = 3, 14, 15, 16, 2
 REQUEST_HEADER = struct.Struct("<IIQ24x")
 WRITE_HEADER_BYTES = 40
 MAX_WRITE_BYTES = 128 * 1024
+# If the kernel splits a read and one part fails, io_uring repeats the rest at a wrong offset.
+MAX_READ_PAGES = 256
+MAX_PAGES_FLAG = 1 << 22
 DIRECT_IO_FLAG = 1
 MNT_DETACH = 2
 
 
 class UnreliableFile:
-    """Mounts itself over `path`. Reads that contain `unreadable_data` fail with EIO."""
+    """Mounts itself over `path`. Reads of `unreadable_data` or `unreadable_offset` get EIO."""
 
     def __init__(self, path):
         if not os.access("/dev/fuse", os.W_OK):
             pytest.skip("injecting read errors needs /dev/fuse")
         self.path = path
         self.unreadable_data = None
+        self.unreadable_offset = -1
         self.error_count = 0
         self.file = os.open(path, os.O_RDWR)
         self.device = os.open("/dev/fuse", os.O_RDWR)
@@ -60,7 +64,8 @@ class UnreliableFile:
 
     def execute_request(self, opcode, body):
         if opcode == INIT:
-            return struct.pack("<4I2HI40x", 7, 26, 0, 0, 16, 16, MAX_WRITE_BYTES)
+            return struct.pack("<4I2HI4xH34x", 7, 28, 0, MAX_PAGES_FLAG, 16, 16, MAX_WRITE_BYTES,
+                               MAX_READ_PAGES)
         if opcode == GETATTR:
             status = os.fstat(self.file)
             return struct.pack("<16x3Q36x2I20x", 1, status.st_size, status.st_blocks,
@@ -70,7 +75,8 @@ class UnreliableFile:
         if opcode == READ:
             offset, length = struct.unpack_from("<8xQI", body)
             data, unreadable_data = os.pread(self.file, length, offset), self.unreadable_data
-            if unreadable_data is not None and unreadable_data in data:
+            if (offset <= self.unreadable_offset < offset + length
+                    or (unreadable_data is not None and unreadable_data in data)):
                 self.error_count += 1
                 raise OSError(errno.EIO, "injected read error")
             return data

@@ -1,4 +1,4 @@
-"""A temporary read error destroys no data."""
+"""A read error destroys no data, and one unreadable sector does not fail a store."""
 
 import os
 import random
@@ -32,7 +32,6 @@ def try_read_block(cluster, name, offset):
             return error.errno
 
 
-@known_bug("defragmentation replaces a block that is temporarily unreadable with filler bytes")
 @in_private_namespaces
 def test_defragmentation_keeps_a_temporarily_unreadable_block(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -57,6 +56,25 @@ def test_defragmentation_keeps_a_temporarily_unreadable_block(create_cluster):
     cluster.destroy("server-2")
     cluster.run("server-admin", "remove", "server-2")
     cluster.start("server-2")
-    result = try_read_block(cluster, "disk", offset)
-    with check_known_bug():
-        assert result == block
+    assert try_read_block(cluster, "disk", offset) == block
+
+
+@known_bug("one unreadable sector in the unused rest of the log's segment keeps the store closed")
+@in_private_namespaces
+def test_store_opens_with_an_unreadable_sector_that_was_never_written(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.create_volume("disk")
+    block = os.urandom(BLOCK_BYTES)
+    cluster.write_volume("disk", block)
+    cluster.kill("server-1")
+    with UnreliableFile(get_store(cluster, "server-1")) as store:
+        # The log starts at 1 MiB, and this is the last sector of its first segment.
+        store.unreadable_offset = 2 * MIB - 512
+        assert not any(os.pread(store.file, 64 * KIB, 2 * MIB - 64 * KIB))
+        result = cluster.run("cluster", "start", "--dir", cluster.directory, "server-1",
+                             check=False)
+        assert store.error_count > 0
+        with check_known_bug():
+            assert result.returncode == 0, result.stderr
+        assert try_read_block(cluster, "disk", 0) == block
