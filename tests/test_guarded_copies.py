@@ -78,8 +78,7 @@ def test_server_with_a_diverged_copy_is_not_retired(create_cluster, scratch_dire
         assert drain.returncode != 0 and removal.returncode != 0
 
 
-@pytest.mark.parametrize("is_server_in_backup", [True, pytest.param(False, marks=known_bug(
-    "an unconfirmed volume with an unknown member counts as never started"))])
+@pytest.mark.parametrize("is_server_in_backup", [True, False])
 def test_deletion_of_an_unconfirmed_volume_needs_force(create_cluster, scratch_directory,
                                                        is_server_in_backup):
     cluster = create_cluster("--servers", 2)
@@ -103,5 +102,4 @@ def test_deletion_of_an_unconfirmed_volume_needs_force(create_cluster, scratch_d
         cluster.run("control", "confirm")
         assert cluster.get_volume("disk")["state"] == "unavailable"
         result = cluster.run("volume", "delete", "disk", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0

@@ -12,7 +12,6 @@ def start_command(cluster, *arguments, **options):
     return subprocess.Popen([BUDDY, "--config", cluster.config, *arguments], **options)
 
 
-@known_bug("concurrent relative resizes succeed, but growths are lost", is_intermittent=True)
 def test_every_successful_relative_resize_grows_the_volume(create_cluster):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
@@ -22,9 +21,7 @@ def test_every_successful_relative_resize_grows_the_volume(create_cluster):
                     for _ in range(4)]
         success_count += sum(command.wait(60) == 0 for command in commands)
     assert success_count > 0
-    size_bytes = cluster.get_volume("disk")["size_bytes"]
-    with check_known_bug():
-        assert size_bytes == (1 + success_count) * MIB
+    assert cluster.get_volume("disk")["size_bytes"] == (1 + success_count) * MIB
 
 
 @pytest.mark.parametrize("value", ["false", ""])
