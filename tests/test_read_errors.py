@@ -10,7 +10,7 @@ from harness import KIB, MIB, wait_until
 from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from read_errors import UnreliableFile
-from test_damage import BLOCK_BYTES, get_store
+from test_damage import BLOCK_BYTES, DAMAGED_OFFSET, corrupt_block, get_store
 
 
 def write_in_random_order(cluster, name, data, write_bytes=8 * KIB):
@@ -78,3 +78,32 @@ def test_store_opens_with_an_unreadable_sector_that_was_never_written(create_clu
         with check_known_bug():
             assert result.returncode == 0, result.stderr
         assert try_read_block(cluster, "disk", 0) == block
+
+
+@known_bug("a temporary read error releases the copy with the only intact version of a block")
+@in_private_namespaces
+def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 3, "--capacity", "1G")
+    cluster.run("settings", "set", "scrub_bytes_per_second=0", "server_wait_seconds=1")
+    volume = cluster.create_volume("disk")
+    source = volume["buddy"]
+    data = os.urandom(8 * MIB)
+    block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
+    cluster.write_volume("disk", data)
+    cluster.kill(source)
+    corrupt_block(get_store(cluster, volume["primary"]), block)
+    wait_until(lambda: cluster.get_volume("disk")["reason"] == "a member has damaged blocks",
+               "the full copy finishes")
+
+    with UnreliableFile(get_store(cluster, source)) as store:
+        store.unreadable_data = block
+        cluster.start(source)
+        wait_until(lambda: store.error_count > 0, "a member requests the block")
+        deadline = time.monotonic() + 5
+        wait_until(lambda: not cluster.get_volume("disk")["retained"]
+                   or time.monotonic() > deadline, "the errors have lasted 5 s")
+        store.unreadable_data = None
+        result = try_read_block(cluster, "disk", DAMAGED_OFFSET)
+    with check_known_bug():
+        assert result == block
