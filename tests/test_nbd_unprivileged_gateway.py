@@ -9,13 +9,14 @@ import pytest
 from gateways import Gateway
 from known_bugs import check_known_bug, known_bug
 
-WITHOUT_PTRACE_PREFIX = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
+# Root without capabilities cannot read /proc/PID/maps of a process that has them.
+UNPRIVILEGED_PREFIX = ["setpriv", "--bounding-set=-all,+ipc_lock", "--inh-caps=-all"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
 @pytest.mark.parametrize("prefix", [
     pytest.param([], id="privileged"),
-    pytest.param(WITHOUT_PTRACE_PREFIX, id="unprivileged",
+    pytest.param(UNPRIVILEGED_PREFIX, id="unprivileged",
                  marks=known_bug("a libnbd program of another user is anonymous"))])
 def test_session_of_a_libnbd_program_ends_with_its_process(create_cluster, prefix):
     cluster = create_cluster("--servers", 3)
