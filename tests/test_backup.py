@@ -10,13 +10,12 @@ from pathlib import Path
 
 import pytest
 
+import raw_nbd
 from harness import MIB, wait_until
 from nbd_tools import run_tool
 from test_monitoring import fetch_text
 
 SCRIPT = Path(__file__).parent.parent / "examples/incremental_backup.py"
-NBD_REQUEST_MAGIC = 0x25609513
-NBD_CMD_DISC = 2
 
 
 class Backups:
@@ -177,4 +176,4 @@ def test_failed_backup_ends_its_connection_with_a_disconnect_request(backups):
             proxy.kill()
     assert result.returncode == 1 and b"absent" in result.stderr
     magic, _, command = struct.unpack(">IHH", sent_path.read_bytes()[-28:-20])
-    assert (magic, command) == (NBD_REQUEST_MAGIC, NBD_CMD_DISC)
+    assert (magic, command) == (raw_nbd.REQUEST_MAGIC, raw_nbd.COMMAND_DISCONNECT)

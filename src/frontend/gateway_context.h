@@ -4,6 +4,7 @@
 #include "frontend/gateway.h"
 #include "frontend/gateway_counters.h"
 #include "frontend/memory_budget.h"
+#include "frontend/nbd/command_queue.h"
 
 namespace buddy {
 
@@ -17,6 +18,7 @@ struct GatewayContext {
   ExportOpener opener;
   MemoryBudget memory;
   GatewayCounters counters;
+  CommandQueue::Groups command_groups{};
 };
 
 }  // namespace buddy

@@ -12,13 +12,21 @@
 
 namespace buddy {
 
+// What the answered options of a handshake have set.
+struct NbdOptionState {
+  bool has_structured_replies = false;
+  // The selected metadata contexts, and the export for which they were selected.
+  std::vector<std::string> context_names;
+  std::string context_export_name;
+};
+
 // A connection in the middle of its handshake.
 struct MovedConnection {
   size_t loop_index = 0;
   size_t address_index = 0;  // In GatewayOptions::listen_addresses.
-  // The client's flags, the options that set its state, and what has not been handled.
+  // The client's flags, the option that named the volume, and what has not been handled.
   std::vector<std::byte> input;
-  size_t answered_option_count = 0;
+  NbdOptionState options;
   PeerIdentity peer;
 };
 

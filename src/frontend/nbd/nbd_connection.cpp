@@ -25,7 +25,7 @@ NbdConnection::NbdConnection(GatewayContext& context, std::unique_ptr<Stream> st
 }
 
 void NbdConnection::continue_handshake(const MovedConnection& moved) {
-  handshake_.skip_replies(moved.answered_option_count);
+  handshake_.restore_options(moved);
   socket_.inject_input(moved.input, moved.peer);
 }
 
@@ -46,8 +46,7 @@ void NbdConnection::consume_input(ByteSpan& input) {
 
 void NbdConnection::start_transmission(NegotiatedExport negotiated) {
   handshake_timer_->stop();
-  transmission_.emplace(socket_, std::move(negotiated), context_.memory, context_.counters,
-                        [this] { finish_if_idle(); });
+  transmission_.emplace(socket_, std::move(negotiated), context_, [this] { finish_if_idle(); });
 }
 
 // Repeats until the stream's receive is cancelled. Unsent replies end in handle_drained.

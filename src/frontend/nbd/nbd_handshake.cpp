@@ -78,12 +78,6 @@ void NbdHandshake::handle_option_header() {
 
 void NbdHandshake::handle_option() {
   state_ = State::kOptionHeader;
-  is_option_answered_ = answered_option_count_ > 0;
-  if (is_option_answered_) --answered_option_count_;
-  if (option_.option == nbd::kOptionSetMetaContext ||
-      (option_.option == nbd::kOptionStructuredReply && !has_structured_replies_)) {
-    record_option();
-  }
   switch (option_.option) {
     case nbd::kOptionExportName:
       if (request_move(to_string(option_data_))) return;
@@ -107,25 +101,16 @@ void NbdHandshake::handle_option() {
   }
 }
 
-// It replaces the effect of an earlier option of its type.
-void NbdHandshake::record_option() {
-  std::erase_if(recorded_options_,
-                [this](const auto& entry) { return entry.first == option_.option; });
-  std::vector<std::byte>& bytes = recorded_options_.emplace_back(option_.option.value(), 0).second;
-  append_bytes(bytes, encode_struct(option_));
-  append_bytes(bytes, option_data_);
-}
-
 bool NbdHandshake::request_move(const std::string& export_name) {
   const LoopGroup* group = context_.options.loop_group;
   if (group == nullptr) return false;
   const size_t loop_index = group->select_loop(get_volume_name(export_name));
   if (loop_index == context_.options.loop_index) return false;
   state_ = State::kFinished;
-  move_ = {.loop_index = loop_index, .answered_option_count = recorded_options_.size()};
-  record_option();
+  move_ = {.loop_index = loop_index, .options = options_};
   append_bytes(move_->input, encode_struct(client_flags_));
-  for (const auto& [type, bytes] : recorded_options_) append_bytes(move_->input, bytes);
+  append_bytes(move_->input, encode_struct(option_));
+  append_bytes(move_->input, option_data_);
   return true;
 }
 
@@ -168,14 +153,14 @@ void NbdHandshake::handle_info_or_go() {
 
 void NbdHandshake::handle_structured_reply() {
   if (!option_data_.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
-  has_structured_replies_ = true;
+  options_.has_structured_replies = true;
   send_reply(nbd::kReplyAck);
 }
 
 void NbdHandshake::handle_meta_context() {
   const bool is_selection = option_.option == nbd::kOptionSetMetaContext;
-  if (is_selection) context_names_.clear();
-  if (is_selection && !has_structured_replies_) {
+  if (is_selection) options_.context_names.clear();
+  if (is_selection && !options_.has_structured_replies) {
     return send_reply(nbd::kReplyInvalid, {}, "metadata contexts require structured replies");
   }
   ByteSpan data = option_data_;
@@ -187,7 +172,7 @@ void NbdHandshake::handle_meta_context() {
     is_valid = consume_string(data, queries.emplace_back());
   if (!is_valid || !data.empty()) return send_reply(nbd::kReplyInvalid, {}, kMalformedOption);
 
-  if (is_selection) context_export_name_ = name;
+  if (is_selection) options_.context_export_name = name;
   const std::string path = get_volume_name(name);
   if (!is_snapshot_path(path))
     return send_meta_contexts(match_meta_contexts(nullptr, queries, !is_selection));
@@ -203,7 +188,7 @@ void NbdHandshake::send_meta_contexts(const std::vector<std::string>& names) {
     const nbd::Big32 context_id = is_selection ? nbd::kFirstContextId + index : 0;
     send_reply(nbd::kReplyMetaContext, encode_struct(context_id), names[index]);
   }
-  if (is_selection) context_names_ = names;
+  if (is_selection) options_.context_names = names;
   send_reply(nbd::kReplyAck);
 }
 
@@ -212,8 +197,8 @@ void NbdHandshake::open_export(const std::string& name) {
     std::shared_ptr<ExportHandle>& handle = opened.handle;
     const nbd::ExportDescription description = describe_export(opened);
     if (handle == nullptr) return send_export_info(description);
-    if (name != context_export_name_) context_names_.clear();
-    auto contexts = resolve_meta_contexts(handle->get_volume(), context_names_);
+    if (name != options_.context_export_name) options_.context_names.clear();
+    auto contexts = resolve_meta_contexts(handle->get_volume(), options_.context_names);
     if (!contexts) {
       handle->leave_session(ConnectionEnd::kDisconnectCommand);
       return send_cluster_error(contexts.error());
@@ -229,7 +214,8 @@ void NbdHandshake::open_export(const std::string& name) {
     state_ = State::kFinished;
     result_ = {.handle = std::move(handle),
                .size_bytes = opened.size_bytes,
-               .has_structured_replies = has_structured_replies_,
+               .is_read_only = opened.is_read_only,
+               .has_structured_replies = options_.has_structured_replies,
                .meta_contexts = std::move(*contexts)};
   };
   const auto is_waiting = [this, lifetime = Lifetime::Observer(lifetime_)] {
@@ -246,7 +232,7 @@ void NbdHandshake::open_export(const std::string& name) {
 nbd::ExportDescription NbdHandshake::describe_export(const OpenedExport& opened) const {
   uint16_t flags = nbd::kHasFlags | nbd::kSendFlush | nbd::kSendFua | nbd::kSendTrim |
                    nbd::kSendWriteZeroes | nbd::kSendFastZero;
-  if (has_structured_replies_) flags |= nbd::kSendDontFragment;
+  if (options_.has_structured_replies) flags |= nbd::kSendDontFragment;
   if (opened.is_read_only) flags |= nbd::kReadOnly;
   if (opened.allows_multiple_connections) flags |= nbd::kCanMultiConn;
   return {.size_bytes = opened.size_bytes, .flags = flags};
@@ -272,7 +258,6 @@ void NbdHandshake::send_cluster_error(const Error& error) {
 }
 
 void NbdHandshake::send_reply(nbd::OptionReplyType type, ByteSpan fields, std::string_view text) {
-  if (is_option_answered_) return;
   socket_.send_struct(nbd::OptionReplyHeader{
       .option = option_.option, .type = type, .length_bytes = fields.size() + text.size()});
   socket_.send_copy(fields);

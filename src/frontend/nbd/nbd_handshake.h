@@ -17,6 +17,7 @@ struct NegotiatedExport {
   std::shared_ptr<ExportHandle> handle;
   // As advertised. It stays fixed when the volume grows.
   uint64_t size_bytes = 0;
+  bool is_read_only = false;
   bool has_structured_replies = false;
   std::vector<MetaContext> meta_contexts;
 };
@@ -26,8 +27,8 @@ class NbdHandshake {
  public:
   NbdHandshake(NbdSocket& socket, GatewayContext& context, SessionFile& session_file);
 
-  // The first options of the input have been answered by another loop.
-  void skip_replies(size_t option_count) { answered_option_count_ = option_count; }
+  // Another loop has answered the first options.
+  void restore_options(const MovedConnection& moved) { options_ = moved.options; }
   // Set once the client has named another loop's volume. No further input is consumed.
   const std::optional<MovedConnection>& get_move() const { return move_; }
 
@@ -44,7 +45,6 @@ class NbdHandshake {
   void handle_client_flags();
   void handle_option_header();
   void handle_option();
-  void record_option();
   // Returns true if the export belongs to another loop.
   bool request_move(const std::string& export_name);
   void handle_list();
@@ -74,16 +74,8 @@ class NbdHandshake {
   nbd::OptionHeader option_;
   std::vector<std::byte> option_data_;
 
-  // The options that have set the state below, encoded and in order, by type.
-  std::vector<std::pair<uint32_t, std::vector<std::byte>>> recorded_options_;
-  size_t answered_option_count_ = 0;
-  bool is_option_answered_ = false;
   std::optional<MovedConnection> move_;
-
-  bool has_structured_replies_ = false;
-  // The selected metadata contexts, and the export for which they were selected.
-  std::vector<std::string> context_names_;
-  std::string context_export_name_;
+  NbdOptionState options_;
   std::optional<NegotiatedExport> result_;
   Lifetime lifetime_;
 };

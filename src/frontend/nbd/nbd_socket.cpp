@@ -42,9 +42,13 @@ bool NbdSocket::try_move_stream(const std::function<bool(Stream&, ByteSpan)>& tr
   return true;
 }
 
+void NbdSocket::pause_input() {
+  if (is_open()) stream_->set_receive_paused(true);
+}
+
 void NbdSocket::stop_input() {
   is_input_stopped_ = true;
-  if (is_open()) stream_->set_receive_paused(true);
+  pause_input();
 }
 
 void NbdSocket::close_after_sending() {

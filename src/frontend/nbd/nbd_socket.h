@@ -47,6 +47,8 @@ class NbdSocket {
   }
   // Calls try_move(stream, unconsumed input) with the stream paused, and closes if it returns true.
   bool try_move_stream(const std::function<bool(Stream&, ByteSpan)>& try_move);
+  // Receives nothing more, not even the peer's close.
+  void pause_input();
   // Discards all further input.
   void stop_input();
   // Stops the input, and closes once everything has been sent.

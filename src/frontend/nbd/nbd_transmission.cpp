@@ -19,10 +19,6 @@ uint64_t get_memory_bytes(const nbd::RequestHeader& command) {
   return kCommandOverheadBytes + (has_data ? command.length_bytes.value() : 0);
 }
 
-bool is_modification(uint16_t command) {
-  return command == nbd::kWrite || command == nbd::kTrim || command == nbd::kWriteZeroes;
-}
-
 // Empty for a command that is not supported.
 std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExport& negotiated) {
   switch (command) {
@@ -45,15 +41,18 @@ std::optional<uint16_t> get_allowed_flags(uint16_t command, const NegotiatedExpo
 }  // namespace
 
 NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
-                                 MemoryBudget& budget, GatewayCounters& counters,
-                                 std::function<void()> on_idle)
+                                 GatewayContext& context, std::function<void()> on_idle)
     : socket_(socket),
       negotiated_(std::move(negotiated)),
-      counters_(counters),
+      counters_(context.counters),
       on_idle_(std::move(on_idle)),
-      memory_(budget, [this] { socket_.resume_input(); }) {}
+      queue_(context.runtime, context.command_groups, negotiated_.handle->get_volume(), socket,
+             !negotiated_.is_read_only),
+      memory_(context.memory, [this] { socket_.resume_input(); }) {}
 
 void NbdTransmission::consume_input(ByteSpan& input) {
+  queue_.handle_input();
+  execute_due_commands();
   while (socket_.is_accepting_input() && consume_message(input)) {
   }
 }
@@ -71,6 +70,7 @@ void NbdTransmission::release_sent_replies() {
 }
 
 void NbdTransmission::handle_close() {
+  queue_.stop();
   negotiated_.handle->leave_session(ConnectionEnd::kBreak);
 }
 
@@ -82,9 +82,13 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
     state_ = State::kPayload;
   } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {
     state_ = State::kReceived;
-  } else if (state_ == State::kReceived && try_execute_command()) {
+  } else if (state_ == State::kReceived && !queue_.is_full()) {
     state_ = State::kHeader;
-    payload_ = {};
+    const bool is_first = queue_.is_empty();
+    queue_.push({header_, std::exchange(payload_, {})});
+    if (is_first) execute_due_commands();
+  } else if (state_ == State::kDisconnecting && queue_.is_empty()) {
+    disconnect();
   } else {
     return false;
   }
@@ -100,65 +104,77 @@ void NbdTransmission::handle_header() {
     socket_.close_with_error(fmt::format("write length_bytes={} exceeds {}",
                                          header_.length_bytes.value(), kMaxNbdPayloadBytes));
   } else if (header_.command == nbd::kDisconnect) {
-    negotiated_.handle->leave_session(ConnectionEnd::kDisconnectCommand);
-    socket_.stop_input();
-    if (is_idle()) on_idle_();
+    state_ = State::kDisconnecting;
+    // The client's close would discard the queued commands.
+    socket_.pause_input();
   }
 }
 
-bool NbdTransmission::try_execute_command() {
-  nbd::ErrorNumber error = validate_command();
+void NbdTransmission::disconnect() {
+  negotiated_.handle->leave_session(ConnectionEnd::kDisconnectCommand);
+  socket_.stop_input();
+  queue_.stop();
+  if (is_idle()) on_idle_();
+}
+
+void NbdTransmission::execute_due_commands() {
+  queue_.release_commands([this](NbdCommand& command) { return try_execute_command(command); });
+}
+
+bool NbdTransmission::try_execute_command(NbdCommand& command) {
+  const nbd::RequestHeader& header = command.header;
+  nbd::ErrorNumber error = validate_command(header);
   std::optional<Result<>> access = Result<>();
-  if (error == nbd::kSuccess && is_modification(header_.command)) {
+  if (error == nbd::kSuccess && command.is_modification()) {
     access = negotiated_.handle->check_write_access();
     if (!access) return false;
     if (!*access) error = nbd::kNotPermitted;
   }
   ++counters_.request_count;
-  if (error == nbd::kSuccess && header_.command != nbd::kFlush) {
-    submit_command();
+  if (error == nbd::kSuccess && header.command != nbd::kFlush) {
+    submit_command(command);
     return true;
   }
   if (error == nbd::kSuccess) {
-    send_result(header_);
+    send_result(header);
   } else if (!*access && negotiated_.handle->is_fenced()) {
-    handle_failure(header_, access->error());
+    handle_failure(header, access->error());
   } else {
     send_error(
-        header_, error,
+        header, error,
         fmt::format("{}: command={} flags={:#x} offset_bytes={} length_bytes={} size_bytes={}",
-                    *access ? "invalid request" : access->error().message, header_.command.value(),
-                    header_.flags.value(), header_.offset_bytes.value(),
-                    header_.length_bytes.value(), negotiated_.size_bytes));
+                    *access ? "invalid request" : access->error().message, header.command.value(),
+                    header.flags.value(), header.offset_bytes.value(), header.length_bytes.value(),
+                    negotiated_.size_bytes));
   }
-  account_for_reply(header_);
+  account_for_reply(header);
   return true;
 }
 
-nbd::ErrorNumber NbdTransmission::validate_command() const {
-  const uint16_t command = header_.command;
+nbd::ErrorNumber NbdTransmission::validate_command(const nbd::RequestHeader& header) const {
+  const uint16_t command = header.command;
   const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, negotiated_);
-  if (!allowed_flags || (header_.flags & ~*allowed_flags) != 0) return nbd::kInvalidArgument;
+  if (!allowed_flags || (header.flags & ~*allowed_flags) != 0) return nbd::kInvalidArgument;
   if (command == nbd::kFlush) return nbd::kSuccess;
-  if (header_.offset_bytes > negotiated_.size_bytes ||
-      header_.length_bytes > negotiated_.size_bytes - header_.offset_bytes) {
+  if (header.offset_bytes > negotiated_.size_bytes ||
+      header.length_bytes > negotiated_.size_bytes - header.offset_bytes) {
     const bool is_write = command == nbd::kWrite || command == nbd::kWriteZeroes;
     return is_write ? nbd::kNoSpace : nbd::kInvalidArgument;
   }
-  if (command == nbd::kRead && header_.length_bytes > kMaxNbdPayloadBytes) {
+  if (command == nbd::kRead && header.length_bytes > kMaxNbdPayloadBytes) {
     return negotiated_.has_structured_replies ? nbd::kOverflow : nbd::kInvalidArgument;
   }
   // Provisioning takes as long as writing.
-  if ((header_.flags & nbd::kNoHole) != 0 && (header_.flags & nbd::kFastZero) != 0) {
+  if ((header.flags & nbd::kNoHole) != 0 && (header.flags & nbd::kFastZero) != 0) {
     return nbd::kNotSupported;
   }
-  const bool is_empty_status = command == nbd::kBlockStatus && header_.length_bytes == 0;
+  const bool is_empty_status = command == nbd::kBlockStatus && header.length_bytes == 0;
   return is_empty_status ? nbd::kInvalidArgument : nbd::kSuccess;
 }
 
 template <typename Value>
-AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
-  return [this, command = commands_.insert(commands_.end(), header_)](Result<Value> result) {
+AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::RequestHeader& header) {
+  return [this, command = commands_.insert(commands_.end(), header)](Result<Value> result) {
     if (!result) {
       handle_failure(*command, result.error());
     } else if constexpr (std::is_void_v<Value>) {
@@ -174,24 +190,25 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback() {
   };
 }
 
-void NbdTransmission::submit_command() {
+void NbdTransmission::submit_command(NbdCommand& command) {
+  const nbd::RequestHeader& header = command.header;
   AttachedVolume& volume = negotiated_.handle->get_volume();
-  const uint64_t offset_bytes = header_.offset_bytes;
-  const uint64_t length_bytes = header_.length_bytes;
-  switch (header_.command) {
+  const uint64_t offset_bytes = header.offset_bytes;
+  const uint64_t length_bytes = header.length_bytes;
+  switch (header.command) {
     case nbd::kRead:
-      return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>());
+      return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>(header));
     case nbd::kWrite:
-      return volume.write(offset_bytes, std::move(payload_), make_callback<void>());
+      return volume.write(offset_bytes, std::move(command.payload), make_callback<void>(header));
     case nbd::kBlockStatus:
       return query_meta_contexts(volume, negotiated_.meta_contexts, offset_bytes, length_bytes,
-                                 make_callback<ContextStatuses>());
+                                 make_callback<ContextStatuses>(header));
     default:
-      if ((header_.flags & nbd::kNoHole) != 0) {
-        return volume.provision_zeroes(offset_bytes, length_bytes, make_callback<void>());
+      if ((header.flags & nbd::kNoHole) != 0) {
+        return volume.provision_zeroes(offset_bytes, length_bytes, make_callback<void>(header));
       }
       // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
-      return volume.write_zeroes(offset_bytes, length_bytes, make_callback<void>());
+      return volume.write_zeroes(offset_bytes, length_bytes, make_callback<void>(header));
   }
 }
 

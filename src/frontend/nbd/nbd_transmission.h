@@ -3,8 +3,7 @@
 #include <list>
 #include <optional>
 
-#include "frontend/gateway_counters.h"
-#include "frontend/memory_budget.h"
+#include "frontend/gateway_context.h"
 #include "frontend/nbd/nbd_handshake.h"
 
 namespace buddy {
@@ -18,8 +17,8 @@ namespace buddy {
 class NbdTransmission {
  public:
   // `on_idle` runs whenever the last outstanding command has finished.
-  NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated, MemoryBudget& budget,
-                  GatewayCounters& counters, std::function<void()> on_idle);
+  NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated, GatewayContext& context,
+                  std::function<void()> on_idle);
   NbdTransmission(const NbdTransmission&) = delete;
   NbdTransmission& operator=(const NbdTransmission&) = delete;
 
@@ -33,17 +32,19 @@ class NbdTransmission {
   bool is_idle() const { return commands_.empty(); }
 
  private:
-  enum class State { kHeader, kWaitingForMemory, kPayload, kReceived };
+  enum class State { kHeader, kWaitingForMemory, kPayload, kReceived, kDisconnecting };
 
   bool consume_message(ByteSpan& input);
   void handle_header();
+  void disconnect();
+  void execute_due_commands();
   // Returns false while a write waits for access.
-  bool try_execute_command();
-  nbd::ErrorNumber validate_command() const;
-  void submit_command();
+  bool try_execute_command(NbdCommand& command);
+  nbd::ErrorNumber validate_command(const nbd::RequestHeader& header) const;
+  void submit_command(NbdCommand& command);
 
   template <typename Value>
-  AttachedVolume::Callback<Value> make_callback();
+  AttachedVolume::Callback<Value> make_callback(const nbd::RequestHeader& header);
   void handle_failure(const nbd::RequestHeader& command, const Error& error);
   void account_for_reply(const nbd::RequestHeader& command);
 
@@ -64,6 +65,7 @@ class NbdTransmission {
   nbd::RequestHeader header_;
   Buffer payload_;
 
+  CommandQueue queue_;
   std::list<nbd::RequestHeader> commands_;
   MemoryBudget::Account memory_;
   // The part of memory_ that belongs to commands whose replies have been queued.

@@ -1,0 +1,112 @@
+#include "frontend/nbd/command_queue.h"
+
+#include <algorithm>
+
+namespace buddy {
+namespace {
+
+// Bounds the cost of the conflict checks.
+constexpr size_t kMaxCommandCount = 256;
+// A client that has shut down only its sending side may never read the replies that its remaining
+// commands wait for.
+constexpr Duration kAbandonedSocketTimeout = 1s;
+
+bool is_conflict(const NbdCommand& first, const NbdCommand& second) {
+  const auto starts_within = [](const nbd::RequestHeader& inner, const nbd::RequestHeader& outer) {
+    return inner.offset_bytes - outer.offset_bytes < outer.length_bytes;
+  };
+  return (first.is_modification() || second.is_modification()) &&
+         (starts_within(first.header, second.header) || starts_within(second.header, first.header));
+}
+
+}  // namespace
+
+bool NbdCommand::is_modification() const {
+  return header.command == nbd::kWrite || header.command == nbd::kTrim ||
+         header.command == nbd::kWriteZeroes;
+}
+
+CommandQueue::CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolume& volume,
+                           NbdSocket& socket, bool is_writable)
+    : groups_(groups),
+      group_(groups.try_emplace(&volume).first),
+      socket_(socket),
+      is_writable_(is_writable),
+      wake_timer_(runtime.create_timer([this] { socket_.resume_input(); })),
+      abandonment_timer_(runtime.create_timer([this] {
+        for (NbdSocket* abandoned : list_abandoned_sockets()) {
+          abandoned->close_with_error("the client has closed, and writes on another connection");
+        }
+        socket_.resume_input();
+      })) {
+  group_->second.queues.push_back(this);
+}
+
+CommandQueue::~CommandQueue() {
+  wake_other_queues();
+  std::erase(group_->second.queues, this);
+  if (group_->second.queues.empty()) groups_.erase(group_);
+}
+
+bool CommandQueue::is_full() const {
+  return entries_.size() >= kMaxCommandCount;
+}
+
+void CommandQueue::push(NbdCommand command) {
+  entries_.push_back({std::move(command), ++group_->second.last_number});
+}
+
+void CommandQueue::release_commands(const std::function<bool(NbdCommand&)>& try_execute) {
+  while (!entries_.empty() && !has_earlier_conflict(entries_.front())) {
+    if (entries_.front().command.is_modification() && must_await_abandoned_sockets()) return;
+    // The execution may close the socket, which stops this queue.
+    Entry entry = std::move(entries_.front());
+    entries_.pop_front();
+    if (!try_execute(entry.command)) return entries_.push_front(std::move(entry));
+    wake_other_queues();
+  }
+}
+
+void CommandQueue::stop() {
+  entries_.clear();
+  abandonment_timer_->stop();
+  wake_other_queues();
+}
+
+bool CommandQueue::has_earlier_conflict(const Entry& entry) const {
+  return std::ranges::any_of(group_->second.queues, [&](const CommandQueue* queue) {
+    return queue != this && std::ranges::any_of(queue->entries_, [&](const Entry& other) {
+             return other.number < entry.number && is_conflict(other.command, entry.command);
+           });
+  });
+}
+
+std::vector<NbdSocket*> CommandQueue::list_abandoned_sockets() const {
+  std::vector<NbdSocket*> sockets;
+  for (const CommandQueue* queue : group_->second.queues) {
+    if (queue != this && queue->is_writable_ && queue->socket_.is_accepting_input() &&
+        queue->socket_.has_peer_closed()) {
+      sockets.push_back(&queue->socket_);
+    }
+  }
+  return sockets;
+}
+
+bool CommandQueue::must_await_abandoned_sockets() {
+  if (has_checked_peers_ || !is_writable_) return false;
+  has_checked_peers_ = list_abandoned_sockets().empty();
+  if (has_checked_peers_) {
+    abandonment_timer_->stop();
+  } else if (!abandonment_timer_->is_started()) {
+    abandonment_timer_->start(kAbandonedSocketTimeout);
+  }
+  return !has_checked_peers_;
+}
+
+void CommandQueue::wake_other_queues() {
+  for (CommandQueue* queue : group_->second.queues) {
+    if (queue != this && !queue->is_empty()) queue->wake_timer_->start(Duration::zero());
+  }
+}
+
+}  // namespace buddy
