@@ -36,6 +36,9 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
     volumes.at(name).read(0, sector);
   } else if (command == "write") {
     volumes.at(name).write(0, sector);
+  } else if (command == "write_async_and_detach") {
+    volumes.at(name).write_async(0, sector, [](const std::optional<buddy::api::Error>&) {});
+    volumes.at(name).detach();
   } else if (command == "detach") {
     volumes.at(name).detach();
   } else if (command == "destroy") {
