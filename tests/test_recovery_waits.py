@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from harness import BUDDY, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
 
@@ -20,8 +18,7 @@ def test_volume_can_be_deleted_if_its_rollback_needs_lost_data(create_cluster):
     cluster.run("snapshot", "create", "clone@before")
     cluster.write_volume("clone", bytes(len(SECTOR) * 8))
     lost_servers = parent["primary"], parent["buddy"]
-    if clone["primary"] in lost_servers or clone["buddy"] in lost_servers:
-        pytest.skip("a slow disk has put the clone on a server of its parent")
+    assert {clone["primary"], clone["buddy"]} != set(lost_servers)
     cluster.kill(*lost_servers)
     for server in lost_servers:
         cluster.run("server-admin", "remove", server, "--force")
