@@ -184,6 +184,7 @@ void Leader::send_settings(const Disk& disk) {
   settings.set_scrub_bytes_per_second(cluster_settings.scrub_bytes_per_second());
   settings.set_is_latency_feedback_disabled(!cluster_settings.is_latency_feedback_enabled());
   settings.set_is_recopy_paused(std::ranges::min(get_budgets(cluster_settings)) == 0);
+  settings.set_server_wait_seconds(cluster_settings.server_wait_seconds());
   const std::string bytes = settings.SerializeAsString();
   if (std::exchange(sent_settings_[disk.index], bytes) == bytes) return;
   for (const DiskId partner : partners) sessions_.add_address(disk, partner);

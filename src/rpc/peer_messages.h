@@ -144,8 +144,9 @@ struct BlockRequest {
 enum class BlockOutcome : uint64_t {
   kFound = 1,   // The payload is the block.
   kSuperseded,  // A later version is committed.
-  kAbsent,      // Not stored, or damaged here too.
+  kAbsent,      // Not stored, or corrupt here too.
   kUnknown,     // The version may be in the tail, or the disk has failed.
+  kUnreadable,  // Stored, but the device fails to read it now.
 };
 
 struct BlockReply {

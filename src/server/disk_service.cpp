@@ -193,6 +193,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     scrubber_.set_rate_limit(
         divide_rounding_up(message.settings().scrub_bytes_per_second(), options_.loop_count));
     fill_sender_.set_feedback_enabled(!message.settings().is_latency_feedback_disabled());
+    damage_.set_source_wait(1s * message.settings().server_wait_seconds());
     is_recopy_paused_ = message.settings().is_recopy_paused();
     update_fill_port();
   }

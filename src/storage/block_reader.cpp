@@ -121,7 +121,7 @@ Task<> BlockReader::load_directories(const CopyTable& copies) {
   }
 }
 
-Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries) {
+Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries, bool* has_unreadable_blocks) {
   if (entries.empty()) co_return Buffer();
   Buffer data = Buffer::allocate_aligned(entries.size() * kBlockBytes);
   boost::container::small_vector<Location, 4> locations(entries.size());
@@ -136,7 +136,9 @@ Task<Buffer> BlockReader::read_entries(std::span<BlockEntry> entries) {
     }
   }
   const std::span<const Location> location_span(locations.data(), locations.size());
-  co_await read_locations(device_, location_span, data, IoPriority::kForeground);
+  const std::set<Location> unreadable =
+      co_await read_locations(device_, location_span, data, IoPriority::kForeground);
+  if (has_unreadable_blocks != nullptr) *has_unreadable_blocks = !unreadable.empty();
   for (size_t index = 0; index < entries.size(); ++index) {
     BlockEntry& entry = entries[index];
     const ByteSpan block = data.span().subspan(index * kBlockBytes, kBlockBytes);
@@ -207,7 +209,8 @@ Task<ScanResult> BlockReader::scan_blocks(const Copy& copy, ScanRequest request)
     if (!record.entry.is_zero()) entries.push_back(record.entry);
   }
   Buffer data;
-  if (!request.is_metadata_only) data = co_await read_entries(entries);
+  if (!request.is_metadata_only)
+    data = co_await read_entries(entries, &result.has_unreadable_blocks);
   result.extents = build_extents(records, entries, data);
   if (has_overlaps) std::ranges::stable_sort(result.extents, {}, &Extent::first_block);
   end_query(generation);

@@ -31,7 +31,7 @@ class BlockReader {
   uint64_t begin_query();
   void end_query(uint64_t generation);
   // Returns one block per entry, and turns the entries whose data is damaged into damage markers.
-  Task<Buffer> read_entries(std::span<BlockEntry> entries);
+  Task<Buffer> read_entries(std::span<BlockEntry> entries, bool* has_unreadable_blocks = nullptr);
 
   Device& device_;
   PageCache& cache_;

@@ -148,6 +148,8 @@ struct ScanResult {
   // Above first_block; end_block when the scan is finished. `extents` has all matching versions of
   // the blocks below it, even if those of first_block alone exceed max_data_bytes.
   uint64_t next_block = 0;
+  // Some kDamaged extent is due to a read error, which may end.
+  bool has_unreadable_blocks = false;
 };
 
 struct AllocationRun {

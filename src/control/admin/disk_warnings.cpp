@@ -27,8 +27,9 @@ void add_warnings(const char* code, const std::vector<std::string>& warnings,
 std::string choose_remedy(const ClusterState& state, const Volume& volume, bool is_snapshot) {
   for (const Copy& copy : volume.copies) {
     if (copy.disk != volume.primary && state.awaits_repair(volume, volume.primary, copy.disk)) {
-      return fmt::format("make server {} reachable, which may have the blocks intact",
-                         state.disks.find(copy.disk)->server->name);
+      return fmt::format(
+          "make server {} reachable and its disk readable, which may have the blocks intact",
+          state.disks.find(copy.disk)->server->name);
     }
   }
   return is_snapshot ? "copy what is needed from the snapshot and delete it; no write repairs it"

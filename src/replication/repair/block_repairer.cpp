@@ -73,6 +73,8 @@ void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
     } else if (!result.extents.empty() && result.extents[0].kind == ExtentKind::kData) {
       reply.outcome = BlockOutcome::kFound;
       return link->send(reply, result.extents[0].data);
+    } else if (result.has_unreadable_blocks) {
+      reply.outcome = BlockOutcome::kUnreadable;
     }
     link->send(reply);
   });
@@ -90,7 +92,9 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
     finish_repair(reply.request_id, RepairOutcome::kRepaired);
   } else if (reply.outcome == BlockOutcome::kSuperseded) {
     finish_repair(reply.request_id, RepairOutcome::kSuperseded);
-  } else if (reply.outcome == BlockOutcome::kAbsent) {
+  } else if (reply.outcome == BlockOutcome::kAbsent || reply.outcome == BlockOutcome::kUnreadable) {
+    if (reply.outcome == BlockOutcome::kUnreadable)
+      repair.group->result.unreadable_sources.insert(sender);
     std::erase_if(repair.unanswered_links,
                   [sender](const auto& link) { return link->get_peer() == sender; });
     if (repair.unanswered_links.empty()) finish_repair(reply.request_id, RepairOutcome::kLost);

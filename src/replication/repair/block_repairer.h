@@ -15,7 +15,7 @@ namespace buddy {
 enum class RepairOutcome {
   kRepaired,
   kSuperseded,   // A later version is committed, so the damaged one is not needed.
-  kLost,         // No copy holds the block.
+  kLost,         // No copy can supply the block.
   kUnavailable,  // A copy that may hold the block did not answer. Try again later.
 };
 
@@ -24,6 +24,8 @@ struct RepairResult {
   std::vector<DamagedBlock> unrepaired_blocks;
   // The sources that may hold one of those blocks.
   std::set<DiskId> unanswered_sources;
+  // The sources that hold a requested block, but cannot read it now.
+  std::set<DiskId> unreadable_sources;
 };
 
 // Replaces blocks that fail their checksum from other copies, and answers such requests. A version

@@ -160,12 +160,25 @@ uint64_t DamageTracker::count_damaged_blocks() const {
   return block_count;
 }
 
+bool DamageTracker::is_source_awaited(VolumeId volume, DiskId source) const {
+  const auto copy = copies_.find(volume);
+  if (copy == copies_.end()) return true;
+  const auto absence = copy->second.absence_times.find(source);
+  return absence == copy->second.absence_times.end() ||
+         host_.get_runtime().get_time() - absence->second < source_wait_;
+}
+
 void DamageTracker::update_sources(VolumeId volume, DamagedCopy& copy) {
   std::vector<std::shared_ptr<PeerLink>> links;
   std::vector<DiskId> reachable_sources;
   for (const DiskId source : list_sources_(volume)) {
     const PeerLink& link = *links.emplace_back(host_.get_link(source));
-    if (link.is_reachable() && !link.is_connecting()) reachable_sources.push_back(source);
+    if (link.is_reachable() && !link.is_connecting()) {
+      reachable_sources.push_back(source);
+      copy.absence_times.erase(source);
+    } else {
+      copy.absence_times.try_emplace(source, host_.get_runtime().get_time());
+    }
   }
   copy.source_links = std::move(links);
   if (std::exchange(copy.reachable_sources, reachable_sources) == reachable_sources) return;
@@ -226,6 +239,10 @@ void DamageTracker::handle_scan(const ScanResult& result) {
         for (const DiskId source : repair.unanswered_sources) {
           check_->remaining.exhausted_sources.erase(source);
           std::erase(check_->sources, source);
+        }
+        // Their read errors may end, so the controller must keep them.
+        for (const DiskId source : repair.unreadable_sources) {
+          check_->remaining.exhausted_sources.erase(source);
         }
         check_timer_->start(delay);
       }));

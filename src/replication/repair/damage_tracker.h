@@ -35,6 +35,11 @@ class DamageTracker {
   void add_report(proto::ServerMessage& batch);
   uint64_t count_damaged_blocks() const;
 
+  void set_source_wait(Duration wait) { source_wait_ = wait; }
+  // Whether `source` has been unreachable for less than the source wait. The time counts from when
+  // this process found both the damage in `volume` and the absence.
+  bool is_source_awaited(VolumeId volume, DiskId source) const;
+
  private:
   struct Damage {
     // Returns false if all of them were known.
@@ -57,6 +62,8 @@ class DamageTracker {
     // Holding the links keeps their reachability up to date.
     std::vector<std::shared_ptr<PeerLink>> source_links;
     std::vector<DiskId> reachable_sources;
+    // Of the other sources: when each was first found unreachable.
+    std::map<DiskId, MonotonicTime> absence_times;
     MonotonicTime check_time{};
     Duration check_interval{};
   };
@@ -83,6 +90,7 @@ class DamageTracker {
   std::map<VolumeId, DamagedCopy> copies_;
   std::unique_ptr<Check> check_;
   std::unique_ptr<Timer> check_timer_;
+  Duration source_wait_ = Duration::max();
   uint64_t reported_session_ = 0;
   std::string reported_bytes_;
 };

@@ -63,7 +63,7 @@ class BlockReader {
   }
 
  private:
-  // A read waits for an absent copy only as long as the controller does: until the pair is rebuilt.
+  // A read waits for an absent copy until the pair is rebuilt, and at least for the server wait.
   ReplyStatus get_failure_status(const RepairResult& repair) const {
     if (repair.outcome == RepairOutcome::kLost &&
         (!view_.has_unverified_copy || is_bug_seeded("read_ignores_unverified_copy")))
@@ -75,8 +75,13 @@ class BlockReader {
         std::ranges::any_of(repair.unanswered_sources, may_answer)) {
       return ReplyStatus::kUnavailable;
     }
-    return is_bug_seeded("rollback_ignores_absent_copy") ? ReplyStatus::kDamaged
-                                                         : ReplyStatus::kDamagedOnReachableCopies;
+    if (is_bug_seeded("rollback_ignores_absent_copy")) return ReplyStatus::kDamaged;
+    const auto is_awaited = [this](DiskId source) {
+      return host_.get_damage_tracker().is_source_awaited(volume_, source);
+    };
+    return std::ranges::any_of(repair.unanswered_sources, is_awaited)
+               ? ReplyStatus::kUnavailable
+               : ReplyStatus::kDamagedOnReachableCopies;
   }
 
   ReplicaHost& host_;

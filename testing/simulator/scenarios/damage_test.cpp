@@ -27,9 +27,13 @@ class DamageTest : public ScenarioTest {
     cluster->run_for(3s);
   }
 
-  // Makes the newest stored version of `block` unreadable.
-  static void damage_block(SimulatedServer& server, uint64_t block) {
-    FileContent& file = *server.get_host().get_disk().find_file("store-0");
+  static FileContent& get_store_file(SimulatedServer& server) {
+    return *server.get_host().get_disk().find_file("store-0");
+  }
+
+  // Makes the newest stored version of `block` unreadable, or else corrupt.
+  static void damage_block(SimulatedServer& server, uint64_t block, bool is_unreadable = true) {
+    FileContent& file = get_store_file(server);
     WriteId newest{};
     const auto identify = [block](ByteSpan content) {
       return identify_sector(content, block * kSectorsPerBlock).value_or(WriteId{});
@@ -41,7 +45,7 @@ class DamageTest : public ScenarioTest {
     ASSERT_NE(newest, WriteId{});
     for (const uint64_t offset_bytes :
          file.find_blocks([&](ByteSpan content) { return identify(content) == newest; })) {
-      file.add_bad_sector(offset_bytes);
+      is_unreadable ? file.add_bad_sector(offset_bytes) : file.corrupt_byte(offset_bytes);
     }
   }
 
@@ -268,12 +272,50 @@ TEST_F(DamageTest, StallCheckerTimesOtherBlocksWhileARepairIsAwaited) {
 TEST_F(DamageTest, BlockThatNoCopyHoldsDoesNotStopADrain) {
   start_without_scrub();
   expect_loss_of_block();
-  damage_block(*old_primary, kBlock);
-  damage_block(*old_buddy, kBlock);
+  damage_block(*old_primary, kBlock, /*is_unreadable=*/false);
+  damage_block(*old_buddy, kBlock, /*is_unreadable=*/false);
   ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
   EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }));
   EXPECT_TRUE(is_reported_damaged(kBlock));
   ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+  expect_convergence();
+}
+
+TEST_F(DamageTest, DrainKeepsUnreadableBlockUntilItIsReadOrOverwritten) {
+  for (const bool is_error_temporary : {true, false}) {
+    start_without_scrub();
+    expect_loss_of_block();
+    damage_block(*old_primary, kBlock, /*is_unreadable=*/false);
+    damage_block(*old_buddy, kBlock);
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_DRAINING));
+    ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy) && is_pair_complete(); }));
+    cluster->run_for(60s);
+    ASSERT_NE(find_copy(*old_buddy), nullptr);
+    EXPECT_TRUE(is_reported_damaged(kBlock));
+    if (is_error_temporary) {
+      get_store_file(*old_buddy).clear_bad_sectors();
+    } else {
+      ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+    }
+    EXPECT_TRUE(read_block(kBlock));
+    EXPECT_TRUE(cluster->run_until([&] { return find_copy(*old_buddy) == nullptr; }, 2min));
+    expect_convergence();
+  }
+}
+
+TEST_F(DamageTest, ReadAfterRebuildWaitsForRestartingCopy) {
+  start_without_scrub();
+  rebuild_around_damage();
+  cluster->run_for(10s);
+  // The copy returns without the means to repair the members, and then restarts.
+  damage_block(*old_buddy, kBlock);
+  expect_loss_of_block();
+  old_buddy->start();
+  cluster->run_for(3s);
+  old_buddy->kill();
+  get_store_file(*old_buddy).clear_bad_sectors();
+  cluster->get_world().schedule(3s, [this] { old_buddy->start(); });
+  EXPECT_TRUE(read_block(kBlock));
   expect_convergence();
 }
 
