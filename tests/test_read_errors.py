@@ -80,7 +80,6 @@ def test_store_opens_with_an_unreadable_sector_that_was_never_written(create_clu
         assert try_read_block(cluster, "disk", 0) == block
 
 
-@known_bug("a temporary read error releases the copy with the only intact version of a block")
 @in_private_namespaces
 def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -105,5 +104,4 @@ def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
                    or time.monotonic() > deadline, "the errors have lasted 5 s")
         store.unreadable_data = None
         result = try_read_block(cluster, "disk", DAMAGED_OFFSET)
-    with check_known_bug():
-        assert result == block
+    assert result == block
