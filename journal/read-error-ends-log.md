@@ -8,9 +8,9 @@ acknowledged writes behind that point were gone, also after the errors had ended
 **Cause.** Replay looks for a missing header's second copy, and for its confirmation, only in the rest of the same
 segment. It found neither in the unreadable blocks, and took that for the end. The new session then invalidated the rest.
 
-**Fix.** The log ends only where the rest of the segment was readable. Otherwise opening fails with an I/O error before
-the new session is written. The cost is that one permanently bad sector in that range, at most one segment, keeps
-the store closed.
+**Fix.** Opening fails with an I/O error, before the new session is written, if the block at the apparent end is unreadable,
+or several in the rest of the segment are. The cost is that a permanently bad sector in exactly that block keeps the
+store closed.
 
 The same mistake was in two more places, which turned an unreadable data block into a permanent loss:
 
@@ -18,8 +18,9 @@ The same mistake was in two more places, which turned an unreadable data block i
 - Opening replaced the pointer to an unreadable tail block with a damage marker, which a checkpoint stored. The pointer
   now stays.
 
-**Not chosen.** Tolerating unreadable blocks behind a readable block that is no header. That block may be a damaged
-header, and the others may hide its second copy.
+**First attempt.** Any unreadable block in the rest of the segment failed the opening. The model that tested the core showed
+that this broke the promise about one unreadable sector, for one that had never been written. One such block is now
+ignored. It can hide a batch only together with a corrupt header, and only if no readable header confirms that batch.
 
 **The simulator** failed 5 of 400 schedules after the fix. Its bad sectors also hit stale data in a reused segment, behind
 the log's end, and its durability checker required such a store to open. No store can do that safely, because the

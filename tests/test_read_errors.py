@@ -7,7 +7,6 @@ import time
 import nbd
 
 from harness import KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from read_errors import UnreliableFile
 from test_damage import BLOCK_BYTES, DAMAGED_OFFSET, corrupt_block, get_store
@@ -59,7 +58,6 @@ def test_defragmentation_keeps_a_temporarily_unreadable_block(create_cluster):
     assert try_read_block(cluster, "disk", offset) == block
 
 
-@known_bug("one unreadable sector in the unused rest of the log's segment keeps the store closed")
 @in_private_namespaces
 def test_store_opens_with_an_unreadable_sector_that_was_never_written(create_cluster):
     run_tool("ip", "link", "set", "lo", "up")
@@ -75,8 +73,7 @@ def test_store_opens_with_an_unreadable_sector_that_was_never_written(create_clu
         result = cluster.run("cluster", "start", "--dir", cluster.directory, "server-1",
                              check=False)
         assert store.error_count > 0
-        with check_known_bug():
-            assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr
         assert try_read_block(cluster, "disk", 0) == block
 
 

@@ -32,7 +32,7 @@ class LogReplay {
                                     uint64_t batch_number) const;
   bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
   bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
-  Task<> check_readable(Location first, uint64_t block_count);
+  Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
 
@@ -110,10 +110,15 @@ bool LogReplay::is_torn(const Batch& batch, bool is_unreadable_torn) const {
   return false;
 }
 
-// Any block in the rest of the segment may hold a copy of a missing header, or its confirmation.
-Task<> LogReplay::check_readable(Location first, uint64_t block_count) {
-  const auto unreadable = unreadable_locations_.lower_bound(first);
-  if (unreadable == unreadable_locations_.end() || *unreadable >= first + block_count) co_return;
+// The header at `first` is missing, and the rest of the segment may hold its copy or confirmation.
+// One bad sector there must not keep the store closed. It can hide a batch only if that batch's own
+// header is corrupt too, and no readable header confirms it.
+Task<> LogReplay::check_readable(Location first, uint64_t block_count, bool is_batch_confirmed) {
+  const auto unreadable_count =
+      std::distance(unreadable_locations_.lower_bound(first),
+                    unreadable_locations_.lower_bound(first + block_count));
+  const bool may_ignore_one = !is_batch_confirmed && !unreadable_locations_.contains(first);
+  if (unreadable_count <= (may_ignore_one ? 1 : 0)) co_return;
   co_await engine_.device.fail(
       ErrorCode::kIoError,
       fmt::format(
@@ -133,8 +138,9 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     }
     std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
-      co_await check_readable(location, blocks.size() / kBlockBytes);
-      if (!is_confirmed(blocks, batch_number)) break;
+      const bool is_batch_confirmed = is_confirmed(blocks, batch_number);
+      co_await check_readable(location, blocks.size() / kBlockBytes, is_batch_confirmed);
+      if (!is_batch_confirmed) break;
       co_await engine_.device.fail(
           ErrorCode::kDamaged,
           fmt::format("both header copies of durable log batch {} at offset_bytes={} are damaged",

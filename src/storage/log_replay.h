@@ -17,7 +17,7 @@ struct ReplayedLog {
 // A batch is confirmed if a later batch or the superblock says that it was durable. An unconfirmed
 // batch that fails a checksum is a torn write, and ends the log. A confirmed one is damaged: its
 // data blocks are applied all the same, and reads report them; losing both copies of its header
-// fails the store. So does an unreadable block that may hide a further batch, but with kIoError.
+// fails the store. So do unreadable blocks that may hide a further batch, but with kIoError.
 Task<ReplayedLog> replay_log(Engine& engine);
 
 }  // namespace buddy::storage

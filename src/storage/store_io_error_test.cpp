@@ -37,11 +37,13 @@ class StoreIoErrorTest : public StoreTestBase {
     }
   }
 
-  void add_bad_sectors_for_data(uint64_t block) {
+  Location find_data(uint64_t block) {
     const Buffer data = make_data(block, 1, block + 1);
     const auto is_data = [&](ByteSpan stored) { return are_equal(stored, data.span()); };
-    add_bad_sectors(get_file().find_blocks(is_data).at(0) / kBlockBytes, 1);
+    return get_file().find_blocks(is_data).at(0) / kBlockBytes;
   }
+
+  void add_bad_sectors_for_data(uint64_t block) { add_bad_sectors(find_data(block), 1); }
 
   // Writes and releases another copy, which causes a checkpoint unless the store fails or waits.
   void start_checkpoint() {
@@ -98,6 +100,33 @@ TEST_F(StoreIoErrorTest, UnreadableRangeDuringOneRunLosesNothing) {
       add_bad_sectors(first, count);
       expect_no_loss_from_errors();
     }
+  }
+}
+
+TEST_F(StoreIoErrorTest, OneBadSectorFailsOpeningOnlyAtTheLogEnd) {
+  ASSERT_TRUE(open_store());
+  world.run_for(5s);
+  lose_power();
+  image = get_disk().take_snapshot();
+  const uint64_t end_location = get_file().get_size_bytes() / kBlockBytes + kMinSegmentBlocks;
+  int failure_count = 0;
+  for (Location location = 0; location < end_location; ++location) {
+    restore_image();
+    add_bad_sectors(location, 1);
+    if (!open_store()) ++failure_count;
+  }
+  EXPECT_EQ(failure_count, 1);
+}
+
+TEST_F(StoreIoErrorTest, UnreadableBlocksBehindZeroedHeaderLoseNothing) {
+  constexpr uint64_t kLoggedBlock = 20;
+  const Location header_location = find_data(kLoggedBlock) - 1;
+  for (const uint64_t count : {uint64_t{2}, uint64_t{kMinSegmentBlocks}}) {
+    restore_image();
+    get_file().write(header_location * kBlockBytes, {Buffer::allocate_zeroed(kBlockBytes)},
+                     /*is_durable=*/true);
+    add_bad_sectors(header_location + 1, count);
+    expect_no_loss_from_errors();
   }
 }
 
