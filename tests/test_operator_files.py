@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import BUDDY, MIB, connect_uri, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
 
 
 def format_server(network, number):
@@ -118,3 +119,16 @@ def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_
                                 stdout=file, timeout=60)
     assert link.is_symlink()
     assert result.returncode != 0 or not backup.read_bytes().startswith(b"Wrote")
+
+
+@pytest.mark.parametrize("name", ["server.key", pytest.param("client.key", marks=known_bug(
+    "buddy init deletes another program's client.key in any directory of hosts/"))])
+def test_init_keeps_keys_of_other_programs(scratch_directory, name):
+    deployment = Deployment(scratch_directory, "/var/lib/buddy/{name}")
+    assert deployment.run_init().returncode == 0
+    key_file = deployment.output / "hosts/vpn" / name
+    key_file.parent.mkdir()
+    key_file.write_text("a TLS key of another program\n")
+    assert deployment.run_init().returncode == 0
+    with check_known_bug():
+        assert key_file.exists()

@@ -72,3 +72,22 @@ def test_drain_does_not_succeed_before_the_copies_are_rebuilt(create_cluster):
     assert sum(copy["is_complete"] for copy in cluster.get_volume("disk")["copies"]) == 1
     with check_known_bug():
         assert exit_status != 0
+
+
+@pytest.mark.parametrize("redirection", ["2>/dev/null", pytest.param("2>&-", marks=known_bug(
+    "a daemon exits at its start if its standard error is closed"))])
+def test_daemon_runs_without_standard_error(create_cluster, redirection):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    cluster.stop("gateway-1")
+    cluster.socket.unlink(missing_ok=True)
+    config = cluster.directory / "config/gateway/gateway-1.toml"
+    with subprocess.Popen(["sh", "-c", f'exec "$@" {redirection}', "sh", BUDDY, "gateway",
+                           "--config", config]) as gateway:
+        try:
+            wait_until(lambda: gateway.poll() is not None or cluster.socket.exists(),
+                       "the gateway listens or has exited")
+            with check_known_bug():
+                assert gateway.poll() is None
+        finally:
+            gateway.kill()
