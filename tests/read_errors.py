@@ -22,7 +22,10 @@ MNT_DETACH = 2
 
 
 class UnreliableFile:
-    """Mounts itself over `path`. Reads of `unreadable_data` or `unreadable_offset` get EIO."""
+    """Mounts itself over `path`. Reads of `unreadable_data` or `unreadable_offset` get EIO.
+
+    With `has_short_reads`, a read returns its bytes before `unreadable_offset` instead, if any.
+    """
 
     def __init__(self, path):
         if not os.access("/dev/fuse", os.W_OK):
@@ -30,6 +33,7 @@ class UnreliableFile:
         self.path = path
         self.unreadable_data = None
         self.unreadable_offset = -1
+        self.has_short_reads = False
         self.error_count = 0
         self.file = os.open(path, os.O_RDWR)
         self.device = os.open("/dev/fuse", os.O_RDWR)
@@ -78,6 +82,8 @@ class UnreliableFile:
             if (offset <= self.unreadable_offset < offset + length
                     or (unreadable_data is not None and unreadable_data in data)):
                 self.error_count += 1
+                if self.has_short_reads and offset < self.unreadable_offset:
+                    return data[:self.unreadable_offset - offset]
                 raise OSError(errno.EIO, "injected read error")
             return data
         if opcode == WRITE:

@@ -102,3 +102,22 @@ def test_repair_source_with_a_temporary_read_error_is_kept(create_cluster):
         store.unreadable_data = None
         result = try_read_block(cluster, "disk", DAMAGED_OFFSET)
     assert result == block
+
+
+@in_private_namespaces
+def test_short_read_before_a_bad_sector_does_not_end_the_log(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.create_volume("disk")
+    block = os.urandom(BLOCK_BYTES)
+    cluster.write_volume("disk", block)
+    cluster.kill("server-1")
+    path = get_store(cluster, "server-1")
+    with UnreliableFile(path) as store:
+        # The second sector of the log's first block.
+        store.unreadable_offset = MIB + 512
+        store.has_short_reads = True
+        cluster.start("server-1")
+        assert store.error_count > 0
+        assert try_read_block(cluster, "disk", 0) == block
+        assert not list(path.parent.glob("*.quarantined-*"))

@@ -108,12 +108,18 @@ class Request : public std::enable_shared_from_this<Request> {
     parameters_.offset_bytes += result;
     if (remaining_.empty()) return finish();
     if (result > 0 && result % kBlockBytes == 0) return start();
-    if (parameters_.action != Action::kRead) return fail(EIO);
-    // The rest lies past the end of the file.
+    // A read also stops short before a bad sector.
+    if (parameters_.action != Action::kRead || !is_past_end_of_file()) return fail(EIO);
     for (const iovec& vector : remaining_.get_front()) {
       std::memset(vector.iov_base, 0, vector.iov_len);
     }
     finish();
+  }
+
+  bool is_past_end_of_file() const {
+    struct stat status {};
+    return fstat(file_->descriptor.get(), &status) == 0 &&
+           parameters_.offset_bytes >= static_cast<uint64_t>(status.st_size);
   }
 
   void finish() { parameters_.callback(file_->check_path(parameters_.action == Action::kRead)); }
