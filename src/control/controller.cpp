@@ -62,9 +62,8 @@ class ControllerProcess final : public Controller {
   void handle_leadership_change() {
     leader_.reset();
     backup_receiver_.reset();
-    if (log_.is_leader() && get_state().cluster_id == 0) {
-      backup_receiver_.emplace(log_, connections_, queries_);
-    } else if (log_.is_leader()) {
+    if (log_.is_leader()) backup_receiver_.emplace(runtime_, log_, connections_, queries_);
+    if (log_.is_leader() && get_state().cluster_id != 0) {
       leader_ = std::make_unique<Leader>(runtime_, log_, monitor_, connections_, subscriptions_,
                                          query_sources_);
     }
@@ -111,9 +110,13 @@ class ControllerProcess final : public Controller {
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
+        log_.record_followed_term(server_message_.heartbeat().followed_term());
       }
-      if (leader_) leader_->handle_server_message(connection, server_message_);
-      if (backup_receiver_) backup_receiver_->handle_server_message(server_message_);
+      if (leader_) {
+        leader_->handle_server_message(connection, server_message_);
+      } else if (backup_receiver_) {
+        backup_receiver_->handle_server_message(server_message_);
+      }
     } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
       processes_.handle_route_request(connection);
       subscriptions_.handle_request(connection, route_request);
@@ -132,7 +135,9 @@ class ControllerProcess final : public Controller {
       if (admin_request.has_vouch_for_log_members()) {
         return vouch_for_log_members(connection, admin_request);
       }
-      if (backup_receiver_)
+      const bool replaces_empty_cluster =
+          admin_request.has_restore_backup() && get_state().disks_by_index.empty();
+      if (backup_receiver_ && (!leader_ || replaces_empty_cluster))
         return backup_receiver_->handle_admin_request(connection, admin_request);
       if (leader_) leader_->handle_admin_request(connection, std::move(admin_request));
     } else {

@@ -4,11 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "common/units.h"
 #include "control/log/log_member.h"
 #include "rpc/admin.pb.h"
 #include "rpc/credentials.h"
 
 namespace buddy {
+
+// Twice the longest delay between a server's connection attempts.
+inline constexpr Duration kReconnectTimeout = 2s;
 
 struct ControllerOptions {
   std::string name;

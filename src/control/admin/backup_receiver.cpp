@@ -1,23 +1,26 @@
 #include "control/admin/backup_receiver.h"
 
 #include "common/log.h"
-#include "rpc/range_codec.h"
+#include "control/restore/restored_cluster.h"
 
 namespace buddy {
 namespace {
 
 constexpr uint64_t kMaxBackupBytes = 1 * kGiB;
-// Covers terms that only servers which are absent now have seen.
-constexpr uint64_t kTermMargin = 1000;
-// Identifiers continue from the restored term times this, so that two restores of one backup assign
-// different ones.
-constexpr uint64_t kVolumeIdsPerTerm = uint64_t{1} << 32;
 
 }  // namespace
 
+BackupReceiver::BackupReceiver(Runtime& runtime, ReplicatedLog& log, ConnectionTable& connections,
+                               QueryService& queries)
+    : runtime_(runtime),
+      log_(log),
+      connections_(connections),
+      queries_(queries),
+      reconnect_deadline_(runtime.get_time() + kReconnectTimeout),
+      write_timer_(runtime.create_timer([this] { write_backup(); })) {}
+
 void BackupReceiver::handle_server_message(const proto::ServerMessage& message) {
   log_.check_position(message.registration().seen_position());
-  highest_followed_term_ = std::max(highest_followed_term_, message.heartbeat().followed_term());
 }
 
 void BackupReceiver::handle_admin_request(ConnectionId connection,
@@ -25,19 +28,21 @@ void BackupReceiver::handle_admin_request(ConnectionId connection,
   if (request.has_get_status()) {
     return connections_.send_message(connection, FrameType::kAdminReply, queries_.execute(request));
   }
+  // The last chunk is repeated in each new session.
+  if (backup_ && request.request_id() == request_id_) {
+    sender_ = connection;
+    return;
+  }
   const Result<> result = receive_chunk(connection, request);
-  const auto send_reply = [this, connection, id = request.request_id(), result] {
-    send_admin_result(connections_, connection, id, result);
-  };
-  if (result && is_writing_) return log_.get_queue().call_when_applied(send_reply);
-  send_reply();
+  if (!result || !backup_)
+    send_admin_result(connections_, connection, request.request_id(), result);
 }
 
 Result<> BackupReceiver::receive_chunk(ConnectionId connection,
                                        const proto::AdminRequest& request) {
-  if (!request.has_restore_backup() || is_writing_) {
+  if (!request.has_restore_backup() || backup_) {
     return make_error(ErrorCode::kFailedPrecondition, "the controllers {} a backup",
-                      is_writing_ ? "are restoring" : "await the restore of");
+                      backup_ ? "are restoring" : "await the restore of");
   }
   const proto::BackupChunk& chunk = request.restore_backup();
   if (chunk.offset_bytes() == 0) {
@@ -56,17 +61,26 @@ Result<> BackupReceiver::receive_chunk(ConnectionId connection,
   data_ += chunk.data();
   if (data_.size() < chunk.total_bytes()) return {};
 
-  const Result<StateMachine> backup = load_snapshot(std::exchange(data_, {}));
+  Result<StateMachine> backup = load_snapshot(std::exchange(data_, {}));
   RETURN_IF_ERROR(backup);
   if (backup->get_state().cluster_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the backup holds no cluster");
   }
-  queue_state(backup->get_state(), request.request_id());
-  is_writing_ = true;
+  backup_ = std::move(*backup);
+  request_id_ = request.request_id();
+  write_timer_->start(std::max<Duration>(reconnect_deadline_ - runtime_.get_time(), 0s));
   return {};
 }
 
-void BackupReceiver::queue_state(const ClusterState& backup, uint64_t request_id) {
+void BackupReceiver::write_backup() {
+  // The sender repeats its transfer in the next term.
+  if (log_.get_state().cluster_id != 0) return log_.discard_empty_cluster();
+  queue_state(backup_.value().get_state());
+  log_.get_queue().call_when_applied(
+      [this] { send_admin_result(connections_, sender_, request_id_, {}); });
+}
+
+void BackupReceiver::queue_state(const ClusterState& backup) {
   RecordQueue& queue = log_.get_queue();
   for (proto::LogEntry& entry : encode_fleet(backup)) {
     // The processes may have restarted since the backup.
@@ -82,15 +96,9 @@ void BackupReceiver::queue_state(const ClusterState& backup, uint64_t request_id
 
   // The cluster entry comes last, so that an interrupted restore leaves no cluster.
   proto::LogEntry entry;
-  entry.mutable_request()->set_id(request_id);
-  proto::ClusterEntry& cluster = *entry.mutable_put_cluster() = encode_cluster(backup);
-  cluster.set_restored_term(std::max({backup.term, log_.get_state().term,
-                                      log_.get_highest_seen_term(), highest_followed_term_}) +
-                            kTermMargin);
-  cluster.set_is_restore_unconfirmed(true);
-  cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm);
-  encode_ranges({{to_integer(backup.last_volume_id), cluster.last_volume_id()}},
-                *cluster.mutable_unrecorded_volume_ids());
+  entry.mutable_request()->set_id(request_id_);
+  const proto::ClusterEntry& cluster = *entry.mutable_put_cluster() =
+      make_restored_cluster(backup, log_.get_highest_known_term(), runtime_.generate_random());
   log_event(LogLevel::kWarning, "backup_restored", "volumes={} backup_term={} restored_term={}",
             backup.volumes.size(), backup.term, cluster.restored_term());
   queue.add_entry(std::move(entry));

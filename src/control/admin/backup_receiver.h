@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "control/admin/query_service.h"
@@ -9,11 +10,12 @@ namespace buddy {
 // Runs instead of a Leader while the log holds no cluster. It receives a backup and writes it to
 // the log, with every volume unconfirmed, and with terms and volume identifiers continuing far
 // above any that were used after the backup. The leader then steps down, to take over in such a
-// term.
+// term. It also runs beside the Leader of a cluster that no server has joined, which a controller
+// without is_restore_mode creates on an empty log, and then has that cluster discarded.
 class BackupReceiver {
  public:
-  BackupReceiver(ReplicatedLog& log, ConnectionTable& connections, QueryService& queries)
-      : log_(log), connections_(connections), queries_(queries) {}
+  BackupReceiver(Runtime& runtime, ReplicatedLog& log, ConnectionTable& connections,
+                 QueryService& queries);
 
   // Records the terms that the server has seen.
   void handle_server_message(const proto::ServerMessage& message);
@@ -21,15 +23,21 @@ class BackupReceiver {
 
  private:
   Result<> receive_chunk(ConnectionId connection, const proto::AdminRequest& request);
-  void queue_state(const ClusterState& backup, uint64_t request_id);
+  void write_backup();
+  void queue_state(const ClusterState& backup);
 
+  Runtime& runtime_;
   ReplicatedLog& log_;
   ConnectionTable& connections_;
   QueryService& queries_;
   ConnectionId sender_{};
   std::string data_;
-  uint64_t highest_followed_term_ = 0;
-  bool is_writing_ = false;
+  // Set by the last chunk, whose request is answered once the backup has been written.
+  std::optional<StateMachine> backup_;
+  uint64_t request_id_ = 0;
+  // Every running server has reconnected, and reported its term, by then.
+  const MonotonicTime reconnect_deadline_;
+  std::unique_ptr<Timer> write_timer_;
 };
 
 }  // namespace buddy

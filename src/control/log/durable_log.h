@@ -16,6 +16,9 @@ inline constexpr size_t kMaxLogRecordBytes = 512 * kKiB;
 struct LogHead {
   uint64_t term = 0;
   uint64_t last_index = 0;  // 0 for an empty log.
+  // Committed records after last_index may have been lost with the other members' disks. The next
+  // append clears this.
+  bool is_truncated = false;
 
   bool operator==(const LogHead&) const = default;
 };

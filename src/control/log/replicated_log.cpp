@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "control/restore/restored_cluster.h"
 #include "health/stall_bound.h"
 #include "rpc/timing.h"
 
@@ -29,8 +30,7 @@ ReplicatedLog::ReplicatedLog(Runtime& runtime, const ControllerOptions& options,
       takeover_policy_(runtime.get_time()),
       timer_(runtime.create_timer([this] { handle_timer(); })),
       heartbeat_timer_(runtime.create_timer([this] { send_heartbeat(); })),
-      step_down_timer_(
-          runtime.create_timer([this] { step_down("a server saw a later position"); })),
+      step_down_timer_(runtime.create_timer([this] { step_down(step_down_reason_); })),
       snapshot_timer_(runtime.create_timer([this] { write_snapshot_slice(); })),
       position_file_(runtime, std::move(position_file), [this] { read_records(); }) {}
 
@@ -45,8 +45,25 @@ bool ReplicatedLog::check_position(const proto::LogPosition& position) {
   if (contains_position(get_state(), seen_position) || is_later_position(position, seen_position)) {
     position_file_.set_position(position);
   }
-  if (!contains_seen_position()) step_down_timer_->start(0s);
+  if (!contains_seen_position()) schedule_step_down("a server saw a later position");
   return false;
+}
+
+void ReplicatedLog::record_followed_term(uint64_t term) {
+  highest_followed_term_ = std::max(highest_followed_term_, term);
+  if (is_leader_ && term > get_state().term && get_state().is_restore_unconfirmed) {
+    schedule_step_down("a server followed a later term");
+  }
+}
+
+void ReplicatedLog::discard_empty_cluster() {
+  should_discard_cluster_ = true;
+  schedule_step_down("a backup replaces the empty cluster");
+}
+
+void ReplicatedLog::schedule_step_down(std::string_view reason) {
+  step_down_reason_ = reason;
+  step_down_timer_->start(0s);
 }
 
 void ReplicatedLog::take_snapshot(std::function<void(const std::string&)> callback) {
@@ -108,7 +125,7 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
     bytes_since_snapshot_ += bytes.size();
   }
   if (result && page.head.last_index <= state.log_index &&
-      page.head != LogHead{state.term, state.log_index}) {
+      page.head != LogHead{state.term, state.log_index, page.head.is_truncated}) {
     result = make_error(ErrorCode::kDamaged, "the log now ends at index {} of term {}",
                         page.head.last_index, page.head.term);
   }
@@ -121,7 +138,10 @@ void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
   if (state.log_index < page.head.last_index) {
     return timer_->start(page.records.empty() ? kRetryInterval : 0s);
   }
-  if (should_take_over(start_time)) return take_over();
+  // No leader can append to a truncated log, and its restore continues above every seen position.
+  if (page.head.is_truncated || should_take_over(start_time)) {
+    return take_over(page.head.is_truncated);
+  }
   timer_->start(takeover_policy_.get_poll_interval(runtime_.get_time()));
 }
 
@@ -167,7 +187,8 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
 
 bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const ClusterState& state = get_state();
-  const bool was_rolled_back = std::exchange(is_rolled_back_, !contains_seen_position());
+  const bool was_rolled_back =
+      std::exchange(is_rolled_back_, !contains_seen_position() && !is_restored_term_too_low());
   if (is_rolled_back_) {
     if (!was_rolled_back) {
       log_event(LogLevel::kError, "control_log_rolled_back",
@@ -188,28 +209,50 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
 }
 
 bool ReplicatedLog::contains_seen_position() const {
-  const bool is_awaiting_backup = options_.is_restore_mode && get_state().cluster_id == 0;
-  return is_awaiting_backup || contains_position(get_state(), position_file_.get_position());
+  const ClusterState& state = get_state();
+  const bool is_awaiting_backup =
+      state.cluster_id == 0 && (options_.is_restore_mode || state.log_index > 0);
+  return is_awaiting_backup || contains_position(state, position_file_.get_position());
 }
 
-void ReplicatedLog::take_over() {
+// A term of this history that the state lacks makes the takeover's append fail.
+bool ReplicatedLog::is_restored_term_too_low() const {
   const ClusterState& state = get_state();
+  return state.is_restore_unconfirmed &&
+         (!contains_seen_position() ||
+          highest_followed_term_ > std::max(state.term, state.restored_term));
+}
+
+void ReplicatedLog::take_over(bool is_truncated) {
+  const ClusterState& state = get_state();
+  is_rolled_back_ = false;
   log_event(LogLevel::kInfo, "takeover_started", "silence_ms={} disks={} leader_disks={}",
             std::max(takeover_policy_.get_silence(), 0ns) / 1ms,
             handlers_.get_reachable_disk_count(), leader_disk_count_);
   RecordQueue::QueuedRecord queued;
   queued.record.mutable_takeover()->set_leader_name(options_.name);
   queued.record.mutable_takeover()->set_nonce(runtime_.generate_random());
-  if (state.log_index == 0 && !options_.is_restore_mode) {
+  uint64_t term = std::max({state.term, state.restored_term, get_highest_seen_term()}) + 1;
+  const bool is_discarded =
+      std::exchange(should_discard_cluster_, false) && state.disks_by_index.empty();
+  if (state.log_index == 0 && !options_.is_restore_mode && !is_truncated) {
     proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_put_cluster();
     cluster.set_cluster_id(runtime_.generate_random() | 1);
     *cluster.mutable_settings() = options_.initial_settings;
-  } else if (state.cluster_id == 0) {
+  } else if (state.cluster_id == 0 || is_discarded) {
     queued.record.add_entries()->mutable_clear_cluster();
+  } else if (is_truncated || is_restored_term_too_low()) {
+    const proto::ClusterEntry& cluster = *queued.record.add_entries()->mutable_restore_cluster() =
+        make_restored_cluster(state, get_highest_known_term(), runtime_.generate_random());
+    term = cluster.restored_term() + 1;
+    queued.callbacks.emplace_back([&state, is_truncated] {
+      log_event(LogLevel::kWarning, "log_restored", "volumes={} restored_term={} cause=\"{}\"",
+                state.volumes.size(), state.restored_term,
+                is_truncated ? "the log is a sole survivor's" : "a server has seen a lost term");
+    });
   }
   success_time_ = runtime_.get_time();
-  begin_append(std::move(queued),
-               std::max({state.term, state.restored_term, get_highest_seen_term()}) + 1);
+  begin_append(std::move(queued), term, is_truncated);
 }
 
 // ---- Leader ----
@@ -219,7 +262,8 @@ void ReplicatedLog::send_heartbeat() {
   handlers_.send_heartbeat();
 }
 
-void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term) {
+void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term,
+                                 bool is_truncated) {
   const ClusterState& state = get_state();
   queued.record.set_format_version(kLogFormatVersion);
   queued.record.set_term(term);
@@ -227,8 +271,10 @@ void ReplicatedLog::begin_append(RecordQueue::QueuedRecord queued, uint64_t term
   queued.record.set_reachable_disk_count(handlers_.get_reachable_disk_count());
   std::string bytes = queued.record.SerializeAsString();
   CHECK_LE(bytes.size(), kMaxLogRecordBytes);
-  append_ = {
-      std::move(queued), {state.term, state.log_index}, std::move(bytes), runtime_.get_time()};
+  append_ = {std::move(queued),
+             {state.term, state.log_index, is_truncated},
+             std::move(bytes),
+             runtime_.get_time()};
   send_append();
 }
 

@@ -7,6 +7,7 @@
 // - One log operation is in flight. An append of unknown outcome is resolved by reading it back.
 // - A takeover appends at the head that it has applied, so a leader knows the whole log.
 // - A controller never leads on a log that lacks a position that it or a server has seen.
+// - A log that may lack committed records continues only as a restore of its own state.
 
 #include <functional>
 #include <memory>
@@ -44,15 +45,24 @@ class ReplicatedLog {
   // Whether the log lacks a position that was seen, so that this controller refuses to lead.
   bool is_rolled_back() const { return is_rolled_back_; }
   uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
+  // Also includes the terms of record_followed_term.
+  uint64_t get_highest_known_term() const {
+    return std::max({get_state().term, get_highest_seen_term(), highest_followed_term_});
+  }
   uint64_t get_append_count() const { return append_count_; }
 
   void record_leader_heartbeat(uint64_t term);
+  // A server has followed a leader of `term`, and ignores those of lower terms.
+  void record_followed_term(uint64_t term);
 
   // For the leader.
   RecordQueue& get_queue() { return queue_; }
   // Takes note of a position that a server has seen. If the log lacks it, returns false and steps
   // down after this loop iteration.
   bool check_position(const proto::LogPosition& position);
+  // Steps down after this loop iteration. If the cluster still has no disk then, the next takeover
+  // discards it, so that a backup can be restored.
+  void discard_empty_cluster();
   // Calls back with a snapshot of a recent state, unless the term ends first.
   void take_snapshot(std::function<void(const std::string&)> callback);
 
@@ -76,10 +86,13 @@ class ReplicatedLog {
   Result<> apply_record(const proto::LogRecord& record);
   bool should_take_over(MonotonicTime read_start_time);
   bool contains_seen_position() const;
-  void take_over();
+  // Whether the lost history has used the terms in which an unconfirmed restore continues.
+  bool is_restored_term_too_low() const;
+  void take_over(bool is_truncated);
+  void schedule_step_down(std::string_view reason);
 
   void send_heartbeat();
-  void begin_append(RecordQueue::QueuedRecord queued, uint64_t term);
+  void begin_append(RecordQueue::QueuedRecord queued, uint64_t term, bool is_truncated = false);
   void send_append();
   void read_back_append();
   void finish_append();
@@ -101,6 +114,9 @@ class ReplicatedLog {
 
   bool is_leader_ = false;
   bool is_rolled_back_ = false;
+  bool should_discard_cluster_ = false;
+  uint64_t highest_followed_term_ = 0;
+  std::string_view step_down_reason_;
   uint64_t step_down_count_ = 0;
   uint32_t leader_disk_count_ = 0;
   std::optional<Append> append_;

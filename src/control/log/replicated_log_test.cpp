@@ -520,6 +520,8 @@ TEST_F(RestoreTest, AdoptsVolumeCreatedAfterBackup) {
     EXPECT_EQ(get_server(disk).received.releases_size(), 0);
   }
   EXPECT_EQ(get_volume("late0").size_bytes, kGiB);
+  finish_reports();
+  ASSERT_EQ(call("confirm_restore <>").error_message(), "");
   create_volumes("new", 1);
   EXPECT_GT(get_volume("new0").id, VolumeId{1000});
 }

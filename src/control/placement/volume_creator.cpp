@@ -4,6 +4,7 @@
 #include "common/quantities.h"
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/restore/reported_volume.h"
 #include "control/state/snapshot.h"
 #include "rpc/validation.h"
 
@@ -15,8 +16,6 @@ constexpr size_t kMaxVolumeCount = 2'000'000;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kAbsenceTimeout = 3s;
-// Twice the longest delay between a server's connection attempts.
-constexpr Duration kReconnectTimeout = 2s;
 constexpr size_t kScannedVolumesPerCheck = 100'000;
 constexpr size_t kMovedVolumesPerCheck = 5000;
 
@@ -117,6 +116,11 @@ Result<std::vector<VolumeCreator::PlannedVolume>> VolumeCreator::check_request(
   if (request.volumes().empty() || request.volumes_size() > kMaxVolumesPerRequest) {
     return make_error(ErrorCode::kInvalidArgument, "the request has {} volumes, expected 1 to {}",
                       request.volumes_size(), kMaxVolumesPerRequest);
+  }
+  if (state.is_restore_unconfirmed) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "after the restore, an absent server may have a volume named {}; {}",
+                      quote_text(request.volumes(0).name()), kRestoreRemedy);
   }
   std::vector<PlannedVolume> volumes;
   std::set<std::string_view> names;

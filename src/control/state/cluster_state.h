@@ -131,6 +131,9 @@ struct Disk {
   // An operator has stated that this process started with a current store.
   bool is_vouched = false;
   bool is_lost = false;
+  // It has never registered, and is recorded as lost only because a volume names it as a member.
+  // The server and the addresses are those of the other member.
+  bool is_placeholder = false;
   // May also name copies that have no record.
   proto::DamageReport damage;
   // The copies here that may not be used, with the highest watermark that agrees with the volume's

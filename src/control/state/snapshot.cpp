@@ -43,6 +43,7 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   entry.set_start_epoch(to_integer(disk.start_epoch));
   entry.set_start_position(disk.start_position);
   entry.set_previous_incarnation(disk.previous_incarnation);
+  entry.set_is_placeholder(disk.is_placeholder);
   proto::ServerDescription& description = *entry.mutable_description();
   description.set_name(disk.server->name);
   description.set_zone(disk.server->zone);

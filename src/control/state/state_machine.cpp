@@ -182,6 +182,9 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kPutCluster:
       put_cluster(entry.put_cluster());
       break;
+    case Entry::kRestoreCluster:
+      restore_cluster(entry.restore_cluster());
+      break;
     case Entry::kPutHistory:
       put_history(entry.put_history());
       break;
@@ -362,6 +365,7 @@ void StateMachine::set_lineage(Volume& volume, const proto::Lineage& lineage) {
 }
 
 void StateMachine::put_disk(const proto::DiskEntry& entry) {
+  if (entry.is_placeholder() && state_.disks.find(DiskId{entry.disk()}) != nullptr) return;
   const proto::ServerDescription& description = entry.description();
   const auto [server_entry, is_new_server] = state_.servers.try_emplace(description.name());
   ServerRecord& server = server_entry->second;
@@ -376,13 +380,15 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   if (disk.server == nullptr) {
     disk.id = DiskId{entry.disk()};
     disk.index = static_cast<uint32_t>(state_.disks_by_index.size());
-    disk.server = &server;
+    disk.is_lost = entry.is_placeholder();
     state_.disks_by_index.push_back(&disk);
-    server.disks.push_back(disk.id);
+    if (!disk.is_lost) server.disks.push_back(disk.id);
   } else if (disk.address != description.address() ||
              disk.fill_address != description.fill_address()) {
     changes_.readdressed_disks.push_back(disk.id);
   }
+  if (disk.server == nullptr || disk.is_placeholder) disk.server = &server;
+  disk.is_placeholder = entry.is_placeholder();
   disk.loop_index = description.loop_index();
   disk.address = description.address();
   disk.fill_address = description.fill_address();
@@ -474,6 +480,18 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.is_restore_unconfirmed = entry.is_restore_unconfirmed();
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
   changes_.are_settings_changed = true;
+}
+
+void StateMachine::restore_cluster(const proto::ClusterEntry& entry) {
+  put_cluster(entry);
+  for (auto& [id, disk] : state_.disks) {
+    disk.incarnation = 0;
+    changes_.disks.push_back(id);
+  }
+  for (const auto& [id, volume] : state_.volumes) begin_change(id, false)->is_unconfirmed = true;
+  // A restore drops pending snapshots and rollbacks, so a duplicate must not report their success.
+  std::erase_if(state_.recent_requests,
+                [](const proto::RecordedRequest& request) { return request.ticket_number() != 0; });
 }
 
 void StateMachine::put_history(const proto::HistoryEntry& entry) {

@@ -68,6 +68,7 @@ class StateMachine {
   Result<> set_watermark_limit(const proto::WatermarkLimitEntry& entry);
   void set_server_mode(const proto::ServerModeEntry& entry);
   void put_cluster(const proto::ClusterEntry& entry);
+  void restore_cluster(const proto::ClusterEntry& entry);
   void put_history(const proto::HistoryEntry& entry);
   void clear_divergence(VolumeId id);
   void clear_cluster();

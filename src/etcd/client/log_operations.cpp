@@ -4,12 +4,12 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
-#include "etcd/client/etcd_api.h"
 
 namespace buddy {
 namespace {
 
 constexpr std::string_view kHeadKey = "buddy/v1/head";
+constexpr std::string_view kTruncationKey = "buddy/v1/truncated";
 constexpr std::string_view kRecordPrefix = "buddy/v1/records/";
 constexpr std::string_view kManifestPrefix = "buddy/v1/snapshots/";
 constexpr std::string_view kChunkPrefix = "buddy/v1/chunks/";
@@ -22,6 +22,11 @@ constexpr Duration kHedgeInterval = 60ms;
 // Larger records are repeated later, so that slowness does not multiply the load.
 constexpr Duration kHedgeDelayPerKiB = 200us;
 constexpr int kMaxSnapshotReadAttempts = 3;
+
+struct StoredHead {
+  uint64_t term = 0;
+  uint64_t last_index = 0;
+};
 
 struct SnapshotManifest {
   uint64_t index = 0;
@@ -113,22 +118,28 @@ Result<LogSnapshot> read_latest_snapshot(HttpsClient& client) {
 
 }  // namespace
 
+KeyValue make_truncation_marker() {
+  return {std::string(kTruncationKey), encode_value(kTruncationKey, "")};
+}
+
 Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t max_record_count,
                               Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   std::vector<Json> operations = {
       make_range_operation(kHeadKey), make_manifest_range(),
       make_range_operation(make_key(kRecordPrefix, first_index),
-                           make_key(kRecordPrefix, first_index + max_record_count))};
+                           make_key(kRecordPrefix, first_index + max_record_count)),
+      make_range_operation(kTruncationKey)};
   auto result = run_operations(client, operations, {timeout, kHedgeInterval});
   // The caller has the record before first_index. A shorter log is a stale read or a rollback.
-  if (result && decode_last_value<LogHead>(result->ranges[0]).last_index + 1 < first_index) {
+  if (result && decode_last_value<StoredHead>(result->ranges[0]).last_index + 1 < first_index) {
     operations.push_back(make_barrier_operation());
     result = run_operations(client, operations,
                             {deadline - std::chrono::steady_clock::now(), kHedgeInterval});
   }
   if (!result) return tl::unexpected(result.error());
-  LogPage page{.head = decode_last_value<LogHead>(result->ranges[0]),
+  const auto head = decode_last_value<StoredHead>(result->ranges[0]);
+  LogPage page{.head = {head.term, head.last_index, !result->ranges[3].empty()},
                .snapshot_index = decode_last_value<SnapshotManifest>(result->ranges[1]).index};
   for (const KeyValue& entry : result->ranges[2]) {
     if (entry.key != make_key(kRecordPrefix, first_index + page.records.size())) break;
@@ -139,16 +150,23 @@ Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t 
 
 Result<bool> append_log_record(HttpsClient& client, const AppendRequest& request,
                                Duration timeout) {
-  const LogHead head{request.term, request.expected.last_index + 1};
+  const LogHead& expected = request.expected;
+  const StoredHead head{request.term, expected.last_index + 1};
   const std::string key = make_key(kRecordPrefix, head.last_index);
   const std::string content = to_string(request.nonce) + request.record;
   const std::string expected_value =
-      request.expected == LogHead() ? "" : encode_value(kHeadKey, to_string(request.expected));
+      expected.last_index == 0
+          ? ""
+          : encode_value(kHeadKey, to_string(StoredHead{expected.term, expected.last_index}));
+  const std::string expected_marker = expected.is_truncated ? make_truncation_marker().value : "";
+  Json operations = Json::array(
+      {make_checksummed_put(kHeadKey, to_string(head)), make_checksummed_put(key, content)});
+  if (expected.is_truncated) operations.push_back(make_delete_operation(kTruncationKey, ""));
   const auto result =
       run_verified(client,
-                   {{"compare", Json::array({make_comparison(kHeadKey, expected_value)})},
-                    {"success", Json::array({make_checksummed_put(kHeadKey, to_string(head)),
-                                             make_checksummed_put(key, content)})},
+                   {{"compare", Json::array({make_comparison(kHeadKey, expected_value),
+                                             make_comparison(kTruncationKey, expected_marker)})},
+                    {"success", operations},
                     {"failure", Json::array({make_range_operation(key)})}},
                    {timeout, kHedgeInterval + kHedgeDelayPerKiB * (request.record.size() / kKiB)});
   if (!result) return tl::unexpected(result.error());

@@ -3,7 +3,7 @@
 // The blocking form of DurableLog's operations. docs/etcd.md gives the key layout.
 
 #include "control/log/durable_log.h"
-#include "etcd/client/https.h"
+#include "etcd/client/etcd_api.h"
 
 namespace buddy {
 
@@ -14,6 +14,9 @@ struct AppendRequest {
   // Random. Tells this append from another controller's with the same content.
   uint64_t nonce = 0;
 };
+
+// Putting this into etcd sets LogHead::is_truncated.
+KeyValue make_truncation_marker();
 
 Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t max_record_count,
                               Duration timeout);

@@ -71,6 +71,19 @@ std::string encode_message(std::initializer_list<uint64_t> integers, const std::
   return encoded;
 }
 
+// An InternalRaftRequest of etcd with a PutRequest.
+std::string encode_put_request(const KeyValue& entry) {
+  google::protobuf::UnknownFieldSet put;
+  put.AddLengthDelimited(1, entry.key);
+  put.AddLengthDelimited(2, entry.value);
+  google::protobuf::UnknownFieldSet request;
+  put.SerializeToString(request.AddLengthDelimited(4));
+  request.AddLengthDelimited(100, encode_message({/*identifier=*/1}));  // The header.
+  std::string encoded;
+  request.SerializeToString(&encoded);
+  return encoded;
+}
+
 class WriteAheadLogReader {
  public:
   enum class Ending { kClean, kIrregular, kDamaged };
@@ -98,20 +111,29 @@ class WriteAheadLogReader {
   // Where the valid records of the last segment end.
   uint64_t get_end_offset() const { return end_offset_; }
 
-  // Returns the next frame: a Raft hard state whose commit index is the last entry.
-  std::string encode_commit_frame() const {
-    const std::string state =
-        encode_message({std::max(term_, position_.term), /*vote=*/0, position_.index});
-    std::string record = encode_message({kState, extend_checksum(state)}, state);
+  // Returns the next frames: a Raft entry with `request`, and a hard state that commits it.
+  std::string encode_commit_frames(const std::string& request) {
+    const uint64_t term = std::max(term_, position_.term) + kRaftTermMargin;
+    const uint64_t index = position_.index + 1;
+    const std::string frame =
+        encode_frame(kEntry, encode_message({/*type=*/0, term, index}, request));
+    return frame + encode_frame(kState, encode_message({term, /*vote=*/0, index}));
+  }
+
+ private:
+  static constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
+  // Raft needs (term, index) to identify an entry, and other members may have reached later terms.
+  static constexpr uint64_t kRaftTermMargin = 1'000'000;
+  enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+
+  std::string encode_frame(RecordType type, const std::string& data) {
+    checksum_ = extend_checksum(data);
+    std::string record = encode_message({type, checksum_}, data);
     const uint64_t padding_bytes = -record.size() % 8;
     const uint64_t length = record.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56);
     record.insert(0, reinterpret_cast<const char*>(&length), sizeof(length));
     return record.append(padding_bytes, '\0');
   }
-
- private:
-  static constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
-  enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
   // etcd's own test for a torn write.
   static bool has_zero_sector(ByteSpan segment, uint64_t begin, uint64_t end) {
@@ -252,15 +274,15 @@ Result<WriteAheadLogSummary> inspect_write_ahead_log(const fs::path& directory) 
   return read_segments(list_segments(directory), reader);
 }
 
-Result<> commit_write_ahead_log(const fs::path& directory) {
+Result<> commit_write_ahead_log(const fs::path& directory, const KeyValue& marker) {
   const std::set<fs::path> segments = list_segments(directory);
   WriteAheadLogReader reader;
   RETURN_IF_ERROR(read_segments(segments, reader));
-  const std::string frame = reader.encode_commit_frame();
+  const std::string frames = reader.encode_commit_frames(encode_put_request(marker));
   const auto offset = static_cast<off_t>(reader.get_end_offset());
   const FileDescriptor file(open(segments.rbegin()->c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.is_open() || ftruncate(file.get(), offset) != 0 ||
-      pwrite(file.get(), frame.data(), frame.size(), offset) != std::ssize(frame) ||
+      pwrite(file.get(), frames.data(), frames.size(), offset) != std::ssize(frames) ||
       fsync(file.get()) != 0) {
     return make_error(ErrorCode::kIoError, "cannot append to {}: {}", segments.rbegin()->string(),
                       describe_errno(errno));

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/result.h"
+#include "etcd/client/etcd_api.h"
 #include "etcd/launcher/start_decision.h"
 
 namespace buddy {
@@ -18,9 +19,10 @@ struct WriteAheadLogSummary {
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.
 Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path& directory);
 
-// Marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
+// Appends an entry that puts `marker`, which etcd then applies before any client's request, and
+// marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
 // drops the entries after it, although they may have been acknowledged.
-Result<> commit_write_ahead_log(const std::filesystem::path& directory);
+Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker);
 
 // Verifies the page tree of a bbolt database, which etcd would otherwise crash on. Fails with
 // kNotFound or kDamaged.

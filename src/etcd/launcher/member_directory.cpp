@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "common/log.h"
+#include "etcd/client/log_operations.h"
 #include "etcd/launcher/etcd_files.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
@@ -86,7 +87,7 @@ Result<> MemberDirectory::authorize_bootstrap() const {
 }
 
 Result<> MemberDirectory::commit_all_entries() const {
-  return commit_write_ahead_log(get_member_path() / "wal");
+  return commit_write_ahead_log(get_member_path() / "wal", make_truncation_marker());
 }
 
 Result<> MemberDirectory::discard_data() const {

@@ -23,7 +23,7 @@ class MemberDirectory {
   MemberReport inspect() const;
 
   Result<> authorize_bootstrap() const;
-  // Keeps the whole log through --force-new-cluster.
+  // Keeps the whole log through --force-new-cluster, and sets LogHead::is_truncated.
   Result<> commit_all_entries() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
   Result<> discard_data() const;

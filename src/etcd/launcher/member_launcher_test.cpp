@@ -210,6 +210,13 @@ TEST_F(MemberLauncherTest, BootstrapIsNotRepeatedAndASoleSurvivorRebuildsTheClus
   options.is_sole_survivor = true;
   start_member(0, options);
   wait_until_all_serve();
+
+  // Only a writer that knows of the truncation can append.
+  const LogHead head = read_page(*log_, 1).head;
+  EXPECT_EQ(head, (LogHead{.term = 1, .last_index = 1, .is_truncated = true}));
+  EXPECT_FALSE(retry_call<bool>([&](auto done) { log_->append({1, 1}, 1, "refused", done); }));
+  retry_call<bool>([&](auto done) { log_->append(head, 2, "second", done); });
+  EXPECT_EQ(read_page(*log_, 1).head, (LogHead{.term = 2, .last_index = 2}));
 }
 
 }  // namespace

@@ -154,7 +154,8 @@ void Deployment::record_forgotten_copies(const Volume& volume) {
   }
 }
 
-void Deployment::wipe_control_plane(const std::function<void()>& on_log_final) {
+void Deployment::wipe_control_plane(const std::function<void()>& on_log_final,
+                                    uint64_t surviving_record_count) {
   get_observations().was_control_plane_wiped = true;
   for (SimulatedController& controller : controllers_) {
     controller.lose_power();
@@ -165,8 +166,16 @@ void Deployment::wipe_control_plane(const std::function<void()>& on_log_final) {
   world_.run_for(log_.get_conditions().max_late_delay);
   if (on_log_final) on_log_final();
   for (const auto& [id, volume] : get_state().volumes) record_forgotten_copies(volume);
-  log_.restore_state({});
+  SimulatedLog::State survivor{.records = log_.get_state().records};
+  CHECK_LE(surviving_record_count, survivor.records.size());
+  survivor.records.resize(surviving_record_count);
   *state_machine_ = {};
+  for (const std::string& record : survivor.records) {
+    proto::LogRecord decoded;
+    CHECK(decoded.ParseFromString(record) && state_machine_->apply_record(decoded));
+  }
+  survivor.head = {get_state().term, surviving_record_count, surviving_record_count > 0};
+  log_.restore_state(std::move(survivor));
   // The old one would ignore leaders with lower terms.
   administrator_ = std::make_unique<SimulatedAdministrator>(
       world_.add_host(fmt::format("administrator-{}", world_.get_hosts().size())),

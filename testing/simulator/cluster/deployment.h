@@ -72,8 +72,10 @@ class Deployment {
   // Starts it.
   SimulatedServer& add_server();
   // Empties the control log and the controllers' disks, and restarts them in restore mode.
-  // `on_log_final` sees the last state of the old log.
-  void wipe_control_plane(const std::function<void()>& on_log_final = {});
+  // `on_log_final` sees the last state of the old log. With `surviving_record_count`, the log
+  // keeps that many records, as after `buddy etcd --sole-survivor`.
+  void wipe_control_plane(const std::function<void()>& on_log_final = {},
+                          uint64_t surviving_record_count = 0);
   // See Observations::volumes_with_forgotten_copies.
   void record_forgotten_copies(const Volume& volume);
 

@@ -115,14 +115,21 @@ class ControlPlaneRestore {
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (random_.generate_bool(crash_probability)) cluster_.crash_server(server);
     }
-    cluster_.wipe_control_plane([this] {
+    const Result<StateMachine> backup = load_snapshot(restore_request_.restore_backup().data());
+    CHECK(backup);
+    // In a quarter of the schedules, an etcd member has the log up to the backup's record.
+    const uint64_t record_count = backup->get_state().log_index;
+    has_sole_survivor_ = record_count % 4 == 0;
+    observations_.counters["restore.sole_survivor"] += has_sole_survivor_ ? 1 : 0;
+    const auto record_loss = [&] {
       const bool is_disk_old =
           old_files_ && !old_server_->is_destroyed() && cluster_.has_full_redundancy();
       if (is_disk_old) cluster_.roll_back_server(*old_server_, old_files_.value());
       observations_.counters["restore.old_disk"] += is_disk_old ? 1 : 0;
       record_final_state();
-      record_outdated_records();
-    });
+      record_outdated_records(backup->get_state());
+    };
+    cluster_.wipe_control_plane(record_loss, has_sole_survivor_ ? record_count : 0);
   }
 
   void record_final_state() {
@@ -137,7 +144,7 @@ class ControlPlaneRestore {
   }
 
   // Tells the checkers how the backup may differ from the disks.
-  void record_outdated_records() {
+  void record_outdated_records(const ClusterState& backup) {
     // A removed disk may have been quarantined since.
     std::erase_if(observations_.removed_disks, [this](DiskId id) {
       return std::ranges::none_of(cluster_.get_server(id).get_latest_disks(),
@@ -146,9 +153,7 @@ class ControlPlaneRestore {
     // The records cannot show that every copy of an old disk has rejoined its pair.
     observations_.rolled_back_disks.clear();
     // A lost disk may have returned since, and must then be admitted again.
-    const Result<StateMachine> backup = load_snapshot(restore_request_.restore_backup().data());
-    CHECK(backup);
-    for (const auto& [id, disk] : backup->get_state().disks) {
+    for (const auto& [id, disk] : backup.disks) {
       if (disk.is_lost && !observations_.damaged_disks.contains(id)) {
         observations_.displaced_disks.insert(id);
       }
@@ -174,7 +179,7 @@ class ControlPlaneRestore {
       });
     }
     cluster_.run_for(1s);
-    RETURN_IF_ERROR(cluster_.execute_request(restore_request_));
+    if (!has_sole_survivor_) RETURN_IF_ERROR(cluster_.execute_request(restore_request_));
     const Duration failure_delay = random_.generate_between(0s, absence);
     cluster_.run_for(failure_delay);
     if (SimulatedController* leader = cluster_.find_leader();
@@ -300,6 +305,7 @@ class ControlPlaneRestore {
   Workload workload_;
   FaultInjector injector_;
   proto::AdminRequest restore_request_;
+  bool has_sole_survivor_ = false;
   SimulatedServer* old_server_ = nullptr;
   std::optional<SimulatedDisk::Snapshot> old_files_;
   std::map<VolumeId, std::string> expected_names_;

@@ -1,0 +1,34 @@
+#include "control/restore/restored_cluster.h"
+
+#include "control/state/snapshot.h"
+#include "rpc/range_codec.h"
+
+namespace buddy {
+namespace {
+
+// Covers terms that only servers which are absent now have seen.
+constexpr uint64_t kTermMargin = 1000;
+// Identifiers continue from the restored term times this, so that a later restore assigns higher
+// ones. The random offset separates two restores that know nothing of each other.
+constexpr uint64_t kVolumeIdsPerTerm = uint64_t{1} << 32;
+constexpr uint64_t kMaxVolumeIdOffset = kVolumeIdsPerTerm / 2;
+
+}  // namespace
+
+proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t highest_term,
+                                          uint64_t random_value) {
+  proto::ClusterEntry cluster = encode_cluster(state);
+  cluster.set_restored_term(std::max({state.term, state.restored_term, highest_term}) +
+                            kTermMargin);
+  cluster.set_is_restore_unconfirmed(true);
+  cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm +
+                             random_value % kMaxVolumeIdOffset);
+  // `state` may itself be a restore that has not heard of every volume.
+  SequenceRanges unrecorded_ids = state.unrecorded_volume_ids;
+  unrecorded_ids.add({to_integer(state.last_volume_id), cluster.last_volume_id()});
+  cluster.clear_unrecorded_volume_ids();
+  encode_ranges(unrecorded_ids, *cluster.mutable_unrecorded_volume_ids());
+  return cluster;
+}
+
+}  // namespace buddy
