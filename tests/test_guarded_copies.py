@@ -5,9 +5,9 @@ import time
 
 import pytest
 
+from control_plane import destroy_control_plane, restore_control_plane
 from harness import BUDDY, MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
-from test_restore import destroy_control_plane, restore_control_plane
 from test_status import get_findings
 
 

@@ -1,21 +1,13 @@
 """Restores of the control plane after the loss of every etcd and controller disk."""
 
+import concurrent.futures
+
+import pytest
+
+from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane,
+                           restore_control_plane)
 from harness import MIB, SECTOR, wait_until
 from verified_load import VerifiedLoad, create_volumes
-
-
-def destroy_control_plane(cluster):
-    cluster.destroy(*cluster.get_processes("controller"), *cluster.get_processes("etcd"))
-
-
-def restore_control_plane(cluster, backup):
-    members = cluster.get_processes("etcd")
-    for name in members:
-        cluster.run("etcd", "--authorize-bootstrap", "--config",
-                    cluster.directory / f"config/etcd/{name}.toml")
-    cluster.start(*members)
-    cluster.start(*cluster.get_processes("controller"), "--flag", "restore")
-    cluster.run("control", "restore", backup)
 
 
 def test_restored_backup_serves_later_writes_and_reuses_no_epoch(cluster, scratch_directory):
@@ -105,3 +97,159 @@ def test_deleted_volume_with_snapshots_can_be_deleted_again(cluster, scratch_dir
     assert "--force" in cluster.run_failing("volume", "delete", "disk")
     cluster.run("volume", "delete", "disk", "--force")
     assert cluster.run_json("volume", "list") == []
+
+
+def back_up_control_plane(cluster):
+    backup = cluster.directory / "control.backup"
+    cluster.run("settings", "set", "is_rebalance_enabled=false")
+    cluster.run("control", "backup", backup)
+    return backup
+
+
+def get_members(volume):
+    return [volume["primary"], volume["buddy"]]
+
+
+def wait_until_listed(cluster, name):
+    wait_until(lambda: name in {entry["name"] for entry in cluster.run_json("volume", "list")},
+               f"{name} is listed")
+
+
+# With one server in the backup, the forced volumes have no replacement for their absent members.
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_forced_confirmation_keeps_the_other_volumes_of_an_added_server(create_cluster,
+                                                                        server_count):
+    cluster = create_cluster("--servers", 2)
+    if server_count == 1:
+        cluster.run("server-admin", "remove", "server-1")
+        cluster.kill("server-1")
+    backup = back_up_control_plane(cluster)
+    cluster.up("--servers", 4, "--no-start")
+    added = {"server-3", "server-4"}
+    cluster.start(*added)
+    wait_until(lambda: added <= set(cluster.get_servers()), "the added servers have registered")
+    names = {}
+    for index in range(100):
+        members = added.intersection(get_members(cluster.create_volume(f"disk{index}", "1M")))
+        names.setdefault(frozenset(members), f"disk{index}")
+        if len([key for key in names if key]) == 3:
+            break
+    for name in names.values():
+        cluster.write_volume(name, SECTOR)
+    destroy_control_plane(cluster)
+    cluster.kill(*added)
+    restore_control_plane(cluster, backup)
+
+    for server in added:
+        name = names[frozenset({server})]
+        wait_until_listed(cluster, name)
+        cluster.run("volume", "confirm", name, "--force")
+    cluster.start(*added)
+    confirm_restore(cluster)
+    for name in names.values():
+        assert cluster.read_volume(name, len(SECTOR)) == SECTOR
+    for server in added:
+        assert not list(cluster.directory.glob(f"data/{server}/*quarantined*"))
+
+
+def test_export_waits_for_the_current_size_and_snapshot(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.run("snapshot", "create", "disk@daily")
+    backup = back_up_control_plane(cluster)
+    cluster.run("volume", "resize", "disk", "--size", "8M")
+    cluster.write_volume("disk", SECTOR, 4 * MIB)
+    cluster.run("snapshot", "delete", "disk@daily")
+    cluster.run("snapshot", "create", "disk@daily")
+    destroy_control_plane(cluster)
+    cluster.pause(*members)
+    restore_control_plane(cluster, backup)
+
+    def get_size(export):
+        with cluster.connect(export) as handle:
+            return handle.get_size()
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        sizes = [pool.submit(get_size, export) for export in ("disk", "disk@daily")]
+        finished, _ = concurrent.futures.wait(sizes, timeout=3)
+        cluster.resume(*members)
+        assert [size.result() for size in sizes] == [8 * MIB] * 2
+        assert not finished
+
+
+def test_snapshot_of_unconfirmed_volume_is_not_cloned(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.run("snapshot", "create", "disk@daily")
+    backup = back_up_control_plane(cluster)
+    destroy_control_plane(cluster)
+    cluster.kill(*members)
+    restore_control_plane(cluster, backup)
+    assert "control confirm" in cluster.run_failing("volume", "clone", "disk@daily", "copy")
+    for name in members:
+        cluster.run("server-admin", "remove", name, "--force")
+    confirm_restore(cluster)
+    assert "unconfirmed" in cluster.run_failing("volume", "clone", "disk@daily", "copy")
+
+
+@pytest.mark.parametrize("are_servers_paused", [False, True])
+def test_second_restore_of_one_backup_continues_above_the_first(create_cluster, are_servers_paused):
+    cluster = create_cluster("--servers", 3)
+    servers = list(cluster.get_processes("server"))
+    backup = back_up_control_plane(cluster)
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+    confirm_restore(cluster)
+    first = cluster.create_volume("first", "4M")
+    cluster.write_volume("first", SECTOR)
+
+    destroy_control_plane(cluster)
+    if are_servers_paused:
+        cluster.pause(*servers)
+    restore_control_plane(cluster, backup)
+    cluster.resume(*servers)
+    confirm_restore(cluster)
+    second = cluster.create_volume("second", "4M")
+    assert second["id"] > first["id"]
+    assert get_term(second) > get_term(first)
+    assert cluster.read_volume("first", len(SECTOR)) == SECTOR
+
+
+def get_term(volume):
+    return volume["epoch"] >> 40
+
+
+def test_vouch_releases_members_that_restarted_before_an_earlier_restore(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.write_volume("disk", SECTOR)
+    backup = back_up_control_plane(cluster)
+
+    def restore_until_vouch_is_advised():
+        restore_control_plane(cluster, backup)
+        wait_until(lambda: "buddy vouch" in cluster.run_failing("volume", "confirm", "disk"),
+                   "both members have reported")
+
+    destroy_control_plane(cluster)
+    cluster.kill(*cluster.get_processes("server"))
+    cluster.start(*members)
+    restore_until_vouch_is_advised()
+    destroy_control_plane(cluster)
+    restore_until_vouch_is_advised()
+    assert {disk["server_name"] for disk in cluster.run_json("vouch")["disks"]} == set(members)
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_backup_replaces_the_empty_cluster_of_a_controller_without_restore_mode(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk", "4M")
+    cluster.write_volume("disk", SECTOR)
+    backup = back_up_control_plane(cluster)
+    destroy_control_plane(cluster)
+    bootstrap_etcd(cluster)
+    cluster.start(*cluster.get_processes("controller"))
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0,
+               "a controller has created a cluster")
+    cluster.run("control", "restore", backup)
+    confirm_restore(cluster)
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR

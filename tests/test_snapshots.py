@@ -9,9 +9,9 @@ import threading
 import nbd
 import pytest
 
+from control_plane import destroy_control_plane, restore_control_plane
 from harness import GIB, KIB, MIB, wait_until
 from nbd_tools import get_map, run_tool
-from test_restore import destroy_control_plane, restore_control_plane
 
 
 def create_history(cluster, size="1G"):

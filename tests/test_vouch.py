@@ -3,9 +3,9 @@
 import os
 import shutil
 
+from control_plane import destroy_control_plane, restore_control_plane
 from harness import KIB, get_error, run_buddy, wait_until
 from test_old_etcd_disk import copy_data_directory
-from test_restore import destroy_control_plane, restore_control_plane
 from test_status import get_findings, wait_for_findings
 from verified_load import create_volumes
 

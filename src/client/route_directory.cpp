@@ -224,7 +224,8 @@ Error RouteDirectory::make_lookup_error() const {
             "the controllers refuse this client; check its key_file and release: " + error.message};
   }
   const std::string cause =
-      has_session() ? "the leader does not answer" : connection_->get_last_error().message;
+      has_session() ? "the leader does not answer, or the name awaits the confirmation of a restore"
+                    : connection_->get_last_error().message;
   return {ErrorCode::kTimeout,
           fmt::format("no answer from a controller within {} s: {}", to_seconds(timeout_), cause)};
 }

@@ -2,6 +2,7 @@
 
 #include "client/completion_queue.h"
 #include "client/read_sessions.h"
+#include "common/checksum.h"
 #include "common/lifetime.h"
 #include "rpc/validation.h"
 
@@ -93,6 +94,13 @@ class SnapshotHandle final : public OpenSnapshot {
   Lifetime lifetime_;
 };
 
+// Release 0.2.0 recorded no request_id for a recovered snapshot.
+uint64_t get_snapshot_id(VolumeId volume, const proto::VolumeSnapshot& snapshot) {
+  if (snapshot.request_id() != 0) return snapshot.request_id();
+  const std::array key{to_integer(volume), snapshot.sequence()};
+  return compute_checksum(encode_struct(key));
+}
+
 Result<SnapshotInfo> decode_route(const std::string& path, const Result<proto::Route>& route) {
   if (!route && route.error().code != ErrorCode::kNotFound) return tl::unexpected(route.error());
   if (!route || !route->has_snapshot()) {
@@ -102,7 +110,7 @@ Result<SnapshotInfo> decode_route(const std::string& path, const Result<proto::R
   SnapshotInfo info{VolumeId{snapshot.volume()}, snapshot.sequence(), snapshot.size_bytes()};
   for (const proto::VolumeSnapshot& earlier : snapshot.earlier_snapshots()) {
     info.earlier_snapshots[earlier.name()] = earlier.sequence();
-    info.snapshot_ids[earlier.name()] = earlier.request_id();
+    info.snapshot_ids[earlier.name()] = get_snapshot_id(info.volume, earlier);
   }
   return info;
 }

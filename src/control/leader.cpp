@@ -36,7 +36,7 @@ Leader::Leader(Runtime& runtime, ReplicatedLog& log, HeartbeatMonitor& monitor,
       change_writer_(context_, placement_, registrar_, creator_, confirmer_, lineages_),
       traffic_(runtime.get_time()),
       planner_(copies_.get_planner()),
-      query_sources_{context_, registrar_, traffic_, volume_statistics_, planner_},
+      query_sources_{context_, registrar_, confirmer_, traffic_, volume_statistics_, planner_},
       queries_(sources, &query_sources_),
       admin_(context_, change_writer_, creator_, lineages_, queries_),
       settings_timer_(runtime.create_timer([this] {

@@ -3,13 +3,23 @@
 #include <cstdint>
 
 #include "common/identifiers.h"
+#include "rpc/lineage.pb.h"
 
 namespace buddy {
 
-// Where the last restore of the control plane continued a volume's history. All 0 means none.
+// Where a restore of the control plane continued a volume's history. All 0 means none.
 struct RestorePoint {
   Epoch confirmed_epoch{};
   uint64_t restored_term = 0;
+
+  static RestorePoint decode(const proto::RestorePoint& message) {
+    return {Epoch{message.confirmed_epoch()}, message.restored_term()};
+  }
+  void encode(proto::RestorePoint& message) const {
+    message.set_confirmed_epoch(to_integer(confirmed_epoch));
+    message.set_restored_term(restored_term);
+  }
+  bool operator==(const RestorePoint&) const = default;
 
   bool is_before_restore(Epoch epoch) const {
     return confirmed_epoch != Epoch{} && get_term(epoch) <= restored_term;
@@ -24,8 +34,7 @@ struct RestorePoint {
 // `message` is a proto::Grant or a proto::FillOrder.
 template <typename Message>
 RestorePoint decode_restore_point(const Message& message) {
-  return {Epoch{message.restore_point().confirmed_epoch()},
-          message.restore_point().restored_term()};
+  return RestorePoint::decode(message.restore_point());
 }
 
 }  // namespace buddy

@@ -3,6 +3,7 @@
 #include "common/seeded_bug.h"
 #include "replication/copy_record.h"
 #include "replication/lineage/snapshot_list.h"
+#include "replication/role/attach_fence.h"
 #include "rpc/range_codec.h"
 #include "rpc/timing.h"
 
@@ -35,6 +36,7 @@ void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const
   report.set_stored_view(load_view(*copy));
   report.set_has_parent_blocks(has_parent_blocks(*copy));
   report.set_last_snapshot_sequence(find_last_snapshot(*copy));
+  encode_running_rollback(*copy, report);
   report.set_proposed_epoch(to_integer(copy->proposed_epoch));
   report.set_proposed_candidate(to_integer(copy->proposed_candidate));
   encode_ranges(list_missing_ranges(*copy), *report.mutable_missing_ranges());

@@ -138,7 +138,7 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
     case proto::AdminRequest::kListServers:
       return list_servers(request.list_servers(), *reply.mutable_server_list());
     case proto::AdminRequest::kListWaitingDisks:
-      *reply.mutable_waiting_disks() = list_waiting_disks(state_, presence_);
+      *reply.mutable_waiting_disks() = list_waiting_disks(state_, presence_, leader_->confirmer);
       return {};
     case proto::AdminRequest::kGetBudget:
       *reply.mutable_budget() = describe_budget();

@@ -10,6 +10,7 @@
 #include "control/membership/registrar.h"
 #include "control/membership/volume_statistics.h"
 #include "control/recovery/recovery_planner.h"
+#include "control/restore/volume_confirmer.h"
 
 namespace buddy {
 
@@ -25,6 +26,7 @@ class QueryService {
   struct LeaderSources {
     const LeaderContext& context;
     const Registrar& registrar;
+    const VolumeConfirmer& confirmer;
     const FleetStatistics& traffic;
     const VolumeStatistics& volumes;
     RecoveryPlanner& planner;

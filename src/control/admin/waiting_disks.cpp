@@ -1,7 +1,5 @@
 #include "control/admin/waiting_disks.h"
 
-#include "control/restore/reported_volume.h"
-
 namespace buddy {
 
 const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& disks,
@@ -18,16 +16,14 @@ const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& d
   return nullptr;
 }
 
-proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks) {
+proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks,
+                                       const VolumeConfirmer& confirmer) {
   std::vector<uint64_t> volume_counts(state.disks.size());
   state.volumes.visit_values([&](const Volume& volume) {
     if (const Disk* disk = find_waiting_member(state, disks, volume)) ++volume_counts[disk->index];
     if (!volume.is_unconfirmed) return;
-    for (const DiskId id : {volume.primary, volume.buddy}) {
-      const Disk& member = *state.disks.find(id);
-      if (disks.is_running(member) && has_restarted_since_log_loss(state, member)) {
-        ++volume_counts[member.index];
-      }
+    for (const Disk* disk : confirmer.list_restarted_proposers(volume)) {
+      if (disks.is_running(*disk)) ++volume_counts[disk->index];
     }
   });
   proto::WaitingDisks list;

@@ -4,6 +4,7 @@
 
 #include "control/admin/disk_presence.h"
 #include "control/leader_context.h"
+#include "control/restore/volume_confirmer.h"
 
 namespace buddy {
 
@@ -12,7 +13,8 @@ const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& d
                                 const Volume& volume);
 
 // Omits the disks that have been vouched for. Scans all volumes.
-proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks);
+proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks,
+                                       const VolumeConfirmer& confirmer);
 
 // Fails unless each of `disks` names the process that is recorded for its disk.
 Result<proto::VouchEntry> make_vouch_entry(LeaderContext& context,

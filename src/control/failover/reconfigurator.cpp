@@ -5,8 +5,8 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/hold_down.h"
+#include "control/restore/reported_volume.h"
 #include "control/state/view_codec.h"
-#include "rpc/restore_point.h"
 #include "rpc/server_condition.h"
 #include "rpc/timing.h"
 
@@ -147,10 +147,9 @@ void Reconfigurator::handle_partner_request(const Disk& sender,
   const bool is_unknown = volume == nullptr ? !state.is_deleted(id)
                                             : volume->is_unconfirmed || known_epoch > volume->epoch;
   // A view would replace the stored one, which shows CopyVerifier that the copy has diverged.
-  const bool is_skipped =
-      volume != nullptr && !volume->is_member(sender.id) &&
-      RestorePoint{volume->confirmed_epoch, state.restored_term}.has_skipped(known_epoch) &&
-      !is_bug_seeded("view_replaces_skipped_configuration");
+  const bool is_skipped = volume != nullptr && !volume->is_member(sender.id) &&
+                          has_skipped_epoch(state, *volume, known_epoch) &&
+                          !is_bug_seeded("view_replaces_skipped_configuration");
   if (is_unknown || is_skipped) {
     return send_refusal(sender, request.volume(), request.attempt(), kReportRepeatInterval);
   }

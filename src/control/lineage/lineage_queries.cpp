@@ -20,6 +20,13 @@ const Volume* find_parent(const ClusterState& state, const Volume& volume) {
   return state.volumes.find(VolumeId{volume.get_lineage().parent().volume()});
 }
 
+Result<> check_confirmed(const Volume& volume) {
+  if (!volume.is_unconfirmed) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume '{0}' is unconfirmed after a restore; see `buddy volume confirm {0}`",
+                    volume.name);
+}
+
 Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
                                                   std::string_view path) {
   const std::optional<SnapshotPath> names = split_snapshot_path(path);
@@ -31,8 +38,10 @@ Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state,
   if (entry == state.volume_ids.end()) {
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(names->volume));
   }
-  const auto* snapshot = find_snapshot(state.volumes.find(entry->second)->get_lineage(),
-                                       names->snapshot, &proto::VolumeSnapshot::name);
+  const Volume& volume = *state.volumes.find(entry->second);
+  RETURN_IF_ERROR(check_confirmed(volume));
+  const auto* snapshot =
+      find_snapshot(volume.get_lineage(), names->snapshot, &proto::VolumeSnapshot::name);
   if (snapshot == nullptr) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(path));
   }

@@ -14,6 +14,9 @@ namespace buddy {
 // The volume from whose snapshot `volume` still reads, or null.
 const Volume* find_parent(const ClusterState& state, const Volume& volume);
 
+// Fails if a restore has not yet established the size and the lineage of `volume`.
+Result<> check_confirmed(const Volume& volume);
+
 // Fails unless `path` is VOLUME@SNAPSHOT and that snapshot can be read.
 Result<proto::SnapshotReference> resolve_snapshot(const ClusterState& state, std::string_view path);
 

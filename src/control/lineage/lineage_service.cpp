@@ -101,7 +101,7 @@ void erase_snapshots(proto::Lineage& lineage, Predicate is_erased) {
 
 // Names the entry at lineage.decided_sequence. Its blocks exist, so a lack of space cannot refuse
 // it.
-void add_recovered_snapshot(const ClusterState& state, const Volume& volume,
+void add_recovered_snapshot(LeaderContext& context, const Volume& volume,
                             const proto::LineageReport& report, proto::Lineage& lineage) {
   std::string name = fmt::format("recovered-{}", lineage.decided_sequence());
   for (int suffix = 1; find_snapshot(lineage, name, &Snapshot::name) != nullptr; ++suffix) {
@@ -112,10 +112,12 @@ void add_recovered_snapshot(const ClusterState& state, const Volume& volume,
   Snapshot& snapshot = *snapshots.Add();
   snapshot.set_name(std::move(name));
   snapshot.set_sequence(lineage.decided_sequence());
+  // Backups tell snapshots apart by it.
+  snapshot.set_request_id(context.runtime.generate_random() | 1);
   snapshot.set_size_bytes(volume.size_bytes);
   std::rotate(std::find_if(snapshots.begin(), snapshots.end() - 1, is_pending), snapshots.end() - 1,
               snapshots.end());
-  charge_snapshots(state, volume, report, /*headroom_bytes=*/0, lineage);
+  charge_snapshots(context.state, volume, report, /*headroom_bytes=*/0, lineage);
 }
 
 // Records that a pending request has failed with `code`.
@@ -168,10 +170,20 @@ void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage 
   context.add_volume_entry(volume.id, std::move(entry));
 }
 
+void queue_snapshot_deletion(LeaderContext& context, const Volume& volume, const std::string& name,
+                             proto::LogEntry entry) {
+  proto::Lineage lineage = volume.get_lineage();
+  erase_snapshots(lineage, [&](const Snapshot& other) { return other.name() == name; });
+  lineage.set_snapshot_bytes(
+      std::min(lineage.snapshot_bytes(), bound_snapshot_bytes(lineage, lineage.snapshot_bytes())));
+  lineage.set_held_bytes(std::min(lineage.held_bytes(), lineage.snapshot_bytes()));
+  log_event(LogLevel::kInfo, "snapshot_deleted", "volume={} snapshot={}", volume.name, name);
+  queue_lineage(context, volume, std::move(lineage), std::move(entry));
+}
+
 proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence) {
   lineage.set_revision(to_integer(revision));
-  lineage.clear_rollback();
   lineage.set_decided_reservation(to_integer(revision));
   erase_snapshots(lineage, is_pending);
   // The lost log may have published them.
@@ -239,13 +251,7 @@ Result<> LineageService::delete_snapshot(const Volume& volume, const std::string
   } else {
     context_.queue.add_entry(make_failure_entry(snapshot->request_id(), ErrorCode::kCancelled));
   }
-  proto::Lineage lineage = volume.get_lineage();
-  erase_snapshots(lineage, [&](const Snapshot& other) { return other.name() == name; });
-  lineage.set_snapshot_bytes(
-      std::min(lineage.snapshot_bytes(), bound_snapshot_bytes(lineage, lineage.snapshot_bytes())));
-  lineage.set_held_bytes(std::min(lineage.held_bytes(), lineage.snapshot_bytes()));
-  log_event(LogLevel::kInfo, "snapshot_deleted", "volume={} snapshot={}", volume.name, name);
-  queue_lineage(context_, volume, std::move(lineage), std::move(entry));
+  queue_snapshot_deletion(context_, volume, name, std::move(entry));
   return {};
 }
 
@@ -366,7 +372,7 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   if (last == nullptr || !is_pending(*last)) {
     if (sequence <= lineage.restored_sequence() &&
         !is_bug_seeded("restore_drops_unnamed_snapshot")) {
-      add_recovered_snapshot(context_.state, volume, report, lineage);
+      add_recovered_snapshot(context_, volume, report, lineage);
     }
     return queue_lineage(context_, volume, std::move(lineage));
   }

@@ -24,7 +24,12 @@ namespace buddy {
 void queue_lineage(LeaderContext& context, const Volume& volume, proto::Lineage lineage,
                    proto::LogEntry entry = {});
 
-// For a restore. A pending request may have been carried out since, and must not be repeated.
+// As queue_lineage. No clone or rollback reads from the snapshot.
+void queue_snapshot_deletion(LeaderContext& context, const Volume& volume, const std::string& name,
+                             proto::LogEntry entry = {});
+
+// For a restore. A pending snapshot may have been taken since, and must not be taken again. A
+// rollback stays, because it may be running, and it runs only under its reservation.
 // `last_snapshot_sequence` is the highest one of the copies' reports.
 proto::Lineage make_restored_lineage(proto::Lineage lineage, Epoch revision,
                                      Sequence last_snapshot_sequence);

@@ -4,6 +4,8 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "control/lineage/lineage_queries.h"
+#include "control/lineage/lineage_service.h"
 #include "control/recovery/copy_operations.h"
 #include "control/restore/reported_volume.h"
 #include "rpc/range_codec.h"
@@ -95,12 +97,19 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
       !view.ParseFromString(report.stored_view()))
     return;
   const RestorePoint restore_point{volume->confirmed_epoch, state.restored_term};
-  const bool is_skipped = restore_point.has_skipped(Epoch{view.epoch()}) &&
-                          !is_bug_seeded("missed_configuration_is_not_reported");
+  // The restore may have lost the record of that divergence.
+  const bool had_diverged =
+      view.has_diverged() && restore_point.is_before_restore(Epoch{view.lineage().revision()});
+  const bool is_skipped =
+      (had_diverged || has_skipped_epoch(state, *volume, Epoch{view.epoch()})) &&
+      !is_bug_seeded("missed_configuration_is_not_reported");
   const bool has_limit = disk.watermark_limits.contains(id);
+  const bool is_record_unproven = has_limit && volume->find_copy(disk.id) != nullptr &&
+                                  restore_point.is_before_restore(Epoch{report.promise()});
+  if (is_record_unproven && !is_skipped && repeat_snapshot_deletion(*volume, view.lineage()))
+    return check_copy_when_applied(disk, id);
   const bool is_record_wrong =
-      has_limit && volume->find_copy(disk.id) != nullptr &&
-      restore_point.is_before_restore(Epoch{report.promise()}) &&
+      is_record_unproven &&
       (is_skipped || !ReportedVolume::verify_copy(*volume, disk.id, report)) &&
       !is_bug_seeded("absent_copy_is_not_verified");
   if (is_skipped && (!has_limit || disk.watermark_limits.at(id) != 0)) {
@@ -120,6 +129,18 @@ void CopyVerifier::handle_report(const Disk& disk, const proto::CopyReport& repo
         ? set_limit(id, disk, std::nullopt)
         : send_check(disk, id);
   }
+}
+
+bool CopyVerifier::repeat_snapshot_deletion(const Volume& volume, const proto::Lineage& stored) {
+  const proto::VolumeSnapshot* snapshot = find_dropped_snapshot(stored, volume.get_lineage());
+  if (snapshot == nullptr) return false;
+  if (context_.has_pending_change(volume.id)) return true;
+  if (volume.get_lineage().rollback().sequence() == snapshot->sequence() ||
+      !list_clones(context_.state, volume.id, snapshot->sequence()).empty()) {
+    return false;
+  }
+  queue_snapshot_deletion(context_, volume, snapshot->name());
+  return true;
 }
 
 void CopyVerifier::check_copy(const Disk& disk, VolumeId volume) {

@@ -37,6 +37,9 @@ class CopyVerifier {
 
  private:
   // Does nothing unless the copy has a limit.
+  // Deletes a snapshot that `stored` shows as deleted, so that the copy stays usable. Returns false
+  // if there is none, or if it is in use.
+  bool repeat_snapshot_deletion(const Volume& volume, const proto::Lineage& stored);
   void check_copy(const Disk& disk, VolumeId volume);
   void check_copy_when_applied(const Disk& disk, VolumeId volume);
   void send_check(const Disk& disk, VolumeId volume);

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/seeded_bug.h"
 #include "control/membership/last_copy_check.h"
+#include "control/state/snapshot.h"
 #include "rpc/validation.h"
 
 namespace buddy {
@@ -31,11 +32,15 @@ bool is_unmounted(const Disk& disk, const std::string& mount_point) {
 
 // Such a disk cannot return, because every member that is not lost has a recorded copy. An
 // unconfirmed volume gets its copies from the reports.
-bool is_unrecorded_member(const ClusterState& state, const Disk& disk) {
-  return std::ranges::any_of(state.volumes, [&](const auto& entry) {
-    return entry.second.is_member(disk.id) && !entry.second.is_unconfirmed &&
-           !disk.lost_volumes.contains(entry.first);
-  });
+std::vector<const Volume*> list_unrecorded_memberships(const ClusterState& state,
+                                                       const Disk& disk) {
+  std::vector<const Volume*> volumes;
+  for (const auto& [id, volume] : state.volumes) {
+    if (volume.is_member(disk.id) && !volume.is_unconfirmed && !disk.lost_volumes.contains(id)) {
+      volumes.push_back(&volume);
+    }
+  }
+  return volumes;
 }
 
 // A disk that a backup lists as lost may have returned and received copies since. One that is lost
@@ -80,6 +85,7 @@ void Registrar::handle_registration(ConnectionId connection, const proto::Server
                         state.term, state.log_index, registration.seen_position().term(),
                         registration.seen_position().index());
     }
+    if (queued_placeholders_.contains(DiskId{copy.heartbeat().disk()})) return make_deferral();
     const Disk* disk = state.disks.find(DiskId{copy.heartbeat().disk()});
     if (disk == nullptr) return replace_disk(connection, copy);
     if (context_.has_pending_change(*disk)) return make_deferral();
@@ -170,7 +176,7 @@ Result<> Registrar::register_known_disk(ConnectionId connection,
 
 Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
                                        const Disk& disk) {
-  if (!message.registration().is_first()) {
+  if (!message.registration().is_first() && !disk.is_placeholder) {
     return make_error(ErrorCode::kFenced, "disk {:016x} is recorded as lost", disk.id);
   }
   RETURN_IF_ERROR(close_if_outdated(connection, disk));
@@ -180,21 +186,43 @@ Result<> Registrar::register_lost_disk(ConnectionId connection, const proto::Ser
       })) {
     return make_deferral();
   }
-  const bool is_foreign = message.registration().description().name() != disk.server->name;
+  const bool is_foreign =
+      !disk.is_placeholder && message.registration().description().name() != disk.server->name;
   const bool is_needed =
       !disk.lost_volumes.empty() || may_have_unconfirmed_copies(context_.state, disk);
   if (is_foreign && is_needed) return make_foreign_disk_error(disk);
   const Result<> is_current = check_store_is_current(message, disk);
   if (!is_current && !is_bug_seeded("old_lost_disk_returns")) {
     retire_disk(disk, connection, is_current.error().message);
-  } else if (is_foreign || (disk.server->mode == proto::MODE_REMOVED && !is_needed) ||
-             is_unrecorded_member(context_.state, disk) ||
-             is_bug_seeded("lost_disk_never_returns")) {
-    retire_disk(disk, connection, "the disk is recorded as lost, and has no recorded copy in use");
-  } else {
-    return replace_disk(connection, message);
+    return {};
   }
-  return {};
+  if (may_have_unconfirmed_copies(context_.state, disk)) {
+    RETURN_IF_ERROR(withdraw_confirmations(disk));
+  }
+  if (is_foreign || (disk.server->mode == proto::MODE_REMOVED && !is_needed) ||
+      !list_unrecorded_memberships(context_.state, disk).empty() ||
+      is_bug_seeded("lost_disk_never_returns")) {
+    retire_disk(disk, connection, "the disk is recorded as lost, and has no recorded copy in use");
+    return {};
+  }
+  return replace_disk(connection, message);
+}
+
+// The disk may have the only copies of other volumes, so it must not be quarantined for these.
+Result<> Registrar::withdraw_confirmations(const Disk& disk) {
+  const auto volumes = list_unrecorded_memberships(context_.state, disk);
+  for (const Volume* volume : volumes) {
+    if (context_.has_pending_change(volume->id)) continue;
+    log_event(LogLevel::kWarning, "volume_confirmation_withdrawn", "volume={} disk={:016x}",
+              volume->name, disk.id);
+    context_.grants.revoke_grant(volume->id);
+    proto::LogEntry entry;
+    *entry.mutable_put_volume() = encode_volume(context_.state, *volume);
+    entry.mutable_put_volume()->set_is_unconfirmed(true);
+    context_.add_volume_entry(volume->id, std::move(entry));
+  }
+  if (volumes.empty()) return {};
+  return make_deferral();
 }
 
 Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMessage& message) {
@@ -333,6 +361,16 @@ void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std
     waiting_registrations_.erase(connection);
     send_reply(connection, proto::REGISTRATION_DISK_RETIRED, reason);
   });
+}
+
+void Registrar::record_placeholder(DiskId id, const Disk& sibling) {
+  proto::LogEntry entry;
+  entry.mutable_put_disk()->set_disk(to_integer(id));
+  *entry.mutable_put_disk()->mutable_description() = encode_disk(sibling).description();
+  entry.mutable_put_disk()->set_is_placeholder(true);
+  context_.queue.add_entry(std::move(entry));
+  queued_placeholders_.insert(id);
+  context_.queue.call_when_applied([this, id] { queued_placeholders_.erase(id); });
 }
 
 void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mode,

@@ -32,6 +32,9 @@ class Registrar {
   void set_server_mode(const ServerRecord& server, proto::ServerMode mode, proto::LogEntry entry);
   // Records the disk as lost, and then tells the server on `connection`, if any, to quarantine it.
   void retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason);
+  // A record names only known disks, so this queues a placeholder for a member that has never
+  // registered. `sibling` is the other member.
+  void record_placeholder(DiskId id, const Disk& sibling);
   bool has_pending_change(const std::string& server_name) const {
     return pending_counts_.contains(server_name);
   }
@@ -49,6 +52,9 @@ class Registrar {
                                const Disk& disk);
   Result<> register_lost_disk(ConnectionId connection, const proto::ServerMessage& message,
                               const Disk& disk);
+  // Withdraws the forced confirmation of each volume that still has the lost `disk` as a member,
+  // but no copy there. The registration is deferred while any such volume exists.
+  Result<> withdraw_confirmations(const Disk& disk);
   // Admits a new or lost disk in place of the one that is recorded for its event loop.
   Result<> replace_disk(ConnectionId connection, const proto::ServerMessage& message);
   // Closes `connection` and fails if it was opened before `disk` was last admitted or retired. Its
@@ -81,6 +87,7 @@ class Registrar {
   std::map<std::string, int> pending_counts_;
   // The (name, loop_index) pairs whose new process is in the log queue.
   std::set<std::pair<std::string, uint32_t>> queued_loops_;
+  std::set<DiskId> queued_placeholders_;
 };
 
 }  // namespace buddy

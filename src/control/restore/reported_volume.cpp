@@ -9,14 +9,34 @@
 
 namespace buddy {
 
+const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
+                                                   const proto::Lineage& recorded) {
+  for (const proto::VolumeSnapshot& snapshot : recorded.snapshots()) {
+    if (!is_pending(snapshot) && snapshot.sequence() <= stored.decided_sequence() &&
+        find_snapshot(stored, snapshot.sequence(), &proto::VolumeSnapshot::sequence) == nullptr) {
+      return &snapshot;
+    }
+  }
+  return nullptr;
+}
+
+bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch committed_epoch) {
+  // The confirmations of release 0.2.0 left nothing in the lineage.
+  return RestorePoint{volume.confirmed_epoch, state.restored_term}.has_skipped(committed_epoch) ||
+         std::ranges::any_of(volume.get_lineage().restore_points(), [&](const auto& point) {
+           return RestorePoint::decode(point).has_skipped(committed_epoch);
+         });
+}
+
 bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk) {
   return get_term(disk.start_epoch) > state.restored_term;
 }
 
 std::string describe_disk(const ClusterState& state, DiskId disk) {
   const Disk* record = state.disks.find(disk);
-  return record != nullptr ? "server " + record->server->name
-                           : fmt::format("a server added after the backup (disk {:016x})", disk);
+  return record != nullptr && !record->is_placeholder
+             ? "server " + record->server->name
+             : fmt::format("a server added after the backup (disk {:016x})", disk);
 }
 
 void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
@@ -30,9 +50,11 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .is_missing = report.is_missing(),
       .has_parent_blocks = report.has_parent_blocks(),
       .is_restarted = report.is_restarted(),
+      .has_diverged = view.has_diverged(),
       .missing_ranges = decode_ranges(report.missing_ranges()),
       .filled_ranges = decode_ranges(report.filled_ranges()),
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
+      .rollback = report.rollback(),
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
 }
 
@@ -85,6 +107,15 @@ Volume ReportedVolume::merge_views(Volume volume) const {
 bool ReportedVolume::verify_copy(Volume volume, DiskId disk, const proto::CopyReport& report) {
   ReportedVolume reports;
   reports.add_report(disk, report);
+  if (const std::optional<Volume>& view = reports.reports_.at(disk).view) {
+    const proto::Lineage& stored = view->get_lineage();
+    const proto::Lineage& lineage = volume.get_lineage();
+    // The copy may have discarded a snapshot entry that is about to be recovered.
+    const bool is_decided_further =
+        std::min(stored.decided_sequence(), lineage.restored_sequence()) >
+        lineage.decided_sequence();
+    if (is_decided_further || find_dropped_snapshot(stored, lineage) != nullptr) return false;
+  }
   const SequenceRanges recorded = volume.find_copy(disk)->coverage;
   volume.epoch = volume.confirmed_epoch;
   reports.remove_missing_parent_blocks(volume);
@@ -131,6 +162,59 @@ void ReportedVolume::remove_missing_parent_blocks(Volume& volume) const {
     if (report.has_parent_blocks || !needs_parent_blocks(volume.get_lineage(), stored)) continue;
     copy.coverage = copy.coverage.subtract({{0, kParentVersion}});
   }
+}
+
+std::vector<RestorePoint> ReportedVolume::list_restore_points(const Volume& volume) const {
+  std::vector<RestorePoint> points;
+  const auto add_points = [&](const Volume& source) {
+    for (const proto::RestorePoint& encoded : source.get_lineage().restore_points()) {
+      const RestorePoint point = RestorePoint::decode(encoded);
+      if (!point.has_skipped(volume.epoch) && std::ranges::count(points, point) == 0)
+        points.push_back(point);
+    }
+  };
+  add_points(volume);
+  for (const auto& [reporter, report] : reports_) {
+    if (report.view) add_points(*report.view);
+  }
+  return points;
+}
+
+void ReportedVolume::add_restore_points(const Volume& volume, uint64_t restored_term,
+                                        proto::Lineage& lineage) const {
+  std::vector<RestorePoint> points = list_restore_points(volume);
+  // The new point skips all that these have.
+  std::erase_if(points, [&](const RestorePoint& point) {
+    return point.confirmed_epoch >= volume.epoch && point.restored_term <= restored_term;
+  });
+  points.push_back({volume.epoch, restored_term});
+  lineage.clear_restore_points();
+  for (const RestorePoint& point : points) point.encode(*lineage.add_restore_points());
+}
+
+void ReportedVolume::add_running_rollback(const Volume& volume, proto::Lineage& lineage) const {
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_report(member)) continue;
+    const proto::Rollback& running = reports_.at(member).rollback;
+    if (running.sequence() == 0 ||
+        (lineage.has_rollback() && lineage.rollback().reservation() >= running.reservation())) {
+      continue;
+    }
+    *lineage.mutable_rollback() = running;
+    lineage.mutable_rollback()->set_request_id(lineage.revision());
+  }
+}
+
+std::vector<DiskId> ReportedVolume::list_skipped_disks(const Volume& volume) const {
+  const std::vector<RestorePoint> points = list_restore_points(volume);
+  std::vector<DiskId> disks;
+  for (const auto& [reporter, report] : reports_) {
+    if (!report.view || volume.is_member(reporter)) continue;
+    const Epoch epoch = report.view->epoch;
+    const auto has_skipped = [&](const RestorePoint& point) { return point.has_skipped(epoch); };
+    if (report.has_diverged || std::ranges::any_of(points, has_skipped)) disks.push_back(reporter);
+  }
+  return disks;
 }
 
 std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) const {

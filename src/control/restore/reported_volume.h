@@ -11,6 +11,9 @@
 // A disk that has restarted since the log was lost may be old, and then hides its later proposals
 // and views. Only the reports of all other disks can rule out a successor in that case, and only an
 // operator knows whether the cluster has a disk that the backup lacks.
+//
+// An earlier restore may have skipped a configuration, so a lower epoch is not always an ancestor.
+// Each confirmation therefore leaves a RestorePoint in the lineage, which the views carry.
 
 #include <map>
 #include <optional>
@@ -18,6 +21,7 @@
 #include "common/result.h"
 #include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
+#include "rpc/restore_point.h"
 
 namespace buddy {
 
@@ -40,12 +44,21 @@ class ReportedVolume {
   // Applies every reported view to `volume`, which is the restored record or has only an id. The
   // result's `copies` include those on lost disks, and one for each member that has reported.
   Volume merge_views(Volume volume) const;
-  // Whether `report` proves the coverage that the confirmed `volume` records for the non-member
-  // `disk`.
+  // Whether `report` proves the coverage and the snapshots that the confirmed `volume` records for
+  // the non-member `disk`.
   static bool verify_copy(Volume volume, DiskId disk, const proto::CopyReport& report);
 
   // The remaining methods take the result of merge_views.
 
+  // Records in `lineage` that the restore of `restored_term` continues from volume.epoch, and what
+  // the restores before it have skipped.
+  void add_restore_points(const Volume& volume, uint64_t restored_term,
+                          proto::Lineage& lineage) const;
+  // Adds to the restored `lineage` a rollback that only a member's log names, so that its snapshot
+  // cannot be deleted.
+  void add_running_rollback(const Volume& volume, proto::Lineage& lineage) const;
+  // The non-members whose copy is of a configuration that `volume` does not descend from.
+  std::vector<DiskId> list_skipped_disks(const Volume& volume) const;
   // The disks whose reports the proof or the coverage depends on.
   std::vector<DiskId> list_involved_disks(const Volume& volume) const;
   // The copy on `disk` still has the coverage that `volume` records for it.
@@ -81,9 +94,11 @@ class ReportedVolume {
     bool is_missing = false;
     bool has_parent_blocks = false;
     bool is_restarted = false;
+    bool has_diverged = false;
     SequenceRanges missing_ranges;
     SequenceRanges filled_ranges;
     Proposal proposal;
+    proto::Rollback rollback;
     // A release deletes it.
     std::optional<Volume> view;
 
@@ -93,6 +108,8 @@ class ReportedVolume {
     }
   };
 
+  // Those of all reports' views and of `volume`, except any that has skipped volume.epoch.
+  std::vector<RestorePoint> list_restore_points(const Volume& volume) const;
   bool has_reported_coverage(const Volume& volume, DiskId disk) const;
   bool lacks_promise_of_partner(const Volume& volume, DiskId disk) const;
   void add_member_coverage(Volume& volume) const;
@@ -107,6 +124,12 @@ class ReportedVolume {
   Sequence last_snapshot_sequence_ = 0;
 };
 
+// A snapshot of `recorded` whose blocks a copy with the lineage `stored` has freed, or null. Only a
+// restore that has missed the deletion lists one.
+const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
+                                                   const proto::Lineage& recorded);
+// Whether a restore has continued the confirmed `volume` without `committed_epoch`.
+bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch committed_epoch);
 // No controller has compared such a disk with the positions that were recorded after the backup.
 bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk);
 // For error messages.

@@ -63,12 +63,24 @@ Result<> VolumeConfirmer::confirm_restore(proto::LogEntry entry) {
       return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",
                         reports.get_name());
     }
+    // A new volume could take its name.
+    if (state.unrecorded_volume_ids.contains(to_integer(id))) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not recorded yet",
+                        reports.get_name());
+    }
   }
   log_event(LogLevel::kInfo, "restore_confirmed", "servers={}", state.servers.size());
   entry.mutable_confirm_restore();
   context_.queue.add_entry(std::move(entry));
   context_.queue.call_when_applied([this] { review_volumes(); });
   return {};
+}
+
+std::vector<const Disk*> VolumeConfirmer::list_restarted_proposers(const Volume& volume) const {
+  static const ReportedVolume kNoReports;
+  const ReportedVolume& reports =
+      reports_.contains(volume.id) ? reports_.at(volume.id) : kNoReports;
+  return reports.list_restarted_proposers(context_.state, reports.merge_views(volume));
 }
 
 bool VolumeConfirmer::needs_confirmation(VolumeId id) const {
@@ -127,8 +139,10 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
 
   retire_old_members(volume);
   const Volume reported = volume;
-  boost::remove_erase_if(volume.copies,
-                         [&](const Copy& copy) { return !is_copy_usable(volume, copy.disk); });
+  const std::vector<DiskId> skipped_disks = reports.list_skipped_disks(volume);
+  boost::remove_erase_if(volume.copies, [&](const Copy& copy) {
+    return !is_copy_usable(reported, copy.disk) || std::ranges::count(skipped_disks, copy.disk) > 0;
+  });
   if (!is_history_covered(volume, [](const Copy&) { return true; }) ||
       (volume.find_copy(volume.primary) == nullptr && volume.find_copy(volume.buddy) == nullptr)) {
     return make_error(
@@ -139,7 +153,7 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     // Only a member whose disk is durably lost may be without a copy.
     const Disk* disk = state.disks.find(member);
     if (disk == nullptr) {
-      record_lost_disk(member, context_.get_disk(volume.get_other_member(member)));
+      registrar_.record_placeholder(member, context_.get_disk(volume.get_other_member(member)));
     } else if (volume.find_copy(member) != nullptr || !context_.has_pending_change(*disk)) {
       continue;
     }
@@ -152,17 +166,25 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   if (!is_bug_seeded("restore_drops_absent_copy")) keep_absent_copies(reported, volume);
   volume.is_unconfirmed = false;
   volume.confirmed_epoch = volume.epoch;
-  if (const Sequence snapshot = reports.get_last_snapshot_sequence();
-      volume.lineage || snapshot != 0) {
-    volume.lineage = std::make_shared<const proto::Lineage>(
-        make_restored_lineage(volume.get_lineage(), context_.allocate_epoch(), snapshot));
-  }
+  proto::Lineage lineage = make_restored_lineage(volume.get_lineage(), context_.allocate_epoch(),
+                                                 reports.get_last_snapshot_sequence());
+  reports.add_running_rollback(volume, lineage);
+  reports.add_restore_points(volume, state.restored_term, lineage);
+  volume.lineage = std::make_shared<const proto::Lineage>(std::move(lineage));
   if (!record_volume(volume)) {
     return make_error(ErrorCode::kUnavailable, "a change of its name is in flight");
   }
+  for (const DiskId disk : skipped_disks) keep_skipped_copy(volume.id, context_.get_disk(disk));
   log_event(is_forced ? LogLevel::kWarning : LogLevel::kInfo, "volume_confirmed",
             "volume={} epoch={} forced={}", volume.name, volume.epoch, is_forced);
   return {};
+}
+
+void VolumeConfirmer::keep_skipped_copy(VolumeId id, const Disk& disk) {
+  context_.add_volume_entry(id, make_limit_entry(id, disk, 0));
+  context_.queue.call_when_applied([this, id, &disk] {
+    if (sessions_.has_session(disk)) sessions_.get_outbox(disk).add_copy_queries(to_integer(id));
+  });
 }
 
 bool VolumeConfirmer::is_copy_usable(const Volume& volume, DiskId disk) const {
@@ -198,7 +220,7 @@ Result<> VolumeConfirmer::check_member(const Volume& volume, DiskId member, bool
       "has not reported; start it, or if it is permanently lost, remove it and pass --force";
   if (disk == nullptr || disk->is_lost) {
     if (is_forced) return {};
-    cause = disk == nullptr
+    cause = disk == nullptr || disk->is_placeholder
                 ? "has not registered; start it, or if it is permanently lost, pass --force"
                 : "has lost its disk; start every other server, then pass --force";
   } else if (reports.is_copy_intact(volume, member)) {
@@ -304,9 +326,9 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
   const Volume* recorded = state.volumes.find(volume.id);
   const auto is_unknown = [&](DiskId disk) { return state.disks.find(disk) == nullptr; };
   if (recorded != nullptr && (is_unknown(volume.primary) || is_unknown(volume.buddy))) {
-    auto lineage = std::move(volume.lineage);
-    volume = *recorded;
-    volume.lineage = std::move(lineage);
+    const Volume reported = std::exchange(volume, *recorded);
+    volume.lineage = reported.lineage;
+    volume.size_bytes = reported.size_bytes;
   } else if (is_unknown(volume.primary) || is_unknown(volume.buddy)) {
     // The record only lists the volume, and claims no configuration.
     volume.epoch = {};
@@ -314,6 +336,7 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
     volume.copies.clear();
   }
   if (recorded != nullptr && recorded->epoch == volume.epoch &&
+      recorded->size_bytes == volume.size_bytes &&
       recorded->get_lineage().revision() == volume.get_lineage().revision() &&
       choose_name(volume) == volume.name) {
     return;
@@ -321,15 +344,6 @@ void VolumeConfirmer::record_unconfirmed_volume(Volume volume) {
   boost::remove_erase_if(volume.copies, [&](const Copy& copy) { return is_unknown(copy.disk); });
   volume.is_unconfirmed = true;
   record_volume(volume);
-}
-
-void VolumeConfirmer::record_lost_disk(DiskId id, const Disk& sibling) {
-  proto::LogEntry entry;
-  *entry.mutable_put_disk() = encode_disk(sibling);
-  entry.mutable_put_disk()->set_disk(to_integer(id));
-  context_.queue.add_entry(entry);
-  entry.set_lose_disk(to_integer(id));
-  context_.queue.add_entry(std::move(entry));
 }
 
 bool VolumeConfirmer::record_volume(Volume& volume) {

@@ -23,14 +23,19 @@ class VolumeConfirmer {
   // Queues the confirmation, or fails with the reason. `volume` has no pending change.
   Result<> confirm_volume(const Volume& volume, bool is_forced);
   // Queues the end of ClusterState::is_restore_unconfirmed in `entry`. Fails until every known disk
-  // has reported, and every reported clone is recorded.
+  // has reported, and every reported volume is recorded.
   Result<> confirm_restore(proto::LogEntry entry);
+  // The disks that may be old, and so keep the unconfirmed `volume` waiting unless they are vouched
+  // for.
+  std::vector<const Disk*> list_restarted_proposers(const Volume& volume) const;
 
  private:
   bool needs_confirmation(VolumeId id) const;
   void handle_report(const Disk& sender, const proto::CopyReport& report);
   Volume get_latest_volume(VolumeId id) const;
   Result<> try_confirmation(Volume volume, bool is_forced);
+  // Keeps the copy from use and release, and has CopyVerifier report it as diverged.
+  void keep_skipped_copy(VolumeId id, const Disk& disk);
   bool is_copy_usable(const Volume& volume, DiskId disk) const;
   // Adds the non-members of `reported` that have not reported. They are unused until CopyVerifier
   // has their reports, and the planner releases the redundant ones.
@@ -43,9 +48,6 @@ class VolumeConfirmer {
   const Disk* query_missing_reports();
   void retire_old_members(const Volume& volume);
   void record_unconfirmed_volume(Volume volume);
-  // A record names only known disks, so an unknown member becomes a lost disk of `sibling`'s
-  // server.
-  void record_lost_disk(DiskId id, const Disk& sibling);
   // False while the name that the volume needs is not yet free.
   bool record_volume(Volume& volume);
   // A volume that the backup lacks has a substitute name until a view gives one that no later

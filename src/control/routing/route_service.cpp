@@ -3,6 +3,7 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/state/prefetch.h"
+#include "rpc/validation.h"
 
 namespace buddy {
 namespace {
@@ -10,11 +11,26 @@ namespace {
 // Larger messages would come from BufferPool, whose pages a standby has never touched.
 constexpr int kMaxRoutesPerMessage = 1000;
 constexpr int kNamePageSize = 1000;
+constexpr Duration kDeferredLookupInterval = 100ms;
+constexpr size_t kMaxDeferredNamesPerSession = 65'536;
+
+// An unconfirmed record may have an outdated size or snapshot, or the name of a later volume. An
+// unknown name may be that of a volume which no server has reported yet.
+bool is_name_established(const ClusterState& state, const std::string& name) {
+  const std::optional<SnapshotPath> path = split_snapshot_path(name);
+  // No volume or snapshot has such a name.
+  if (name.size() > 2 * kMaxNameBytes + 1) return true;
+  const auto entry = state.volume_ids.find(path ? path->volume : name);
+  return entry == state.volume_ids.end() ? !state.is_restore_unconfirmed
+                                         : !state.volumes.find(entry->second)->is_unconfirmed;
+}
 
 }  // namespace
 
 RouteService::RouteService(LeaderContext& context, SubscriptionTable& subscriptions)
-    : context_(context), subscriptions_(subscriptions) {
+    : context_(context),
+      subscriptions_(subscriptions),
+      lookup_timer_(context.runtime.create_timer([this] { answer_deferred_lookups(); })) {
   for (const auto& [connection, subscriber] : subscriptions.get_subscribers()) {
     context.work.push_task(WorkClass::kBackground,
                            [this, connection] { return send_all_routes(connection); });
@@ -52,26 +68,57 @@ void RouteService::answer_lookups(ConnectionId connection,
   if (session_entry == sessions_.end()) return;
   Session& session = session_entry->second;
   for (const std::string& name : names) {
-    if (const auto snapshot = resolve_snapshot(context_.state, name)) {
-      proto::Route& route = *get_outbox(session).add_routes();
-      route.set_name(name);
-      *route.mutable_snapshot() = *snapshot;
-      const Volume& volume = *context_.state.volumes.find(VolumeId{snapshot->volume()});
-      for (const proto::VolumeSnapshot& other : volume.get_lineage().snapshots()) {
-        if (is_pending(other) || other.sequence() > snapshot->sequence()) break;
-        *route.mutable_snapshot()->add_earlier_snapshots() = other;
-      }
+    if (is_name_established(context_.state, name)) {
+      answer_lookup(session, name);
       continue;
     }
-    const auto entry = context_.state.volume_ids.find(name);
-    if (entry == context_.state.volume_ids.end()) {
-      get_outbox(session).add_unknown_names(name);
-      continue;
-    }
-    subscriptions_.subscribe(connection, entry->second);
-    add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
+    ++session.deferred_lookups[name];
+    if (!lookup_timer_->is_started()) lookup_timer_->start(kDeferredLookupInterval);
   }
   flush_outbox(session);
+  // A client repeats only the lookups that have not timed out.
+  if (session.deferred_lookups.size() > kMaxDeferredNamesPerSession) {
+    context_.connections.close(connection,
+                               fmt::format("more than {} names await the confirmation of a restore",
+                                           kMaxDeferredNamesPerSession));
+  }
+}
+
+void RouteService::answer_lookup(Session& session, const std::string& name) {
+  if (const auto snapshot = resolve_snapshot(context_.state, name)) {
+    proto::Route& route = *get_outbox(session).add_routes();
+    route.set_name(name);
+    *route.mutable_snapshot() = *snapshot;
+    const Volume& volume = *context_.state.volumes.find(VolumeId{snapshot->volume()});
+    for (const proto::VolumeSnapshot& other : volume.get_lineage().snapshots()) {
+      if (is_pending(other) || other.sequence() > snapshot->sequence()) break;
+      *route.mutable_snapshot()->add_earlier_snapshots() = other;
+    }
+    return;
+  }
+  const auto entry = context_.state.volume_ids.find(name);
+  if (entry == context_.state.volume_ids.end()) {
+    get_outbox(session).add_unknown_names(name);
+    return;
+  }
+  subscriptions_.subscribe(session.connection, entry->second);
+  add_route(session, *context_.state.volumes.find(entry->second), /*includes_name=*/true);
+}
+
+void RouteService::answer_deferred_lookups() {
+  for (auto& [connection, session] : sessions_) {
+    auto& lookups = session.deferred_lookups;
+    for (auto lookup = lookups.begin(); lookup != lookups.end();) {
+      if (!is_name_established(context_.state, lookup->first)) {
+        ++lookup;
+        continue;
+      }
+      for (size_t count = 0; count < lookup->second; ++count) answer_lookup(session, lookup->first);
+      lookup = lookups.erase(lookup);
+    }
+    flush_outbox(session);
+    if (!lookups.empty()) lookup_timer_->start(kDeferredLookupInterval);
+  }
 }
 
 void RouteService::handle_closed_connection(ConnectionId connection) {

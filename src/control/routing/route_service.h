@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -30,11 +31,16 @@ class RouteService {
     std::vector<VolumeId> changed_volumes;
     // Of the most urgent task that will send those.
     std::optional<WorkClass> work_class;
+    // How often each name has been looked up without an answer, because a restore has not yet
+    // established its volume.
+    std::map<std::string, size_t> deferred_lookups;
   };
 
   Session& get_session(ConnectionId connection);
   void answer_lookups(ConnectionId connection,
                       const google::protobuf::RepeatedPtrField<std::string>& names);
+  void answer_lookup(Session& session, const std::string& name);
+  void answer_deferred_lookups();
   size_t send_all_routes(ConnectionId connection);
   size_t send_changed_routes(ConnectionId connection);
   // The next message to `session`. Call flush_outbox before using it for another session.
@@ -49,6 +55,7 @@ class RouteService {
   boost::unordered_flat_map<ConnectionId, Session> sessions_;
   // Reused, so that filling it allocates nothing.
   proto::RouteUpdate outbox_;
+  std::unique_ptr<Timer> lookup_timer_;
 };
 
 }  // namespace buddy

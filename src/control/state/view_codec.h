@@ -4,6 +4,7 @@
 
 #include "control/state/cluster_state.h"
 #include "rpc/control.pb.h"
+#include "rpc/restore_point.h"
 
 namespace buddy {
 
@@ -19,8 +20,8 @@ void encode_restore_point(const ClusterState& state, const Volume& volume, DiskI
   if (volume.confirmed_epoch == Epoch{} || volume.is_member(recipient)) return;
   const Copy* copy = volume.find_copy(recipient);
   if (copy != nullptr && (!copy->coverage.empty() || copy->keep_through != 0)) return;
-  message.mutable_restore_point()->set_confirmed_epoch(to_integer(volume.confirmed_epoch));
-  message.mutable_restore_point()->set_restored_term(state.restored_term);
+  RestorePoint{volume.confirmed_epoch, state.restored_term}.encode(
+      *message.mutable_restore_point());
 }
 
 // Omits the limits, the preferred zone, and non-members without coverage.

@@ -27,6 +27,11 @@ Attachment find_newest_attachment(const CopyState& copy) {
   return newest;
 }
 
+Sequence decode_rollback_snapshot(const Attachment& attachment) {
+  const uint64_t client = to_integer(attachment.client);
+  return client % 2 == 0 ? client / 2 : 0;
+}
+
 // The owner_limit of a claim that was granted under a permit.
 uint64_t get_permit_number(uint64_t owner) {
   return owner - owner % kOwnerStride;
@@ -42,6 +47,14 @@ Attachment remove_permit(Attachment attachment) {
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
          (operation >= Operation::kInspect && operation <= Operation::kRequestClaim);
+}
+
+void encode_running_rollback(const CopyState& copy, proto::CopyReport& report) {
+  const Attachment attachment = find_newest_attachment(copy);
+  const Sequence snapshot = decode_rollback_snapshot(attachment);
+  if (snapshot == 0) return;
+  report.mutable_rollback()->set_sequence(snapshot);
+  report.mutable_rollback()->set_reservation(attachment.reservation);
 }
 
 AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirectory& clients)
@@ -175,8 +188,7 @@ Attachment AttachFence::end_reservation() {
 }
 
 Sequence AttachFence::get_rollback_snapshot() const {
-  const uint64_t client = to_integer(newest_.client);
-  return client % 2 == 0 ? client / 2 : 0;
+  return decode_rollback_snapshot(newest_);
 }
 
 ClientReply AttachFence::make_reply(ReplyStatus status, Epoch epoch) const {

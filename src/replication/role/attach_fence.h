@@ -29,6 +29,9 @@
 
 namespace buddy {
 
+// Sets `report.rollback` if the log of `copy` has begun a rollback and not ended it.
+void encode_running_rollback(const CopyState& copy, proto::CopyReport& report);
+
 class AttachFence {
  public:
   // Either the reply, or the attachment that the caller must append and commit before it replies.

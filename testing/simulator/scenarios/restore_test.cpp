@@ -284,6 +284,39 @@ TEST_F(RestoreScenarioTest, ConfigurationThatAFalseVouchSkippedIsReported) {
   EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
 }
 
+// The second restore's latest epoch is higher than the skipped one, but does not descend from it.
+TEST_F(RestoreScenarioTest, ConfigurationThatAnEarlierRestoreSkippedIsReported) {
+  for (const bool was_reported : {false, true}) {
+    for (const bool is_absent : {false, true}) {
+      SCOPED_TRACE(fmt::format("was_reported={} is_absent={}", was_reported, is_absent));
+      start_with_backup();
+      const auto old_files = old_primary->get_host().get_disk().take_snapshot();
+      cluster->isolate_process(*old_buddy);
+      ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy); }));
+      SimulatedServer& skipped = get_buddy();
+      cluster->run_for(2s);
+      lose_all_power();
+      cluster->roll_back_server(*old_primary, old_files);
+      restore_backup(&skipped);
+      ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+      if (was_reported) skipped.start();
+      cluster->run_for(10s);
+      ASSERT_GT(get_term(get_epoch()), cluster->get_state().restored_term);
+      ASSERT_EQ(cluster->get_state().diverged_volumes.contains(volume), was_reported);
+
+      cluster->crash_server(skipped);
+      restore_backup(is_absent ? &skipped : nullptr);
+      if (is_absent) start_last_server(skipped);
+      cluster->run_for(30s);
+      EXPECT_TRUE(cluster->get_state().diverged_volumes.contains(volume));
+      EXPECT_TRUE(skipped.list_stores().at(0)->find_copy(volume)->exists);
+      EXPECT_EQ(confirm_volume(true), "");
+      cluster->run_for(10min);
+      EXPECT_FALSE(cluster->get_state().diverged_volumes.contains(volume));
+    }
+  }
+}
+
 // The server asks for a new partner before its first report, and a view would replace the evidence.
 TEST_F(RestoreScenarioTest, SkippedConfigurationOfRunningServerIsReported) {
   start_with_backup();

@@ -77,13 +77,24 @@ class SnapshotScenarioTest : public ScenarioTest {
     for (SimulatedClient& client : cluster->get_clients()) client.lose_power();
     for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
     cluster->roll_back_server(old_server, old_disk);
+    begin_restore();
+    ASSERT_EQ(confirm_restore(), "");
+  }
+
+  // Starts every server except `absent`.
+  void begin_restore(const SimulatedServer* absent = nullptr) {
     cluster->wipe_control_plane();
     get_network().heal_partitions();
-    for (SimulatedServer& server : cluster->get_servers()) server.start();
+    for (SimulatedServer& server : cluster->get_servers()) {
+      if (&server != absent) server.start();
+    }
     cluster->run_for(2s);
     ASSERT_TRUE(execute_request(restore_request_));
     cluster->run_for(8s);
-    ASSERT_EQ(confirm_restore(), "");
+  }
+
+  const CopyState& get_copy(const SimulatedServer& server) {
+    return *server.list_stores().front()->find_copy(volume);
   }
 
   Buffer expected_;  // Block 0 of the snapshot.
@@ -123,6 +134,75 @@ TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   cluster->run_for(20s);
   EXPECT_EQ(get_epoch(), epoch);
   expect_convergence();
+}
+
+// The deletion reaches only the retained copy, which is absent at the volume's confirmation.
+class RestoredSnapshotTest : public SnapshotScenarioTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    ASSERT_TRUE(execute_request(make_create_snapshot_request(get_path(), {})));
+    expected_ = read_snapshot(*old_primary);
+    ASSERT_TRUE(cluster->write_blocks(volume, 0));
+    SimulatedServer& new_buddy = replace_buddy();
+    cluster->run_for(2s);
+    take_backup();
+    get_network().heal_partitions();
+    for (const SimulatedServer* member : {old_primary, &new_buddy})
+      isolate_from_controllers(*member);
+    ASSERT_TRUE(execute_request(make_delete_snapshot_request(get_path())));
+    ASSERT_TRUE(cluster->run_until([&] { return get_copy(*old_buddy).snapshots.empty(); }));
+    cluster->run_for(1min);
+    cluster->crash_server(*old_buddy);
+    begin_restore(old_buddy);
+    ASSERT_FALSE(cluster->get_volume(volume).is_unconfirmed);
+    ASSERT_EQ(cluster->get_volume(volume).get_lineage().snapshots_size(), 1);
+  }
+};
+
+TEST_F(RestoredSnapshotTest, IsDeletedAgainWhenTheCopyReturns) {
+  old_buddy->start();
+  cluster->run_for(8s);
+  EXPECT_EQ(cluster->get_volume(volume).get_lineage().snapshots_size(), 0);
+  EXPECT_NE(find_copy(*old_buddy), nullptr);
+  ASSERT_EQ(confirm_restore(), "");
+  expect_convergence();
+}
+
+TEST_F(RestoredSnapshotTest, IsKeptForANewCloneAndNotReadFromTheCopy) {
+  ASSERT_TRUE(execute_request(make_budget_request(0)));
+  cluster->mark_disks_damaged(*old_buddy);
+  cluster->record_forgotten_copies(cluster->get_volume(volume));
+  proto::AdminRequest removal = make_mode_request(old_buddy->get_name(), proto::MODE_REMOVED);
+  removal.mutable_set_server_mode()->set_is_forced(true);
+  ASSERT_TRUE(execute_request(removal));
+  ASSERT_EQ(confirm_restore(), "");
+  ASSERT_TRUE(execute_request(make_clone_request(get_path(), "clone")));
+  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+  old_buddy->start();
+  cluster->run_for(8s);
+  EXPECT_EQ(find_copy(*old_buddy), nullptr);
+  ASSERT_TRUE(execute_request(make_budget_request(100 * kMiB)));
+  ASSERT_TRUE(wait_until_synchronized());
+  for (const SimulatedServer* member : {&get_primary(), &get_buddy()})
+    EXPECT_TRUE(std::ranges::equal(read_snapshot(*member).span(), expected_.span()));
+}
+
+TEST_F(SnapshotScenarioTest, RecoveredSnapshotHasAnIdentifier) {
+  start_cluster();
+  take_backup();
+  cluster->get_administrator().submit_request(*make_create_snapshot_request(get_path(), {}));
+  cluster->add_state_observer([this, is_cut = false]() mutable {
+    if (std::exchange(is_cut, true)) return;
+    for (const SimulatedController& controller : cluster->get_controllers())
+      get_network().block_link(old_primary->get_host(), controller.get_host());
+  });
+  ASSERT_TRUE(cluster->run_until([&] { return !get_copy(*old_primary).snapshots.empty(); }));
+  begin_restore();
+  const proto::Lineage& lineage = cluster->get_volume(volume).get_lineage();
+  ASSERT_EQ(lineage.snapshots_size(), 1);
+  EXPECT_TRUE(lineage.snapshots(0).name().starts_with("recovered-"));
+  EXPECT_NE(lineage.snapshots(0).request_id(), 0U);
 }
 
 // The writes do not need the parent, and their success must not hide the stalled read.
@@ -274,6 +354,53 @@ TEST_F(ReservationTest, AttachWaitsForARollbackThatThePrimaryHasNotReceived) {
   ASSERT_TRUE(cluster->get_volume(volume).get_lineage().has_rollback());
   expect_snapshot_content();
   EXPECT_TRUE(cluster->run_until([&] { return reply_ && reply_->has_value(); }));
+}
+
+class InterruptedRollbackTest : public ReservationTest {
+ protected:
+  // Both members lose power while their logs name the rollback.
+  void interrupt_rollback() {
+    take_backup();
+    submit_rollback(prepare_request(*make_rollback_request(get_path())));
+    ASSERT_TRUE(
+        cluster->run_until([&] { return get_copy(*old_buddy).attachment.client != ClientId{}; }));
+    for (SimulatedServer* server : {old_primary, old_buddy}) cluster->crash_server(*server);
+    cluster->add_state_observer([this] {
+      const Volume* record = cluster->get_state().volumes.find(volume);
+      if (!has_rollback_ && cluster->get_state().restored_term != 0 && !record->is_unconfirmed)
+        has_rollback_ = record->get_lineage().has_rollback();
+    });
+  }
+
+  void expect_rollback_to_finish() {
+    EXPECT_EQ(has_rollback_, true);
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return !cluster->get_volume(volume).get_lineage().has_rollback(); }));
+    expect_snapshot_content();
+  }
+
+  std::optional<bool> has_rollback_;  // At the volume's confirmation.
+};
+
+TEST_F(InterruptedRollbackTest, RestoreRecordsTheRollback) {
+  interrupt_rollback();
+  begin_restore();
+  ASSERT_EQ(confirm_restore(), "");
+  expect_rollback_to_finish();
+}
+
+TEST_F(InterruptedRollbackTest, RestoreRecordsARollbackThatNoViewNames) {
+  isolate_from_controllers(*old_buddy);
+  interrupt_rollback();
+  cluster->mark_disks_damaged(*old_primary);
+  begin_restore(old_primary);
+  proto::AdminRequest request = make_mode_request(old_primary->get_name(), proto::MODE_REMOVED);
+  request.mutable_set_server_mode()->set_is_forced(true);
+  ASSERT_TRUE(execute_request(request));
+  request.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
+  request.mutable_confirm_volume()->set_is_forced(true);
+  ASSERT_TRUE(execute_request(request));
+  expect_rollback_to_finish();
 }
 
 TEST_F(ReservationTest, DelayedRollbackIsRefusedAfterALaterOne) {
