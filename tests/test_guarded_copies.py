@@ -45,8 +45,7 @@ def continue_from_old_store(cluster, backup):
     return buddy
 
 
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=known_bug(
-    "a restore from an earlier backup clears the report of a diverged copy"))])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_divergence_is_reported_until_confirmed(create_cluster, scratch_directory, is_restored):
     cluster = create_cluster("--servers", 3)
     backup = scratch_directory / "control.backup"
@@ -59,8 +58,7 @@ def test_divergence_is_reported_until_confirmed(create_cluster, scratch_director
         wait_until(lambda: cluster.run("control", "confirm", check=False).returncode == 0,
                    "every server has reported")
     cluster.wait_until_healthy()
-    with check_known_bug():
-        wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported", 10)
+    wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
 
 
 @known_bug("drain and an unforced remove succeed for a server that keeps a diverged copy")
