@@ -23,15 +23,6 @@ void SimulatedAdministrator::submit_request(proto::AdminRequest request, Callbac
   pending_requests_[request_id] = {std::move(request), std::move(callback)};
 }
 
-void SimulatedAdministrator::submit_reserved_request(Client& client, proto::AdminRequest request,
-                                                     Callback callback) {
-  reserve_volume(client, std::move(request),
-                 [this, callback = std::move(callback)](Result<proto::AdminRequest> reserved) {
-                   if (!reserved) return callback(tl::unexpected(reserved.error()));
-                   submit_request(std::move(*reserved), callback);
-                 });
-}
-
 bool SimulatedAdministrator::has_pending_removal() const {
   return std::ranges::any_of(pending_requests_, [](const auto& entry) {
     return entry.second.request.set_server_mode().mode() == proto::MODE_REMOVED;

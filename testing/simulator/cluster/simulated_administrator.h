@@ -21,9 +21,6 @@ class SimulatedAdministrator {
 
   // Keeps a request_id that is already set. `callback` may be empty.
   void submit_request(proto::AdminRequest request, Callback callback = {});
-  // For a forced rollback or an unforced deletion. `client` first reserves the volume. A failure of
-  // that also goes to `callback`.
-  void submit_reserved_request(Client& client, proto::AdminRequest request, Callback callback);
   bool is_idle() const { return pending_requests_.empty(); }
   bool has_pending_removal() const;
   // These return whether an unanswered request asks for the change. Each request justifies it once.
@@ -45,7 +42,8 @@ class SimulatedAdministrator {
   std::unique_ptr<ControllerConnection> connection_;
 };
 
-// Reserves the volume as for submit_reserved_request, and returns `request` with the reservation.
+// Reserves the volume for a forced rollback or an unforced deletion, and returns `request` with the
+// reservation.
 void reserve_volume(Client& client, proto::AdminRequest request,
                     Client::Callback<proto::AdminRequest> callback);
 

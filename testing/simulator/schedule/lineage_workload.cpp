@@ -115,6 +115,8 @@ void LineageWorkload::run_volume_step(const std::string& name) {
         make_resize_request(name, generate_size(get_record(name).size_bytes)));
   } else if (choice < 25) {
     volume.model->get_session().advance_handover();
+  } else if (choice < 30) {
+    submit_stale_rollback();
   }
   volume.model->submit_random_requests();
 }
@@ -313,10 +315,26 @@ void LineageWorkload::roll_back_volume(const std::string& path) {
                                           snapshot.candidates->front());
     client_.count_event("rollback");
   };
+  const auto on_reserved = [=, this](const Result<proto::AdminRequest>& request) {
+    if (!request) return on_reply(tl::unexpected(request.error()));
+    administrator_.submit_request(*request, [=, this](const Reply& reply) {
+      on_reply(reply);
+      if (reply) stale_rollback_ = *request;
+    });
+  };
   session.close_handle([=, this] {
-    administrator_.submit_reserved_request(cluster_.get_control_client(),
-                                           *make_rollback_request(path), on_reply);
+    reserve_volume(cluster_.get_control_client(), *make_rollback_request(path), on_reserved);
   });
+}
+
+void LineageWorkload::submit_stale_rollback() {
+  if (!stale_rollback_) return;
+  const std::string name = stale_rollback_->roll_back_volume().volume();
+  administrator_.submit_request(*stale_rollback_, [=, this](const Reply& reply) {
+    client_.count_event("stale_rollback");
+    if (reply) client_.record_result(name, make_violation("a delayed rollback has succeeded"));
+  });
+  stale_rollback_.reset();
 }
 
 void LineageWorkload::delete_volume(const std::string& name) {

@@ -63,6 +63,7 @@ class LineageWorkload {
   void delete_snapshot(const std::string& path);
   void clone_snapshot(const std::string& path);
   void roll_back_volume(const std::string& path);
+  void submit_stale_rollback();
   void delete_volume(const std::string& name);
   // A deleted volume can return with a restore. As documented, the operator deletes it again.
   Result<> repeat_deletions();
@@ -77,6 +78,8 @@ class LineageWorkload {
   std::map<std::string, VolumeEntry> volumes_;
   std::map<std::string, SnapshotEntry> snapshots_;      // By VOLUME@NAME.
   std::set<VolumeId, std::greater<>> deleted_volumes_;  // Clones precede their parents.
+  // Its reservation has been used. It stands for another command's request that was delayed.
+  std::optional<proto::AdminRequest> stale_rollback_;
   uint64_t name_count_ = 0;
   size_t unfinished_clone_count_ = 0;
   EventQueue::Event step_event_;
