@@ -73,18 +73,18 @@ enum class Operation : uint32_t {
   // is the primary.
   kHandover,
 
-  // The next four need no attachment. The reply's payload is an AttachmentReport.
+  // The next three need no attachment. The reply's payload is an AttachmentReport.
   kInspect,
   // Lets the clients that open the volume within length_bytes seconds take it from its holder,
   // which the first of them to write does. 0 revokes that.
   kAllowHandover,
   // Sends the attached clients a ReconnectNotice with length_bytes as the size.
   kRequestReconnect,
-  // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
-  // client. With kForceFlag, only a connected one counts. See AttachFence.
-  kReserve,
   // The reply's payload is a WriteClaim, which is not granted if the volume is in use.
   kRequestClaim,
+  // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
+  // client. With kForceFlag, only a connected one counts. The reply is that of kInspect.
+  kReserve,
 };
 
 // kAttach and kRequestClaim: take the volume from another live client.

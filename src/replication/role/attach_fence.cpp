@@ -46,7 +46,7 @@ Attachment remove_permit(Attachment attachment) {
 
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
-         (operation >= Operation::kInspect && operation <= Operation::kRequestClaim);
+         (operation >= Operation::kInspect && operation <= Operation::kReserve);
 }
 
 void encode_running_rollback(const CopyState& copy, proto::CopyReport& report) {
