@@ -3,7 +3,10 @@
 import pytest
 
 from gateways import Gateway
+from harness import KIB, connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
+from proxies import start_single_process_proxy
 
 
 @pytest.fixture
@@ -11,6 +14,157 @@ def cluster(create_cluster):
     started = create_cluster("--servers", 3)
     started.create_volume("disk")
     return started
+
+
+def check_guest_is_fenced(cluster, guest):
+    assert not guest.write(0xaa)
+    assert cluster.read_volume("disk", 4 * KIB) == b"\x22" * 4 * KIB
+
+
+def is_writable(cluster):
+    with cluster.connect("disk") as handle:
+        return not handle.is_read_only()
+
+
+def write_as_new_client(cluster):
+    wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+
+
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_stale_guest_never_overwrites_through_a_second_gateway(cluster, export_name, has_written):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, export_name=export_name) as guest):
+        assert not has_written or guest.write(0x11)
+        first.kill()
+        write_as_new_client(cluster)
+        check_guest_is_fenced(cluster, guest)
+
+
+def test_tagged_guest_continues_through_a_second_gateway_and_frees_its_tag(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy):
+        with start_qemu(proxy, reconnect_seconds=30, export_name="disk+vm") as guest:
+            assert guest.write(0x11)
+            assert not try_write(second.get_uri("disk+vm"), 0xaa)
+            first.kill()
+            assert guest.write(0x12)
+            guest.process.communicate("quit\n")
+        wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "the guest has left")
+        write_as_new_client(cluster)
+        assert try_write(cluster.get_uri("disk+vm"), 0x33)
+
+
+def test_fenced_tag_outlasts_a_restart_of_every_server(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
+        assert guest.write(0x11)
+        gateway.kill()
+    write_as_new_client(cluster)
+    servers = list(cluster.get_processes("server"))
+    cluster.kill(*servers)
+    cluster.start(*servers)
+    wait_until(lambda: try_write(cluster.get_uri("disk+new"), 0x22), "the volume serves")
+    assert not try_write(cluster.get_uri("disk+vm"), 0xaa)
+
+
+def test_migration_keeps_the_tag_of_a_guest_that_has_not_written_yet(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_qemu(first, export_name="disk+vm") as source):
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(second, export_name="disk+vm") as destination:
+            assert source.write(0x11)
+            assert destination.write(0x22)
+            check_guest_is_fenced(cluster, source)
+
+
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+def test_stale_guest_never_overwrites_after_a_change_of_the_listen_address(cluster, export_name):
+    with Gateway(cluster, "tcp") as gateway, start_qemu(gateway, export_name=export_name) as guest:
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.change_settings(listen=[f"localhost:{gateway.address[1]}"])
+        gateway.start()
+        write_as_new_client(cluster)
+        check_guest_is_fenced(cluster, guest)
+
+
+def test_guest_whose_session_file_is_lost_writes_until_another_client_has(cluster):
+    def restart_without_session_file():
+        gateway.stop()
+        gateway.find_session_file().unlink()
+        gateway.start()
+
+    with Gateway(cluster) as gateway, start_qemu(gateway, reconnect_seconds=10) as guest:
+        for byte in (0x11, 0x12):
+            assert guest.write(byte)
+            restart_without_session_file()
+        write_as_new_client(cluster)
+        check_guest_is_fenced(cluster, guest)
+        assert try_write(gateway.get_uri("disk"), 0x33)
+
+
+def test_killed_guests_start_again_and_leave_the_volume_unattached(cluster):
+    with Gateway(cluster) as gateway:
+        for byte in (0x11, 0x12, 0x13):
+            with start_qemu(gateway) as guest:
+                assert guest.write(byte)
+        wait_until(lambda: not cluster.get_volume("disk")["is_attached"], "the guest has left")
+    cluster.run("volume", "delete", "disk")
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_guest_counts_as_attached_while_its_gateway_is_stopped(cluster, has_written):
+    cluster.run("snapshot", "create", "disk@empty")
+    with Gateway(cluster) as gateway, start_qemu(gateway, reconnect_seconds=30) as guest:
+        assert not has_written or guest.write(0x11)
+        cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+        wait_until(lambda: is_writable(cluster), "the gateway has detached")
+        gateway.stop()
+        cluster.kill(cluster.get_volume("disk")["primary"])
+        cluster.read_volume("disk", 4 * KIB)
+        assert "is attached to" in cluster.run_failing("volume", "rollback", "disk@empty")
+        cluster.run("snapshot", "delete", "disk@empty")
+        assert "is attached to" in cluster.run_failing("volume", "delete", "disk")
+        gateway.start()
+        assert guest.write(0x12)
+
+
+@known_bug("only its own gateway knows a client of a volume that was deleted by force")
+def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        first.kill()
+        cluster.run("volume", "delete", "disk", "--force")
+        cluster.create_volume("disk")
+        cluster.read_volume("disk", 4 * KIB)
+        has_written = guest.write(0xaa)
+        with check_known_bug():
+            assert not has_written
+
+
+def test_guests_of_a_shared_export_all_write_after_a_gateway_restart(cluster):
+    with Gateway(cluster, shared_exports=["disk"]) as gateway, start_qemu(gateway) as first:
+        gateway.stop()
+        gateway.start()
+        with start_qemu(gateway) as second:
+            assert [guest.write(0x11) for guest in (first, second, first)] == [True] * 3
+
+
+def test_outdated_reader_of_a_shared_export_does_not_stop_later_guests(cluster):
+    with (Gateway(cluster) as gateway, start_qemu(gateway, reconnect_seconds=30) as holder,
+          Gateway(cluster, name="shared", shared_exports=["disk"]) as shared_gateway):
+        assert holder.write(0x11)
+        gateway.stop()
+        gateway.start()
+        with connect_uri(shared_gateway.get_uri("disk")):
+            assert holder.write(0x12)
+            holder.process.communicate("quit\n")
+            wait_until(lambda: is_writable(cluster), "the holder has left")
+            with start_qemu(shared_gateway) as first, start_qemu(shared_gateway) as second:
+                assert first.write(0x22) and second.write(0x22)
 
 
 def test_export_that_is_no_longer_shared_has_one_writer(cluster):

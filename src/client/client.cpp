@@ -68,10 +68,17 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
         {Operation::kBlockStatus, offset_bytes, length_bytes, {}, std::move(callback)});
   }
 
-  void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) override {
+  void request_claim(const ClaimOptions& options, Callback<ClaimGrant> callback) override {
     session_->submit({.operation = Operation::kRequestClaim,
+                      .data = Buffer::copy_from(encode_struct(options.request)),
                       .callback = std::move(callback),
                       .flags = encode_options(options)});
+  }
+
+  void record_client(const ClientRecord& record, Callback<void> callback) override {
+    session_->submit({.operation = Operation::kRecordClient,
+                      .data = Buffer::copy_from(encode_struct(record)),
+                      .callback = std::move(callback)});
   }
 
   void attach(const WriteClaim& claim, const ClaimOptions& options,

@@ -14,8 +14,8 @@
 #include "common/identifiers.h"
 #include "common/metrics.h"
 #include "common/result.h"
+#include "rpc/client_record.h"
 #include "rpc/credentials.h"
-#include "rpc/write_claim.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
@@ -145,6 +145,16 @@ struct ClaimOptions {
   bool is_forced = false;
   // Another user of this OpenVolume is writing, and counts as a live client.
   bool has_other_writer = false;
+  // Only for request_claim.
+  ClaimRequest request;
+};
+
+struct ClaimGrant {
+  WriteClaim claim;
+  // The request's shared claim could attach now, unless another client is live.
+  bool is_shared_claim_valid = false;
+  // Those that have the request's key.
+  std::vector<ClientRecord> records;
 };
 
 // A volume that several users share, such as the connections of a gateway. It reads the current
@@ -154,7 +164,10 @@ class OpenVolume : public AttachedVolume {
  public:
   // Takes nothing from any client. The claim is not granted while another live client is attached,
   // unless a handover is allowed.
-  virtual void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) = 0;
+  virtual void request_claim(const ClaimOptions& options, Callback<ClaimGrant> callback) = 0;
+  // Durably stores, changes or removes `record`, as its state says. It takes effect after the
+  // earlier calls of this method and of request_claim, and before later attaches and claims.
+  virtual void record_client(const ClientRecord& record, Callback<void> callback) = 0;
   // Fails with kFenced if another client has written since `claim` was granted, and with
   // kAttachedElsewhere while another live client is attached. A claim may be used again, also in
   // another process, which fences its previous user.

@@ -311,7 +311,7 @@ class UnansweredReadTest : public ClientFixture {
 TEST_F(UnansweredReadTest, DelaysNeitherAChangeOfWriterNorOtherBlocks) {
   Outcome<> write;
   open_volume->detach([](const Result<>&) {});
-  open_volume->request_claim({}, [](const Result<WriteClaim>&) {});
+  open_volume->request_claim({}, [](const Result<ClaimGrant>&) {});
   open_volume->attach({.owner = 1}, {}, [](const Result<>&) {});
   write_block(1, write);
   world.run_for(100ms);
@@ -323,7 +323,7 @@ TEST_F(UnansweredReadTest, ClaimBehindABlockedWriteDelaysNoOtherBlock) {
   Outcome<> blocked_write;
   Outcome<> write;
   write_block(0, blocked_write);
-  open_volume->request_claim({}, [](const Result<WriteClaim>&) {});
+  open_volume->request_claim({}, [](const Result<ClaimGrant>&) {});
   write_block(1, write);
   world.run_for(100ms);
   EXPECT_TRUE(write.has_succeeded());

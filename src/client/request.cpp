@@ -75,10 +75,14 @@ void pass_result(VolumeRequest& request,
   callback(std::move(status));
 }
 
-void pass_result(VolumeRequest& request, const AttachedVolume::Callback<WriteClaim>& callback) {
-  const std::optional<WriteClaim> claim = decode_claim(request.data.span());
-  if (!claim) return callback(make_error(ErrorCode::kProtocolViolation, "malformed claim"));
-  callback(*claim);
+void pass_result(VolumeRequest& request, const AttachedVolume::Callback<ClaimGrant>& callback) {
+  ByteSpan payload = request.data.span();
+  ClaimReport report;
+  if (!consume_struct(payload, report)) {
+    return callback(make_error(ErrorCode::kProtocolViolation, "malformed claim"));
+  }
+  callback(
+      ClaimGrant{report.claim, report.is_shared_claim_valid != 0, decode_client_records(payload)});
 }
 
 }  // namespace
@@ -88,7 +92,7 @@ uint64_t RequestPart::get_transfer_bytes() const {
 }
 
 Buffer RequestPart::get_payload() const {
-  if (operation == Operation::kAttach) return request->data;
+  if (!request->has_range()) return request->data;
   if (operation != Operation::kWrite) return {};
   if (request->data.empty()) return Buffer::allocate_zeroed(length_bytes);
   return request->data.slice(offset_bytes - request->offset_bytes, length_bytes);

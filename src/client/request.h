@@ -15,13 +15,13 @@ struct VolumeRequest {
   Operation operation{};
   uint64_t offset_bytes = 0;
   uint64_t length_bytes = 0;
-  // The data of a write, which writes zeros if this is empty, or the claim of an attach. For other
-  // requests than reads, it becomes the payload of the reply.
+  // The data of a write, which writes zeros if this is empty, or a control operation's payload. For
+  // other requests than reads, it becomes the payload of the reply.
   Buffer data;
   std::variant<AttachedVolume::Callback<void>, AttachedVolume::Callback<Buffer>,
                AttachedVolume::Callback<BufferList>,
                AttachedVolume::Callback<std::vector<BlockStatus>>,
-               AttachedVolume::Callback<AttachmentStatus>, AttachedVolume::Callback<WriteClaim>>
+               AttachedVolume::Callback<AttachmentStatus>, AttachedVolume::Callback<ClaimGrant>>
       callback;
   // For a control operation, which has no range: ClientRequest::length_bytes.
   uint64_t argument = 0;

@@ -14,7 +14,10 @@ bool is_barrier(const VolumeRequest& request) {
 }
 
 bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
-  if (earlier.operation == Operation::kRequestClaim) return !later.has_range();
+  if (earlier.operation == Operation::kRequestClaim ||
+      earlier.operation == Operation::kRecordClient) {
+    return !later.has_range();
+  }
   if (is_barrier(earlier)) return true;
   if (is_barrier(later)) {
     const bool follows_read = earlier.has_range() && !earlier.is_modification();

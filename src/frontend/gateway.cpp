@@ -34,8 +34,9 @@ class NbdGateway final : public Gateway {
                              [this](const std::string& name) {
                                context_.sessions.close_connections(name);
                              }),
-                 SessionTable(runtime, context_.options, context_.exports,
-                              [this] { context_.opener.retry_requests(); }),
+                 SessionTable(
+                     runtime, context_.options, context_.exports,
+                     [this] { context_.opener.retry_requests(); }, [this] { stop_if_drained(); }),
                  WriteArbiter(runtime, context_.options, context_.sessions,
                               [this] { stop_if_drained(); }),
                  ExportOpener(runtime, {context_.options, context_.sessions, context_.arbiter},
@@ -127,7 +128,8 @@ class NbdGateway final : public Gateway {
   }
 
   void stop_if_drained() {
-    if (on_stopped_ && connections_.empty() && !context_.arbiter.has_unfinished_change()) {
+    if (on_stopped_ && connections_.empty() && !context_.arbiter.has_unfinished_change() &&
+        !context_.sessions.get_recorder().has_unfinished_update()) {
       context_.sessions.call_when_durable([this](const Result<>&) {
         if (on_stopped_) stop_timer_->start(Duration::zero());
       });

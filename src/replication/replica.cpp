@@ -251,13 +251,13 @@ void Replica::handle_directive(const proto::Directive& directive) {
 }
 
 void Replica::handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
-                             std::vector<LogEntry> tail) {
+                             Attachment attachment, std::vector<LogEntry> tail) {
   if (auto* buddy = find_role<BuddyLog>(*link, prepare.epoch))
     return buddy->handle_repeated_prepare();
   if (waiting_prepare_ && waiting_prepare_->header.epoch > prepare.epoch) return;
   SnapshotList snapshots = take_snapshot_list(tail, prepare.start_sequence);
-  waiting_prepare_ = std::make_unique<ReceivedPrepare>(
-      ReceivedPrepare{std::move(link), prepare, std::move(snapshots), std::move(tail)});
+  waiting_prepare_ = std::make_unique<ReceivedPrepare>(ReceivedPrepare{
+      std::move(link), prepare, std::move(attachment), std::move(snapshots), std::move(tail)});
   poll();
 }
 
@@ -447,7 +447,7 @@ void Replica::try_accept_prepare() {
       prepare.is_other_member != 0 ? prepare.start_sequence : prepare.keep_through;
   store_skipped_range(store, volume_, {keep_through, prepare.start_sequence});
   store.accept_prepare(volume_, {prepare.epoch, keep_through, prepare.start_sequence,
-                                 prepare.attachment, std::move(received->tail)});
+                                 std::move(received->attachment), std::move(received->tail)});
   record_role_epoch(prepare.epoch);
   role_.emplace<BuddyLog>(host_, volume_, prepare.epoch, received->link);
 }

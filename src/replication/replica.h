@@ -50,7 +50,7 @@ class Replica {
   void handle_directive(const proto::Directive& directive);
 
   // From a peer.
-  void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare,
+  void handle_prepare(std::shared_ptr<PeerLink> link, const Prepare& prepare, Attachment attachment,
                       std::vector<LogEntry> tail);
   void handle_forwarded_view(PeerLink& link, const proto::VolumeView& view);
   void handle_append(PeerLink& link, const Append& append, LogEntry entry);
@@ -66,6 +66,7 @@ class Replica {
   struct ReceivedPrepare {
     std::shared_ptr<PeerLink> link;
     Prepare header;
+    Attachment attachment;
     SnapshotList snapshots;
     std::vector<LogEntry> tail;
   };

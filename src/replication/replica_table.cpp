@@ -34,12 +34,14 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
     case FrameType::kPrepare: {
       Prepare prepare;
       if (!frame.decode_header(prepare)) return false;
-      auto tail = decode_tail(frame.payload, prepare.start_sequence);
-      if (!tail) return false;
+      auto payload = decode_prepare_payload(frame.payload, prepare.start_sequence);
+      if (!payload) return false;
       const bool is_candidate = prepare.candidate_incarnation == host_.get_incarnation() ||
                                 is_bug_seeded("fenced_process_accepts_prepare");
       if (is_candidate && clear_unrecorded_copy(prepare.volume, prepare.restore_point)) {
-        get_replica(prepare.volume).handle_prepare(link, prepare, std::move(*tail));
+        get_replica(prepare.volume)
+            .handle_prepare(link, prepare, std::move(payload->attachment),
+                            std::move(payload->tail));
       } else {
         link->send_urgent(PrepareReply{prepare.volume, prepare.epoch, PrepareOutcome::kRefused});
       }

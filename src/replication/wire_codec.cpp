@@ -5,6 +5,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "rpc/client_record.h"
+
 namespace buddy {
 namespace {
 
@@ -26,15 +28,61 @@ std::optional<Buffer> consume_blocks(const Buffer& payload, ByteSpan& remainder,
   return data;
 }
 
+Buffer encode_attachment(const Attachment& attachment) {
+  const ByteSpan records = std::as_bytes(std::span(attachment.client_records));
+  const AttachmentHeader header{
+      attachment.generation,  attachment.client,           attachment.owner,
+      attachment.last_owner,  attachment.handover_seconds, attachment.permit_count,
+      attachment.reservation, attachment.rollback_outcome, records.size() / sizeof(ClientRecord)};
+  Buffer payload = Buffer::allocate(sizeof(header) + records.size());
+  copy_bytes(records, copy_bytes(encode_struct(header), payload.data()));
+  return payload;
+}
+
+std::optional<Attachment> consume_attachment(ByteSpan& remainder) {
+  AttachmentHeader header;
+  if (!consume_struct(remainder, header) ||
+      header.client_record_count >
+          std::min(kMaxClientRecords, remainder.size() / sizeof(ClientRecord))) {
+    return std::nullopt;
+  }
+  const ByteSpan records = remainder.first(header.client_record_count * sizeof(ClientRecord));
+  remainder = remainder.subspan(records.size());
+  return Attachment{header.generation,
+                    header.client,
+                    header.owner,
+                    header.last_owner,
+                    header.handover_seconds,
+                    header.permit_count,
+                    header.reservation,
+                    header.rollback_outcome,
+                    std::string(reinterpret_cast<const char*>(records.data()), records.size())};
+}
+
+// The tail follows `prefix`.
+Buffer encode_entries(ByteSpan prefix, const std::deque<LogEntry>& tail) {
+  size_t size_bytes = prefix.size() + tail.size() * sizeof(EntryHeader) + count_data_bytes(tail);
+  for (const LogEntry& entry : tail) {
+    if (entry.kind != EntryKind::kAttach) continue;
+    size_bytes += sizeof(AttachmentHeader) + entry.attachment.client_records.size();
+  }
+  Buffer payload = Buffer::allocate(size_bytes);
+  std::byte* cursor = copy_bytes(prefix, payload.data());
+  for (const LogEntry& entry : tail) {
+    cursor = copy_bytes(encode_struct(encode_entry_header(entry)), cursor);
+    cursor = copy_bytes(encode_entry_payload(entry).span(), cursor);
+  }
+  return payload;
+}
+
 std::optional<Buffer> consume_entry_payload(const EntryHeader& header, const Buffer& payload,
                                             ByteSpan& remainder) {
   if (header.kind != to_integer(EntryKind::kAttach)) {
     const bool has_data = header.kind == to_integer(EntryKind::kWrite);
     return consume_blocks(payload, remainder, has_data ? header.block_count : 0);
   }
-  Attachment attachment;
-  if (!consume_struct(remainder, attachment)) return std::nullopt;
-  return Buffer::copy_from(encode_struct(attachment));
+  const std::optional<Attachment> attachment = consume_attachment(remainder);
+  return attachment ? std::optional(encode_attachment(*attachment)) : std::nullopt;
 }
 
 }  // namespace
@@ -44,16 +92,17 @@ EntryHeader encode_entry_header(const LogEntry& entry) {
 }
 
 Buffer encode_entry_payload(const LogEntry& entry) {
-  return entry.kind == EntryKind::kAttach ? Buffer::copy_from(encode_struct(entry.attachment))
-                                          : entry.data;
+  return entry.kind == EntryKind::kAttach ? encode_attachment(entry.attachment) : entry.data;
 }
 
 std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
   if (header.kind == to_integer(EntryKind::kAttach)) {
-    LogEntry entry{.sequence = header.sequence, .kind = EntryKind::kAttach};
     ByteSpan bytes = data.span();
-    if (!consume_struct(bytes, entry.attachment) || !bytes.empty()) return std::nullopt;
-    return entry;
+    std::optional<Attachment> attachment = consume_attachment(bytes);
+    if (!attachment || !bytes.empty()) return std::nullopt;
+    return LogEntry{.sequence = header.sequence,
+                    .kind = EntryKind::kAttach,
+                    .attachment = std::move(*attachment)};
   }
   if (header.kind == to_integer(EntryKind::kSnapshot)) {
     if (header.first_block != 0 || header.block_count != 0 || !data.empty()) return std::nullopt;
@@ -75,15 +124,7 @@ std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
 }
 
 Buffer encode_tail(const std::deque<LogEntry>& tail) {
-  const size_t attach_count = std::ranges::count(tail, EntryKind::kAttach, &LogEntry::kind);
-  Buffer payload = Buffer::allocate(tail.size() * sizeof(EntryHeader) + count_data_bytes(tail) +
-                                    attach_count * sizeof(Attachment));
-  std::byte* cursor = payload.data();
-  for (const LogEntry& entry : tail) {
-    cursor = copy_bytes(encode_struct(encode_entry_header(entry)), cursor);
-    cursor = copy_bytes(encode_entry_payload(entry).span(), cursor);
-  }
-  return payload;
+  return encode_entries({}, tail);
 }
 
 std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence) {
@@ -109,6 +150,21 @@ std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence
   }
   if (count_data_bytes(tail) > kMaxTailBytes) return std::nullopt;
   return tail;
+}
+
+Buffer encode_prepare_payload(const Attachment& attachment, const std::deque<LogEntry>& tail) {
+  return encode_entries(encode_attachment(attachment).span(), tail);
+}
+
+std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
+                                                     Sequence start_sequence) {
+  ByteSpan remainder = payload.span();
+  std::optional<Attachment> attachment = consume_attachment(remainder);
+  if (!attachment) return std::nullopt;
+  auto tail = decode_tail(payload.slice(payload.size() - remainder.size(), remainder.size()),
+                          start_sequence);
+  if (!tail) return std::nullopt;
+  return PreparePayload{std::move(*attachment), std::move(*tail)};
 }
 
 Buffer encode_fill_payload(const SequenceRanges& ranges, const std::vector<Extent>& extents,

@@ -23,6 +23,15 @@ Buffer encode_tail(const std::deque<LogEntry>& tail);
 // snapshot entries with lower sequences may precede them.
 std::optional<std::vector<LogEntry>> decode_tail(const Buffer& payload, Sequence start_sequence);
 
+struct PreparePayload {
+  Attachment attachment;
+  std::vector<LogEntry> tail;
+};
+
+Buffer encode_prepare_payload(const Attachment& attachment, const std::deque<LogEntry>& tail);
+std::optional<PreparePayload> decode_prepare_payload(const Buffer& payload,
+                                                     Sequence start_sequence);
+
 struct FillPayload {
   SequenceRanges ranges;
   std::vector<Extent> extents;

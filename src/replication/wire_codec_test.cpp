@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "rpc/client_record.h"
+
 namespace buddy {
 namespace {
 
@@ -13,12 +15,22 @@ Buffer make_blocks(uint64_t block_count, int value) {
   return data;
 }
 
+Attachment make_attachment() {
+  return {4,
+          ClientId{5},
+          6,
+          7,
+          8,
+          9,
+          10,
+          RollbackOutcome::kPartial,
+          std::string(2 * sizeof(ClientRecord), 'r')};
+}
+
 std::deque<LogEntry> make_tail() {
   return {{.sequence = 8, .first_block = 3, .block_count = 2, .data = make_blocks(2, 7)},
           {.sequence = 9, .kind = EntryKind::kZero, .block_count = kMaxVolumeBlocks},
-          {.sequence = 10,
-           .kind = EntryKind::kAttach,
-           .attachment = {4, ClientId{5}, 6, 7, 8, 9, 10, RollbackOutcome::kPartial}}};
+          {.sequence = 10, .kind = EntryKind::kAttach, .attachment = make_attachment()}};
 }
 
 TEST(WireCodecTest, TailRoundTrips) {
@@ -27,8 +39,16 @@ TEST(WireCodecTest, TailRoundTrips) {
   EXPECT_EQ(tail[0].first_block, 3U);
   EXPECT_TRUE(std::ranges::equal(tail[0].data.span(), make_blocks(2, 7).span()));
   EXPECT_EQ(tail[1].block_count, kMaxVolumeBlocks);
-  EXPECT_EQ(tail[2].attachment,
-            (Attachment{4, ClientId{5}, 6, 7, 8, 9, 10, RollbackOutcome::kPartial}));
+  EXPECT_EQ(tail[2].attachment, make_attachment());
+}
+
+TEST(WireCodecTest, PrepareHasTheAttachmentAndTheTail) {
+  const Buffer payload = encode_prepare_payload(make_attachment(), make_tail());
+  const PreparePayload decoded = decode_prepare_payload(payload, 7).value_or(PreparePayload());
+  EXPECT_EQ(decoded.attachment, make_attachment());
+  EXPECT_EQ(decoded.tail.size(), 3U);
+  EXPECT_TRUE(decode_prepare_payload(encode_prepare_payload({}, {}), 7));
+  EXPECT_FALSE(decode_prepare_payload(payload.slice(0, sizeof(AttachmentHeader) + 1), 7));
 }
 
 TEST(WireCodecTest, RejectsATailThatIsTruncatedOrNotConsecutive) {

@@ -80,11 +80,14 @@ enum class Operation : uint32_t {
   kAllowHandover,
   // Sends the attached clients a ReconnectNotice with length_bytes as the size.
   kRequestReconnect,
-  // The reply's payload is a WriteClaim, which is not granted if the volume is in use.
+  // The reply's payload is a WriteClaim, which is not granted if the volume is in use. If the
+  // request's payload is a ClaimRequest instead of empty, the reply's is a ClaimReport.
   kRequestClaim,
   // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
   // client. With kForceFlag, only a connected one counts. The reply is that of kInspect.
   kReserve,
+  // The payload is a ClientRecord, which the volume stores, changes or removes as its state says.
+  kRecordClient,
 };
 
 // kAttach and kRequestClaim: take the volume from another live client.

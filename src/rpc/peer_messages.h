@@ -65,6 +65,19 @@ struct EntryHeader {
   uint64_t block_count = 0;
 };
 
+// An Attachment is encoded as this, followed by its client_records.
+struct AttachmentHeader {
+  uint64_t generation = 0;
+  ClientId client{};
+  uint64_t owner = 0;
+  uint64_t last_owner = 0;
+  uint32_t handover_seconds = 0;
+  uint32_t permit_count = 0;
+  uint64_t reservation = 0;
+  RollbackOutcome rollback_outcome{};
+  uint64_t client_record_count = 0;
+};
+
 // The payload is the entry's data, or its Attachment.
 struct Append {
   static constexpr FrameType kType = FrameType::kAppend;
@@ -101,14 +114,14 @@ struct Watermark {
   Sequence watermark = 0;
 };
 
-// The payload is the tail: for each entry, its EntryHeader and its payload.
+// The payload is the Attachment as of start_sequence, and the tail: for each entry, its EntryHeader
+// and its payload.
 struct Prepare {
   static constexpr FrameType kType = FrameType::kPrepare;
   VolumeId volume{};
   Epoch epoch{};
   Sequence start_sequence = 0;
   Sequence keep_through = 0;
-  Attachment attachment;
   uint32_t is_other_member = 0;
   uint16_t is_proposer_restarted = 0;
   // In the proposer's view. The candidate's may be missing or outdated.

@@ -20,23 +20,6 @@ void add_snapshot(CopyState& state, Sequence sequence) {
   if (next == state.snapshots.end() || *next != sequence) state.snapshots.insert(next, sequence);
 }
 
-void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
-                         const Attachment& attachment, Changes& changes) {
-  changes.push_back(
-      make_change(code, volume, sequence, attachment.generation, to_integer(attachment.client)));
-  changes.push_back(
-      make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
-                  uint64_t{attachment.permit_count} << 32 | attachment.handover_seconds));
-  if (attachment.reservation == 0 && attachment.rollback_outcome == RollbackOutcome::kNone) return;
-  changes.push_back(make_change(kSetAttachReservation, volume, attachment.reservation,
-                                to_integer(attachment.rollback_outcome)));
-}
-
-// The target of the operations that follow kAppendAttach or kResetTail.
-Attachment& get_last_attachment(CopyState& state) {
-  return state.tail.empty() ? state.attachment : state.tail.back().attachment;
-}
-
 void describe_text(OperationCode code, VolumeId volume, std::string_view text, Changes& changes) {
   while (!text.empty()) {
     Operation operation{.code = code, .volume = volume};
@@ -45,6 +28,24 @@ void describe_text(OperationCode code, VolumeId volume, std::string_view text, C
     text.remove_prefix(operation.text_bytes);
     changes.push_back({operation});
   }
+}
+
+void describe_attachment(OperationCode code, VolumeId volume, Sequence sequence,
+                         const Attachment& attachment, Changes& changes) {
+  changes.push_back(
+      make_change(code, volume, sequence, attachment.generation, to_integer(attachment.client)));
+  changes.push_back(
+      make_change(kSetAttachOwners, volume, attachment.owner, attachment.last_owner,
+                  uint64_t{attachment.permit_count} << 32 | attachment.handover_seconds));
+  describe_text(kAppendClientRecords, volume, attachment.client_records, changes);
+  if (attachment.reservation == 0 && attachment.rollback_outcome == RollbackOutcome::kNone) return;
+  changes.push_back(make_change(kSetAttachReservation, volume, attachment.reservation,
+                                to_integer(attachment.rollback_outcome)));
+}
+
+// The target of the operations that follow kAppendAttach or kResetTail.
+Attachment& get_last_attachment(CopyState& state) {
+  return state.tail.empty() ? state.attachment : state.tail.back().attachment;
 }
 
 std::string_view get_text(const Operation& operation) {
@@ -107,7 +108,7 @@ Change describe_extent(VolumeId volume, Extent extent) {
   return change;
 }
 
-void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
+void describe_tail(VolumeId volume, Sequence watermark, const Attachment& attachment,
                    const std::deque<LogEntry>& tail, Changes& changes) {
   describe_attachment(kResetTail, volume, watermark, attachment, changes);
   for (const LogEntry& entry : tail) describe_entry(volume, entry, changes);
@@ -260,6 +261,9 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kSetAttachReservation:
       get_last_attachment(state).reservation = first;
       get_last_attachment(state).rollback_outcome = RollbackOutcome{second};
+      return true;
+    case kAppendClientRecords:
+      get_last_attachment(state).client_records += get_text(operation);
       return true;
     case kClearSnapshots:
       if (!state.snapshots.empty()) ++deleted_blocks_;

@@ -43,7 +43,7 @@ Change describe_extent(VolumeId volume, Extent extent);
 
 void describe_entry(VolumeId volume, LogEntry entry, Changes& changes);
 // These append the changes that replace the named part of the state.
-void describe_tail(VolumeId volume, Sequence watermark, Attachment attachment,
+void describe_tail(VolumeId volume, Sequence watermark, const Attachment& attachment,
                    const std::deque<LogEntry>& tail, Changes& changes);
 void describe_fill(VolumeId volume, Epoch fill_number, const FillProgress& progress,
                    Changes& changes);

@@ -126,7 +126,7 @@ bool Operation::is_valid() const {
     case OperationCode::kPutZero:
       return is_valid_range(kMaxVolumeBlocks);
     default:
-      return code <= OperationCode::kSetAttachReservation;
+      return code <= OperationCode::kAppendClientRecords;
   }
 }
 

@@ -152,6 +152,7 @@ enum class OperationCode : uint16_t {
   kSetAttachOwners,
   // reservation, rollback_outcome: of the same attachment. Omitted if both are 0.
   kSetAttachReservation,
+  kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

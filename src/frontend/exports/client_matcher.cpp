@@ -14,6 +14,7 @@ namespace {
 // A host that answers no probe for this long has lost its connection, as a silent gateway loses its
 // volumes.
 constexpr Duration kProbeTimeout = 3s;
+constexpr std::string_view kFencedCause = "another client has written since";
 
 // It is in another pid namespace, so it may be a client or one of a proxy's children.
 bool is_hidden_process(const SessionRecord& record) {
@@ -30,6 +31,12 @@ bool is_anonymous(const GatewayOptions& options, const SessionRecord& record) {
   return !record.is_process || options.multi_connection_policy == MultiConnectionPolicy::kNever ||
          ((!record.parent_id.empty() || is_hidden_process(record)) &&
           !is_bug_seeded("proxy_child_is_a_new_client"));
+}
+
+ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& record) {
+  if (!record.tag.empty()) return make_client_key(ClientKind::kTag, record.tag);
+  return is_anonymous(options, record) ? make_client_key(ClientKind::kAnonymous)
+                                       : make_client_key(ClientKind::kProcess, record.peer_id);
 }
 
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {
@@ -112,7 +119,7 @@ Result<> ClientMatcher::check_candidate(const Session& session, const VolumeInfo
   if (!is_same_export(record, info)) {
     return refuse_resume(session, "the export has been deleted, and its name used again");
   }
-  if (session.is_fenced(info)) return refuse_resume(session, "another client has written since");
+  if (session.is_fenced(info)) return refuse_resume(session, kFencedCause);
   // A read-only export would be safe too, but cannot state the reason.
   if (match_session(session) == Match::kPossible && session.is_broken &&
       record.role != SessionRole::kReader && !record.claim.is_current(info.owner)) {
@@ -123,10 +130,49 @@ Result<> ClientMatcher::check_candidate(const Session& session, const VolumeInfo
 
 tl::unexpected<Error> ClientMatcher::refuse_resume(const Session& session,
                                                    std::string_view cause) const {
+  return make_refusal(match_session(session), cause);
+}
+
+Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
+                                                 const VolumeInfo& info) const {
+  const ClientKind kind = get_client_kind(client_.key);
+  const auto is_last_writer = [&](const ClientRecord& record) {
+    return record.claim.owner == info.owner && record.is_current(info.owner);
+  };
+  if (kind != ClientKind::kAnonymous && std::ranges::any_of(grant.records, is_last_writer)) {
+    // QEMU retries after a refusal, but not safely after a read-only reconnect.
+    if (kind == ClientKind::kTag && !grant.claim.is_granted()) {
+      return make_error(ErrorCode::kAttachedElsewhere,
+                        "export '{}' is already open with the tag {:?} through another gateway",
+                        client_.volume_name, client_.tag);
+    }
+    return grant.claim;
+  }
+  const Match match = kind == ClientKind::kAnonymous ? Match::kPossible : Match::kCertain;
+  WriteClaim claim = grant.claim;
+  for (const ClientRecord& record : grant.records) {
+    const bool is_current = record.is_current(info.owner);
+    if (record.state == ClientState::kRevoked) return make_refusal(match, kFencedCause);
+    // A process may also have chosen this gateway to read, so only its writes fail.
+    if (!is_current && record.has_written != 0 && kind != ClientKind::kProcess) {
+      return make_refusal(match, kFencedCause);
+    }
+    // A migration's destination may have the source's tag, and the source's writes must not void
+    // its claim.
+    if (is_last_writer(record) || (is_current && grant.claim.is_under_permit())) continue;
+    if (record.claim.is_older(claim) || (kind == ClientKind::kTag && !claim.is_granted())) {
+      claim = record.claim;
+      claim.owner = grant.claim.owner;
+    }
+  }
+  return claim;
+}
+
+tl::unexpected<Error> ClientMatcher::make_refusal(Match match, std::string_view cause) const {
   return make_error(ErrorCode::kFenced,
                     "{0} broken connection to export '{1}' cannot resume: {2}; a new client can "
                     "open '{1}+TAG' with an unused TAG",
-                    match_session(session) == Match::kCertain
+                    match == Match::kCertain
                         ? "this client's"
                         : "this client cannot be told from an earlier one, whose",
                     client_.volume_name, cause);

@@ -5,6 +5,7 @@
 // An anonymous connection may be the reconnect of any anonymous session, so it starts its own and
 // counts as having opened the export when the oldest of them did. The last writer's session does
 // not restrict it, because no other client has written since; its first write fences that session.
+// A session that only the volume knows restricts its client's new session in the same way.
 
 #include "frontend/exports/session.h"
 #include "frontend/gateway.h"
@@ -14,6 +15,7 @@ namespace buddy {
 // Whether the peer does not identify the record's client: there is no known process, or one that
 // may be a proxy or its child.
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record);
+ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& record);
 // Whether the client's connections to one export stay open side by side.
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);
 bool is_shared_export(const GatewayOptions& options, const std::string& volume_name);
@@ -42,8 +44,13 @@ class ClientMatcher {
   // Fails if the client must be refused because of this candidate.
   Result<> check_candidate(const Session& session, const VolumeInfo& info) const;
   tl::unexpected<Error> refuse_resume(const Session& session, std::string_view cause) const;
+  // The claim of the client's new session. The records of `grant` are those of other gateways and
+  // of lost session files. Fails if the client must be refused because of one.
+  Result<WriteClaim> restrict_claim(const ClaimGrant& grant, const VolumeInfo& info) const;
 
  private:
+  tl::unexpected<Error> make_refusal(Match match, std::string_view cause) const;
+
   const GatewayOptions& options_;
   const SessionRecord& client_;
 };

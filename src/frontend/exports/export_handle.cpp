@@ -14,6 +14,8 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       is_unconfirmed_resume_(session_->is_broken),
       may_be_other_reader_(session_->is_broken) {
   session_->sockets.push_back(&socket_);
+  // For a session that was loaded from its file. The update precedes every later attach.
+  context_.sessions.get_recorder().record_session(session_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
   if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
@@ -60,6 +62,7 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   record.is_abandoned = end == ConnectionEnd::kDisconnectCommand;
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
+  context_.sessions.get_recorder().record_session(session_);
 }
 
 void ExportHandle::replace_broken_connection() {
@@ -68,6 +71,7 @@ void ExportHandle::replace_broken_connection() {
   session_->record.is_abandoned = false;
   session_->record.set_peer(socket_.get_peer());
   session_->store_record();
+  context_.sessions.get_recorder().record_session(session_);
 }
 
 void ExportHandle::become_writer() {
@@ -90,6 +94,7 @@ void ExportHandle::become_writer() {
         (role == SessionRole::kClaimant && !other->record.has_version_1_claim())) {
       other->record.role = SessionRole::kRevoked;
       other->store_record();
+      context_.sessions.get_recorder().record_session(other);
     }
   }
   const auto admit_writer = [this](const Result<>& result) {

@@ -55,6 +55,7 @@ void ExportOpener::open_export(Request request) {
   // A parent that opens exports itself, as fio does before it forks its jobs, is no proxy.
   if (record.is_process) context_.sessions.add_client_process(record.peer_id);
   if (context_.sessions.is_client_process(record.parent_id)) record.parent_id.clear();
+  record.key = make_client_key(context_.options, record);
   advance_opening(openings_.insert(openings_.end(),
                                    {std::move(request), std::move(record), runtime_.get_time()}));
 }
@@ -101,7 +102,7 @@ void ExportOpener::advance_opening(Opening opening) {
             opening->target = std::move(target);
             opening->is_name_resolved = true;
             opening->is_owner_current = opening->target->volume == nullptr;
-            opening->claim.reset();
+            opening->grant.reset();
           }));
     }
     auto target = exports_.find_export((*own)->record.volume);
@@ -125,21 +126,34 @@ void ExportOpener::advance_opening(Opening opening) {
   if (!candidates.empty() && matcher.match_session(*candidates.front()) == Match::kCertain) {
     return continue_session(opening, candidates.front());
   }
-  if (volume != nullptr && !opening->claim) {
-    const auto get_options = [this, opening] {
-      return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
-                                                runtime_.get_time() - opening->start_time);
-    };
-    const ClaimOptions options = get_options();
-    return volume->request_claim(
-        options, make_step_callback<WriteClaim>(opening, [=](const WriteClaim& claim) {
-          // A writer has resumed while the claim waited, so the next step repeats the request.
-          if (!options.has_other_writer && get_options().has_other_writer) return;
-          opening->claim = claim;
-          opening->is_owner_current = true;
-        }));
+  if (volume == nullptr) return start_session(opening, candidates);
+  // Another client of a shared export may have started a session during the request.
+  if (!opening->grant || opening->shared_claim.owner != find_shared_claim(*opening).owner) {
+    return request_claim(opening);
   }
   start_session(opening, candidates);
+}
+
+void ExportOpener::request_claim(Opening opening) {
+  const auto get_options = [this, opening] {
+    return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
+                                              runtime_.get_time() - opening->start_time);
+  };
+  ClaimOptions options = get_options();
+  opening->grant.reset();
+  opening->shared_claim = find_shared_claim(*opening);
+  options.request = {.shared_claim = opening->shared_claim, .key = opening->record.key};
+  opening->target->volume->request_claim(
+      options, make_step_callback<ClaimGrant>(opening, [=, this](ClaimGrant grant) {
+        // A writer has resumed while the claim waited, so the next step repeats the request.
+        if (!options.has_other_writer && get_options().has_other_writer) return;
+        std::erase_if(grant.records, [&](const ClientRecord& record) {
+          return context_.sessions.has_session(opening->record.volume_name, record) ||
+                 is_bug_seeded("other_gateways_sessions_are_ignored");
+        });
+        opening->grant = std::move(grant);
+        opening->is_owner_current = true;
+      }));
 }
 
 bool ExportOpener::close_older_connections(const OpeningState& opening) const {
@@ -197,8 +211,9 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
   SessionRecord& record = opening->record;
   const VolumeInfo info = opening->target->data->get_info();
   record.volume = info.id;
-  record.claim =
-      find_shared_claim(*opening).value_or(opening->claim.value_or(WriteClaim{info.owner}));
+  const Result<WriteClaim> chosen_claim = choose_claim(*opening);
+  if (!chosen_claim) return finish_opening(opening, tl::unexpected(chosen_claim.error()));
+  record.claim = *chosen_claim;
   // No other client has written since the last writer opened the export.
   std::erase_if(candidates, [&](const auto& candidate) {
     return candidate->record.role != SessionRole::kReader &&
@@ -211,12 +226,17 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
       record.claim = claim;
     }
   }
-  const bool may_write = record.claim.is_granted() && record.claim.is_current(info.owner);
-  record.role = may_write ? SessionRole::kClaimant : SessionRole::kReader;
+  // A client that continues another gateway's session keeps its flags, as in finish_opening.
+  const bool is_continued = opening->grant && !opening->grant->records.empty() &&
+                            get_client_kind(record.key) != ClientKind::kAnonymous;
+  const bool is_writable =
+      record.claim.is_granted() && (is_continued || record.claim.is_current(info.owner));
+  record.role = is_writable ? SessionRole::kClaimant : SessionRole::kReader;
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
   }
-  if (!may_write && !candidates.empty() && opening->claim && opening->claim->is_granted()) {
+  if (!is_writable && opening->grant && opening->grant->claim.is_granted() &&
+      !(candidates.empty() && opening->grant->records.empty())) {
     log_event(LogLevel::kWarning, "export_needs_tag", "volume={} reason={:?}", record.volume_name,
               "the export is read-only, because this client cannot be told from one that opened "
               "it before the last write; disconnect that one, or open VOLUME+TAG");
@@ -227,27 +247,46 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
                                }) | std::views::drop(1)) {
     context_.sessions.remove_session(*redundant);
   }
-  const auto session = context_.sessions.add_session(*opening->request.file, record);
-  context_.sessions.call_when_durable([this, opening, session](const Result<>& result) {
+  store_session(opening);
+}
+
+Result<WriteClaim> ExportOpener::choose_claim(const OpeningState& opening) const {
+  const VolumeInfo info = opening.target->data->get_info();
+  if (!opening.grant) return WriteClaim{info.owner};
+  const ClaimGrant& grant = *opening.grant;
+  const auto is_current = [&](const ClientRecord& record) { return record.is_current(info.owner); };
+  if (grant.is_shared_claim_valid && std::ranges::all_of(grant.records, is_current)) {
+    return opening.shared_claim;
+  }
+  return ClientMatcher(context_.options, opening.record).restrict_claim(grant, info);
+}
+
+WriteClaim ExportOpener::find_shared_claim(const OpeningState& opening) const {
+  WriteClaim newest;
+  if (!is_shared_export(context_.options, opening.record.volume_name)) return newest;
+  const VolumeInfo info = opening.target->data->get_info();
+  for (const auto& session : context_.sessions.list_sessions(opening.record.volume_name)) {
+    if (session->record.volume != info.id || !session->may_write(info)) continue;
+    const WriteClaim& claim = session->record.claim;
+    if (claim.owner == info.owner) return claim;
+    if (newest.is_older(claim)) newest = claim;
+  }
+  return newest;
+}
+
+void ExportOpener::store_session(Opening opening) {
+  const auto session = context_.sessions.add_session(*opening->request.file, opening->record);
+  const auto finish = [this, opening, session](const Result<>& result) {
     if (!result || !opening->request.is_waiting()) context_.sessions.remove_session(*session);
     retries_.retry_now();
     if (!result) return finish_opening(opening, tl::unexpected(result.error()));
     session->is_durable = true;
     finish_opening(opening, session);
+  };
+  context_.sessions.call_when_durable([=, this](const Result<>& result) {
+    if (!result || !opening->request.is_waiting()) return finish(result);
+    context_.sessions.get_recorder().record_session(session, finish);
   });
-}
-
-std::optional<WriteClaim> ExportOpener::find_shared_claim(const OpeningState& opening) const {
-  if (!is_shared_export(context_.options, opening.record.volume_name)) return std::nullopt;
-  const VolumeInfo info = opening.target->data->get_info();
-  for (const auto& session : context_.sessions.list_sessions(opening.record.volume_name)) {
-    const WriteClaim& claim = session->record.claim;
-    if (session->record.volume == info.id && session->may_write(info) &&
-        (!session->is_broken || claim.owner == info.owner)) {
-      return claim;
-    }
-  }
-  return std::nullopt;
 }
 
 void ExportOpener::finish_opening(Opening opening,

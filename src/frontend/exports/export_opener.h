@@ -2,7 +2,8 @@
 
 // Opens an export for a new connection, which takes nothing from any other client. A client with a
 // session continues it. Any other starts one, with a claim from the primary that its first write
-// will present. A session is durable before its client learns that the export is open.
+// will present. A session is durable in its file and in the volume before its client learns that
+// the export is open.
 
 #include "frontend/exports/export_handle.h"
 
@@ -48,7 +49,9 @@ class ExportOpener {
     bool is_name_resolved = false;
     // The primary has answered since the request arrived.
     bool is_owner_current = false;
-    std::optional<WriteClaim> claim;
+    // Without the records of this gateway's sessions.
+    std::optional<ClaimGrant> grant;
+    WriteClaim shared_claim;  // The one that the request for `grant` named.
   };
   using Opening = std::list<OpeningState>::iterator;
 
@@ -63,10 +66,15 @@ class ExportOpener {
   // Returns the callback of a step, which passes the step's value to `store`.
   template <typename Value, typename Store>
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
+  void request_claim(Opening opening);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);
   // `candidates` are the sessions whose client this one may be.
   void start_session(Opening opening, SessionList candidates);
-  std::optional<WriteClaim> find_shared_claim(const OpeningState& opening) const;
+  // Fails if the client must be refused.
+  Result<WriteClaim> choose_claim(const OpeningState& opening) const;
+  // The claim of a shared export's clients that is most likely to be valid. Not granted if none is.
+  WriteClaim find_shared_claim(const OpeningState& opening) const;
+  void store_session(Opening opening);
   void finish_opening(Opening opening, const Result<std::shared_ptr<Session>>& session);
 
   Runtime& runtime_;

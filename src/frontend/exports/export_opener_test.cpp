@@ -71,6 +71,12 @@ class ExportOpenerTest : public GatewayFixture {
     world.run_for(1s);
   }
 
+  // The next connection starts a gateway that has none of this one's sessions.
+  void replace_gateway() {
+    cut_gateway_power();
+    options.state_directory += "other-";
+  }
+
   void attach_elsewhere() { cluster.owners["disk"] = cluster.generate_owner(); }
 };
 
@@ -160,6 +166,59 @@ TEST_P(ExportOpenerPeerTest, ClientThatNeverWroteOnlyReadsOnceAnotherHasWritten)
   NbdTestClient& client = open_as(GetParam(), resumable_name);
   EXPECT_EQ(write_text(client, "a"), nbd::kNotPermitted);
   EXPECT_EQ(client.read_range(0, 1), "w");
+}
+
+TEST_F(ExportOpenerTest, FencedWriterStaysFencedThroughAnotherGateway) {
+  close_client(start_writer("vm"));
+  start_writer(kRemote);
+  start_writer(kRemote, "other+vm");
+  replace_gateway();
+  attach_elsewhere();
+  cluster.owners["other"] = cluster.generate_owner();
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("another client has written since"));
+  EXPECT_EQ(write_text(open_as("vm"), "a"), nbd::kNotPermitted);
+  expect_refusal("another process", nbd::kReplyPolicy, "other+vm");
+  start_writer("another process");
+}
+
+TEST_P(ExportOpenerPeerTest, LastWriterContinuesThroughEveryGateway) {
+  for (int gateway_count = 0; gateway_count < 3; ++gateway_count) {
+    start_writer(GetParam(), resumable_name);
+    replace_gateway();
+  }
+  disconnect_client(start_writer(GetParam(), resumable_name));
+  world.run_for(1s);
+  EXPECT_EQ(cluster.client_tables["disk"].encode_records(), "");
+}
+
+TEST_P(ExportOpenerPeerTest, AnotherGatewayDoesNotRenewAVoidClaim) {
+  open_as(GetParam());
+  open_as(GetParam(), "disk+vm");
+  replace_gateway();
+  disconnect_client(start_writer("second"));
+  for (const auto* name : {"disk", "disk+vm"}) {
+    NbdTestClient& client = open_as(GetParam(), name);
+    EXPECT_EQ(write_text(client, "a"), nbd::kNotPermitted);
+    EXPECT_EQ(client.read_range(0, 1), "w");
+  }
+}
+
+TEST_F(ExportOpenerTest, ClientIsRefusedUnlessTheVolumeHasRecordedIt) {
+  cluster.record_error = Error{ErrorCode::kTimeout, "no reply"};
+  EXPECT_THAT(expect_refusal("vm", nbd::kReplyUnknown), HasSubstr("no reply"));
+}
+
+TEST_F(ExportOpenerTest, RestartedGatewayRemovesTheRecordOfAnEndedSession) {
+  NbdTestClient& client = start_writer("vm", "disk+vm");
+  cluster.record_error = Error{ErrorCode::kTimeout, "no reply"};
+  disconnect_client(client);
+  world.run_for(1s);
+  cut_gateway_power();
+  EXPECT_NE(cluster.client_tables["disk"].encode_records(), "");
+  cluster.record_error.reset();
+  connect();
+  world.run_for(1s);
+  EXPECT_EQ(cluster.client_tables["disk"].encode_records(), "");
 }
 
 TEST_F(ExportOpenerTest, FencedAnonymousWriterRefusesAnonymousClientsOfEveryPeer) {
@@ -327,6 +386,15 @@ TEST_F(ExportOpenerTest, SharedExportHasSeveralWriters) {
   EXPECT_EQ(write_text(open_as("second", "other"), "c"), nbd::kNotPermitted);
 }
 
+TEST_F(ExportOpenerTest, ClientOfASharedExportJoinsTheClaimOfABrokenSession) {
+  options.shared_exports = {"disk"};
+  open_as("first");
+  cut_gateway_power();
+  NbdTestClient& second = open_as("second");
+  start_writer("first");
+  EXPECT_EQ(write_text(second, "a"), nbd::kSuccess);
+}
+
 TEST_F(ExportOpenerTest, ExportThatIsNoLongerSharedHasOneWriter) {
   options.shared_exports = {"disk"};
   start_writer("first");
@@ -475,6 +543,35 @@ TEST_F(ExportOpenerTest, ContinuesTheSessionsOfAVersion1File) {
   expect_refusal("source");
   disconnect_client(start_writer("destination"));
   start_writer("migrated");
+}
+
+TEST_F(ExportOpenerTest, ContinuesAndRecordsTheSessionsOfAVersion2File) {
+  const auto encode_record = [](uint16_t role, uint64_t owner, uint64_t owner_limit,
+                                std::string peer_id, std::string tag = "") {
+    peer_id.resize(112);
+    tag.resize(72);
+    const std::string fields =
+        encode_to_string(uint16_t{2}) + encode_to_string(role) + encode_to_string(uint32_t{1}) +
+        encode_to_string(std::hash<std::string>()("disk")) + encode_to_string(owner) + "disk" +
+        std::string(268, 0) + peer_id + encode_to_string(owner_limit) + std::string(8, 0) + tag +
+        std::string(8, 0);
+    return encode_to_string(compute_checksum(std::as_bytes(std::span(fields)))) + fields;
+  };
+  const std::string long_tag(64, 't');
+  // Version 2 leaves a free slot zero.
+  overwrite_session_file(0, encode_record(/*writer*/ 2, 4, 3, "proxy\n", long_tag) +
+                                std::string(512, 0) +
+                                encode_record(/*writer*/ 2, 5, 5, "holder\n") +
+                                encode_record(/*claimant*/ 3, 6, 5, "outdated\n"));
+  cluster.owners["disk"] = 5;
+  cluster.last_owner = 6;
+
+  for (int gateway_count = 0; gateway_count < 2; ++gateway_count) {
+    expect_refusal("vm", nbd::kReplyPolicy, "disk+" + long_tag);
+    EXPECT_EQ(write_text(open_as("outdated"), "a"), nbd::kNotPermitted);
+    start_writer("holder");
+    replace_gateway();
+  }
 }
 
 TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {

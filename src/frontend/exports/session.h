@@ -31,9 +31,11 @@ struct Session {
   }
 
   SessionRecord record;
-  SessionFile* file = nullptr;  // Null once the session has been removed.
+  SessionFile* file = nullptr;  // Null once the session's slot has been freed.
   size_t slot = 0;
+  // In the file and, unless it is a reader's, in the volume.
   bool is_durable = false;
+  bool is_recording = false;  // Belongs to SessionRecorder.
   // The connections that accept commands.
   std::vector<NbdSocket*> sockets;
   // A connection has ended without ending the session, and none has replaced it.

@@ -29,11 +29,14 @@ struct StoredRecord {
   uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
   // The peer's identifier, a line feed, and its parent's.
-  std::array<char, 112> peer_ids{};
-  // In version 1, these three are the unused ends of the texts before them.
+  std::array<char, 104> peer_ids{};
+  // The numbers from here on that an earlier version lacks are the unused ends of its texts, so 0.
+  ClientKey key{};
   uint64_t owner_limit = 0;
   uint64_t generation = 0;
-  std::array<char, 72> tag{};
+  std::array<char, 68> tag{};
+  ClientState recorded_state{};
+  uint16_t is_ended = 0;
   Sequence sequence = 0;
 };
 static_assert(sizeof(StoredRecord) == kSlotBytes);
@@ -61,8 +64,11 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .is_abandoned = static_cast<uint8_t>(record.is_abandoned),
                       .volume = record.volume,
                       .owner = record.claim.owner,
+                      .key = record.key,
                       .owner_limit = record.claim.owner_limit,
                       .generation = record.claim.generation,
+                      .recorded_state = record.recorded_state,
+                      .is_ended = static_cast<uint16_t>(record.is_ended),
                       .sequence = record.claim.sequence};
   encode_text(record.volume_name, stored.volume_name);
   encode_text(record.peer_id + '\n' + record.parent_id, stored.peer_ids);
@@ -86,7 +92,10 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .volume = stored.volume,
           .claim = claim,
           .role = stored.role,
-          .is_abandoned = stored.is_abandoned != 0};
+          .is_abandoned = stored.is_abandoned != 0,
+          .key = stored.key,
+          .recorded_state = stored.recorded_state,
+          .is_ended = stored.is_ended != 0};
 }
 
 }  // namespace

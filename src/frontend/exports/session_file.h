@@ -38,6 +38,11 @@ struct SessionRecord {
   bool has_version_1_claim() const {
     return claim.owner_limit == claim.owner && claim.is_handover();
   }
+  // Without a state.
+  ClientRecord make_client_record() const {
+    const bool has_written = role == SessionRole::kWriter || role == SessionRole::kRevoked;
+    return {.claim = claim, .key = key, .has_written = static_cast<uint16_t>(has_written)};
+  }
 
   std::string volume_name;
   // As in PeerIdentity.
@@ -53,6 +58,12 @@ struct SessionRecord {
   // The client has disconnected or ended, or the claim is void, so no writer is expected to
   // reconnect.
   bool is_abandoned = false;
+  // Of the client when the session started. 0 in a file before version 3.
+  ClientKey key{};
+  // The last state that the volume has confirmed.
+  ClientState recorded_state{};
+  // Only the volume's record remains to be removed.
+  bool is_ended = false;
 };
 
 class SessionFile {

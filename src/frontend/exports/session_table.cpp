@@ -16,12 +16,6 @@ constexpr Duration kCleanupInterval = 10s;
 constexpr Duration kRetentionInterval = 500ms;
 constexpr Duration kRefreshInterval = 5s;
 
-void abandon_session(Session& session) {
-  session.record.is_abandoned = true;
-  session.store_record();
-  session.retained_export.reset();
-}
-
 }  // namespace
 
 // A socket's directory lasts as long as the processes that can reconnect to it. A client on another
@@ -34,11 +28,12 @@ std::string get_session_file_path(const GatewayOptions& options,
 }
 
 SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
-                           std::function<void()> on_loaded)
+                           std::function<void()> on_loaded, std::function<void()> on_recorded)
     : runtime_(runtime),
       options_(options),
       exports_(exports),
       on_loaded_(std::move(on_loaded)),
+      recorder_(exports, std::move(on_recorded)),
       cleanup_timer_(runtime.create_timer([this] {
         cleanup_timer_->start(kCleanupInterval);
         remove_ended_processes();
@@ -71,6 +66,7 @@ SessionList SessionTable::list_sessions(const std::string& volume_name) const {
 }
 
 std::shared_ptr<Session> SessionTable::add_session(SessionFile& file, SessionRecord record) {
+  recorder_.cancel_release(record);
   auto session = std::make_shared<Session>(
       Session{.record = std::move(record), .file = &file, .slot = file.allocate_slot()});
   file.store_record(session->slot, session->record);
@@ -79,12 +75,20 @@ std::shared_ptr<Session> SessionTable::add_session(SessionFile& file, SessionRec
 }
 
 void SessionTable::remove_session(Session& session) {
-  if (session.file == nullptr) return;
-  std::exchange(session.file, nullptr)->free_slot(session.slot);
-  session.retained_export.reset();
+  if (std::exchange(session.record.is_ended, true)) return;
   const auto [first, end] = sessions_.equal_range(session.record.volume_name);
-  sessions_.erase(
+  const auto removed = sessions_.extract(
       std::find_if(first, end, [&](const auto& entry) { return entry.second.get() == &session; }));
+  recorder_.release_session(removed.mapped());
+  session.retained_export.reset();
+}
+
+bool SessionTable::has_session(const std::string& volume_name, const ClientRecord& record) const {
+  const auto is_same = [&](const auto& session) {
+    return session->record.make_client_record().is_same_session(record);
+  };
+  return std::ranges::any_of(list_sessions(volume_name), is_same) ||
+         std::ranges::any_of(recorder_.list_ended_sessions(volume_name), is_same);
 }
 
 void SessionTable::close_connections(const std::string& volume_name) const {
@@ -110,12 +114,15 @@ void SessionTable::handle_records(SessionFile& file, Result<SessionFile::RecordM
     log_event(LogLevel::kError, "session_file_unreadable", "error={:?}", records.error().message);
     load_result_ = tl::unexpected(records.error());
   } else if (!is_bug_seeded("restart_forgets_sessions")) {
-    for (const auto& [slot, record] : *records) {
-      sessions_.emplace(record.volume_name, std::make_shared<Session>(Session{.record = record,
-                                                                              .file = &file,
-                                                                              .slot = slot,
-                                                                              .is_durable = true,
-                                                                              .is_broken = true}));
+    for (auto& [slot, record] : *records) {
+      if (record.key == ClientKey{}) record.key = make_client_key(options_, record);
+      const auto session = std::make_shared<Session>(Session{
+          .record = record, .file = &file, .slot = slot, .is_durable = true, .is_broken = true});
+      if (record.is_ended) {
+        recorder_.release_session(session);
+      } else {
+        sessions_.emplace(record.volume_name, session);
+      }
     }
   }
   if (--loading_count_ > 0) return;
@@ -145,13 +152,22 @@ void SessionTable::remove_ended_processes() {
   }
 }
 
+void SessionTable::abandon_session(const std::shared_ptr<Session>& session) {
+  session->record.is_abandoned = true;
+  session->store_record();
+  recorder_.record_session(session);
+  session->retained_export.reset();
+}
+
 void SessionTable::update_retained_exports() {
   retention_timer_->start(kRetentionInterval);
+  recorder_.retry_releases();
   for (const auto& [name, session] : sessions_) {
+    if (session->is_durable) recorder_.record_session(session);
     const SessionRecord& record = session->record;
     if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
     if (record.role == SessionRole::kReader || has_client_ended(record)) {
-      abandon_session(*session);
+      abandon_session(session);
     } else if (runtime_.get_time() >= session->next_refresh_time) {
       session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
       refresh_session(session);
@@ -162,20 +178,20 @@ void SessionTable::update_retained_exports() {
 void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
   // The client and the export own these callbacks, which must therefore not own the session.
   const std::weak_ptr<Session> weak = session;
-  const auto check_claim = [weak](const Result<AttachmentStatus>& status) {
+  const auto check_claim = [this, weak](const Result<AttachmentStatus>& status) {
     const std::shared_ptr<Session> checked = weak.lock();
     if (checked == nullptr || !checked->sockets.empty()) return;
-    if (!status && !is_retryable(status.error().code)) return abandon_session(*checked);
+    if (!status && !is_retryable(status.error().code)) return abandon_session(checked);
     if (!status || checked->retained_export == nullptr) return;
     const VolumeInfo info = checked->retained_export->data->get_info();
     if (!is_same_export(checked->record, info) || !checked->may_write(info)) {
-      abandon_session(*checked);
+      abandon_session(checked);
     }
   };
   const auto inspect = [this, weak, check_claim](const Result<std::shared_ptr<Export>>& target) {
     if (!target) return check_claim(tl::unexpected(target.error()));
     const std::shared_ptr<Session> opened = weak.lock();
-    if (opened == nullptr || opened->record.is_abandoned) return;
+    if (opened == nullptr || opened->record.is_abandoned || opened->record.is_ended) return;
     opened->retained_export = *target;
     const bool is_idle =
         std::ranges::all_of(list_sessions(opened->record.volume_name),

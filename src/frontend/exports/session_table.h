@@ -3,7 +3,7 @@
 #include <list>
 #include <memory>
 
-#include "frontend/exports/session.h"
+#include "frontend/exports/session_recorder.h"
 #include "frontend/gateway.h"
 
 namespace buddy {
@@ -13,9 +13,10 @@ std::string get_session_file_path(const GatewayOptions& options, const std::stri
 // The sessions of all listen addresses.
 class SessionTable {
  public:
-  // `on_loaded` runs when every file has been read.
+  // `on_loaded` runs when every file has been read. `on_recorded` is SessionRecorder's
+  // `on_finished`.
   SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
-               std::function<void()> on_loaded);
+               std::function<void()> on_loaded, std::function<void()> on_recorded);
 
   Result<SessionFile*> open_file(const std::string& listen_address);
   bool is_loading() const { return loading_count_ > 0; }
@@ -26,6 +27,9 @@ class SessionTable {
   SessionList list_sessions(const std::string& volume_name) const;
   std::shared_ptr<Session> add_session(SessionFile& file, SessionRecord record);
   void remove_session(Session& session);
+  SessionRecorder& get_recorder() { return recorder_; }
+  // Whether the volume's `record` is that of one of this table's sessions, which may have ended.
+  bool has_session(const std::string& volume_name, const ClientRecord& record) const;
   // Closes the connections of every session of the volume, whose clients may then reconnect.
   void close_connections(const std::string& volume_name) const;
 
@@ -44,6 +48,7 @@ class SessionTable {
   void handle_records(SessionFile& file, Result<SessionFile::RecordMap> records);
   void wait_for_files(std::list<SessionFile>::iterator first, SessionFile::Callback callback);
   void remove_ended_processes();
+  void abandon_session(const std::shared_ptr<Session>& session);
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
   void refresh_session(const std::shared_ptr<Session>& session);
@@ -57,6 +62,7 @@ class SessionTable {
   size_t loading_count_ = 0;
   Result<> load_result_;
   std::multimap<std::string, std::shared_ptr<Session>> sessions_;  // By volume name.
+  SessionRecorder recorder_;
   std::set<std::string> client_processes_;
   std::unique_ptr<Timer> cleanup_timer_;
   std::unique_ptr<Timer> retention_timer_;

@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "common/check.h"
+#include "replication/role/client_table.h"
 
 namespace buddy::test {
 
@@ -17,11 +18,13 @@ struct MemoryCluster {
   std::vector<std::byte> data;
   // Requests to the volume of this name wait.
   std::string stalled_name;
-  // The result of every request, or of every request for a claim.
+  // The result of every request, of every request for a claim, or of every record.
   std::optional<Error> request_error;
   std::optional<Error> claim_error;
+  std::optional<Error> record_error;
   // By name. A new number from generate_owner fences the writer, as another gateway's would.
   std::map<std::string, uint64_t> owners;
+  std::map<std::string, ClientTable> client_tables;
   uint64_t last_owner = 0;
   bool is_handover_allowed = false;
 
@@ -64,6 +67,7 @@ class MemoryVolume final : public OpenVolume {
   MemoryVolume(Runtime& runtime, MemoryCluster& cluster, const std::string& name)
       : cluster_(cluster),
         owner_(cluster.owners[name]),
+        clients_(cluster.client_tables[name]),
         id_(VolumeId{std::hash<std::string>()(name)}),
         executor_(runtime,
                   [&cluster, name] { return !name.empty() && cluster.stalled_name == name; }),
@@ -115,14 +119,26 @@ class MemoryVolume final : public OpenVolume {
     });
   }
 
-  void request_claim(const ClaimOptions& options, Callback<WriteClaim> callback) override {
+  void request_claim(const ClaimOptions& options, Callback<ClaimGrant> callback) override {
     control_executor_.post([=, this] {
       if (cluster_.claim_error) return callback(tl::unexpected(*cluster_.claim_error));
       known_owner_ = owner_;
       const bool is_granted = cluster_.is_handover_allowed || !is_in_use(options);
-      callback(WriteClaim{.owner = cluster_.generate_owner(),
-                          .owner_limit = is_granted ? owner_ + 1 : 0,
-                          .sequence = cluster_.is_handover_allowed ? kMaxSequence : 0});
+      const WriteClaim& shared_claim = options.request.shared_claim;
+      callback(ClaimGrant{
+          .claim = {.owner = cluster_.generate_owner(),
+                    .owner_limit = is_granted ? owner_ + 1 : 0,
+                    .sequence = cluster_.is_handover_allowed ? kMaxSequence : 0},
+          .is_shared_claim_valid = shared_claim.is_granted() && shared_claim.is_current(owner_),
+          .records = clients_.list_records(options.request.key)});
+    });
+  }
+
+  void record_client(const ClientRecord& record, Callback<void> callback) override {
+    control_executor_.post([=, this] {
+      if (cluster_.record_error) return callback(tl::unexpected(*cluster_.record_error));
+      clients_.update_record(record, owner_);
+      callback({});
     });
   }
 
@@ -136,6 +152,7 @@ class MemoryVolume final : public OpenVolume {
         return callback(make_error(ErrorCode::kAttachedElsewhere, "in use"));
       }
       known_owner_ = attached_owner_ = owner_ = claim.owner;
+      clients_.record_attach(owner_);
       callback({});
     });
   }
@@ -183,6 +200,7 @@ class MemoryVolume final : public OpenVolume {
 
   MemoryCluster& cluster_;
   uint64_t& owner_;
+  ClientTable& clients_;
   const VolumeId id_;
   uint64_t known_owner_ = 0;
   uint64_t attached_owner_ = 0;

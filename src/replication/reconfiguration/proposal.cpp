@@ -107,18 +107,18 @@ void Proposal::send_prepare() {
   sent_session_ = link_->get_session();
   const Sequence keep_through =
       is_bug_seeded("prepare_ignores_keep_through") ? 0 : grant_.keep_through();
-  link_->send(Prepare{.volume = volume_,
-                      .epoch = get_epoch(),
-                      .start_sequence = start_sequence_,
-                      .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
-                      .attachment =
-                          is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment,
-                      .is_other_member = grant_.is_other_member() ? 1U : 0U,
-                      .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
-                      .has_complete_member = static_cast<uint16_t>(has_complete_member_),
-                      .restore_point = decode_restore_point(grant_),
-                      .candidate_incarnation = grant_.candidate_incarnation()},
-              encode_tail(log.tail));
+  link_->send(
+      Prepare{.volume = volume_,
+              .epoch = get_epoch(),
+              .start_sequence = start_sequence_,
+              .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
+              .is_other_member = grant_.is_other_member() ? 1U : 0U,
+              .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
+              .has_complete_member = static_cast<uint16_t>(has_complete_member_),
+              .restore_point = decode_restore_point(grant_),
+              .candidate_incarnation = grant_.candidate_incarnation()},
+      encode_prepare_payload(
+          is_bug_seeded("prepare_omits_attachment") ? Attachment() : log.attachment, log.tail));
 }
 
 void Proposal::send_commit() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/seeded_bug.h"
+#include "replication/role/client_table.h"
 
 namespace buddy {
 namespace {
@@ -46,7 +47,7 @@ Attachment remove_permit(Attachment attachment) {
 
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
-         (operation >= Operation::kInspect && operation <= Operation::kReserve);
+         (operation >= Operation::kInspect && operation <= Operation::kRecordClient);
 }
 
 void encode_running_rollback(const CopyState& copy, proto::CopyReport& report) {
@@ -94,6 +95,8 @@ ReplyStatus AttachFence::check_request(const PendingRequest& request) {
 }
 
 std::optional<Sequence> AttachFence::find_sequence_to_scan(const PendingRequest& request) const {
+  if (request.header.operation == Operation::kRecordClient) return std::nullopt;
+  // A ClaimRequest starts with its shared claim.
   const std::optional<WriteClaim> claim = decode_claim(request.data.span());
   if (!claim || newest_.owner >= claim->owner_limit || claim->generation == newest_.generation ||
       claim->sequence < min_last_write_ || claim->sequence >= max_last_write_) {
@@ -169,7 +172,8 @@ Attachment AttachFence::begin_rollback(Sequence snapshot) {
                     .client = ClientId{2 * snapshot},
                     .owner = owner,
                     .last_owner = owner,
-                    .reservation = newest_.reservation};
+                    .reservation = newest_.reservation,
+                    .client_records = newest_.client_records};
 }
 
 Attachment AttachFence::end_rollback(RollbackOutcome outcome) {
@@ -203,9 +207,9 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   const Operation operation = request.header.operation;
   const bool is_admission = operation == Operation::kAttach && request.data.empty() &&
                             !is_holder(request, request.header.attach_generation + 1);
-  if (operation == Operation::kRequestClaim || is_admission)
-    return encode_claim(make_claim(request));
-  if (operation < Operation::kInspect) return {};
+  if (is_admission) return encode_claim(make_claim(request));
+  if (operation == Operation::kRequestClaim) return make_claim_report(request);
+  if (operation < Operation::kInspect || operation == Operation::kRecordClient) return {};
   const Attachment& attachment = copy_.attachment;
   AttachmentReport report{
       .has_standbys = static_cast<uint16_t>(is_handover_pending()),
@@ -220,6 +224,7 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   }
   std::string lines;
   for (const ClientId client : list_clients()) lines += clients_.describe_client(client) + '\n';
+  if (lines.empty() && has_possible_writer()) lines = "an NBD client whose gateway is absent\n";
   if (has_permit()) {
     report.handover_seconds =
         std::chrono::ceil<std::chrono::seconds>(permit_deadline_ - runtime_.get_time()).count();
@@ -272,6 +277,11 @@ std::vector<ClientId> AttachFence::list_clients() const {
   return clients;
 }
 
+bool AttachFence::has_possible_writer() const {
+  const Attachment& attachment = copy_.attachment;
+  return ClientTable(attachment.client_records).has_possible_writer(attachment.owner);
+}
+
 bool AttachFence::is_user_present(ClientId client, const User& user) const {
   return !user.may_have_ended || may_be_connected(client);
 }
@@ -312,6 +322,8 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
     case Operation::kRequestClaim:
       admit_user(request);
       return decide_claim_request(request);
+    case Operation::kRecordClient:
+      return decide_client_record(request);
     case Operation::kRequestReconnect:
       request_reconnect(header);
       return ReplyStatus::kOk;
@@ -332,7 +344,7 @@ AttachFence::Decision AttachFence::decide_reservation(const PendingRequest& requ
                          newest_.rollback_outcome == RollbackOutcome::kNone;
   if (is_reserved() && !is_unused) return ReplyStatus::kRollingBack;
   if (!has_flag(request.header, kForceFlag)) {
-    if (!list_clients().empty()) return ReplyStatus::kAttachedElsewhere;
+    if (!list_clients().empty() || has_possible_writer()) return ReplyStatus::kAttachedElsewhere;
     if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
   }
   if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk) return status;
@@ -355,6 +367,23 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
   if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kOk;
   // An uncommitted write would void the claim.
   return max_last_write_ > copy_.watermark ? ReplyStatus::kUnavailable : status;
+}
+
+AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& request) const {
+  const ClientRecord update = decode_client_records(request.data.span()).at(0);
+  if (update.state > ClientState::kRevoked || get_client_kind(update.key) == ClientKind{}) {
+    return ReplyStatus::kInvalidRequest;
+  }
+  // A session file may be from another cluster, whose volume had the same identifier.
+  const bool may_be_granted = update.claim.owner_limit <= newest_.last_owner + 1 &&
+                              are_owners_of_one_volume(update.claim.owner, newest_.last_owner);
+  if (update.state == ClientState::kOpen && !may_be_granted) return ReplyStatus::kOk;
+  ClientTable table(newest_.client_records);
+  table.update_record(update, newest_.owner);
+  Attachment changed = newest_;
+  changed.client_records = table.encode_records();
+  if (changed == newest_) return ReplyStatus::kOk;
+  return changed;
 }
 
 AttachFence::Decision AttachFence::decide_attach(const PendingRequest& request) {
@@ -385,15 +414,7 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
     if (is_holder(request, request.header.attach_generation + 1)) return ReplyStatus::kOk;
     return replace_holder(request, claim.owner);
   }
-  const bool is_unwritten = max_last_write_ <= claim.sequence ||
-                            claim.generation == newest_.generation ||
-                            is_bug_seeded("claim_survives_a_write");
-  // The claim is the client's input, and its owner number is stored.
-  const bool may_be_granted = claim.owner_limit <= newest_.last_owner + 1 &&
-                              claim.owner >= claim.owner_limit &&
-                              claim.owner < newest_.last_owner + kOwnerStride;
-  const bool is_current = may_be_granted && claim.is_current(newest_.owner);
-  if (!(is_current && is_unwritten) && !is_bug_seeded("replaced_owner_resumes"))
+  if (!is_claim_valid(claim) && !is_bug_seeded("replaced_owner_resumes"))
     return ReplyStatus::kFenced;
   const bool has_permit_claim =
       is_handover_pending() && claim.is_handover() && claim.owner_limit % kOwnerStride == 0 &&
@@ -416,12 +437,15 @@ AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
     return ReplyStatus::kGenerationMismatch;
   }
   const bool ends_permit = owner > newest_.last_owner;
+  ClientTable table(newest_.client_records);
+  table.record_attach(owner);
   return Attachment{.generation = newest_.generation + 1,
                     .client = request.client,
                     .owner = owner,
                     .last_owner = std::max(newest_.last_owner, owner),
                     .handover_seconds = ends_permit ? 0 : newest_.handover_seconds,
-                    .permit_count = ends_permit ? 0 : newest_.permit_count};
+                    .permit_count = ends_permit ? 0 : newest_.permit_count,
+                    .client_records = table.encode_records()};
 }
 
 AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
@@ -457,6 +481,32 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
     if (!is_forced) claim.sequence = copy_.watermark;
   }
   return claim;
+}
+
+Buffer AttachFence::make_claim_report(const PendingRequest& request) const {
+  ClaimRequest query;
+  ByteSpan query_bytes = request.data.span();
+  if (!consume_struct(query_bytes, query)) return encode_claim(make_claim(request));
+  const ClaimReport report{
+      make_claim(request),
+      query.shared_claim.is_granted() && is_claim_valid(query.shared_claim) ? 1U : 0U};
+  const auto records = ClientTable(newest_.client_records).list_records(query.key);
+  const ByteSpan record_bytes = std::as_bytes(std::span(records));
+  Buffer payload = Buffer::allocate(sizeof(report) + record_bytes.size());
+  copy_bytes(record_bytes, copy_bytes(encode_struct(report), payload.data()));
+  return payload;
+}
+
+bool AttachFence::is_claim_valid(const WriteClaim& claim) const {
+  if (claim.owner == newest_.owner) return true;
+  const bool is_unwritten = max_last_write_ <= claim.sequence ||
+                            claim.generation == newest_.generation ||
+                            is_bug_seeded("claim_survives_a_write");
+  // The claim is the client's input, and its owner number is stored.
+  const bool may_be_granted = claim.owner_limit <= newest_.last_owner + 1 &&
+                              claim.owner >= claim.owner_limit &&
+                              claim.owner < newest_.last_owner + kOwnerStride;
+  return may_be_granted && claim.is_current(newest_.owner) && is_unwritten;
 }
 
 ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) const {

@@ -14,6 +14,9 @@
 // cannot void them, and the first of them to attach voids all others. permit_count counts the
 // permits since the last use or revocation, whose claims may displace a live holder.
 //
+// Attachment::client_records has the claims that gateways have recorded for their sessions. They do
+// not affect an attach, but one that may still write prevents a reservation without force.
+//
 // A reservation makes the check for clients and a deletion or a rollback one step. It is a log
 // entry that keeps every client out, and has the number after the view's decided_reservation. The
 // controller accepts a request only with that number. The primary ends the reservation only after a
@@ -25,7 +28,7 @@
 #include <vector>
 
 #include "replication/replica_host.h"
-#include "rpc/write_claim.h"
+#include "rpc/client_record.h"
 
 namespace buddy {
 
@@ -97,6 +100,8 @@ class AttachFence {
   void mark_disconnected_readers();
   // The holder, standbys and readers, with the holder first.
   std::vector<ClientId> list_clients() const;
+  // A recorded session may still write, even if its gateway is absent.
+  bool has_possible_writer() const;
   bool may_omit_clients() const { return was_opened_ && is_discovering_clients(); }
   // A reserved volume's content may be about to change.
   bool are_reads_blocked() const;
@@ -108,6 +113,7 @@ class AttachFence {
   Decision decide_operation(const PendingRequest& request, uint64_t decided_reservation);
   Decision decide_reservation(const PendingRequest& request, uint64_t number);
   Decision decide_claim_request(const PendingRequest& request) const;
+  Decision decide_client_record(const PendingRequest& request) const;
   Decision decide_attach(const PendingRequest& request);
   Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
   // Makes the client the holder as `owner`, if the request expects the current generation.
@@ -116,6 +122,9 @@ class AttachFence {
   void request_reconnect(const ClientRequest& request);
 
   WriteClaim make_claim(const PendingRequest& request) const;
+  Buffer make_claim_report(const PendingRequest& request) const;
+  // Whether no other client has attached or written since the grant.
+  bool is_claim_valid(const WriteClaim& claim) const;
   // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
   ReplyStatus check_other_writers(const PendingRequest& request) const;
   uint64_t generate_owner() const;

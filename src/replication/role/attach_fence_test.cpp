@@ -29,9 +29,28 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
     return status == nullptr ? ReplyStatus::kOk : *status;
   }
 
-  WriteClaim request_claim(ClientId client) {
-    EXPECT_EQ(submit_change(client, Operation::kRequestClaim, 0, kReaderFlag), ReplyStatus::kOk);
+  WriteClaim request_claim(ClientId client, const ClaimRequest& request = {}) {
+    EXPECT_EQ(submit_request(client, {.operation = Operation::kRequestClaim, .flags = kReaderFlag},
+                             Buffer::copy_from(encode_struct(request))),
+              ReplyStatus::kOk);
     return decode_claim(report.span()).value();
+  }
+
+  ReplyStatus record_client(const ClientRecord& record) {
+    return submit_request(kClient, {.operation = Operation::kRecordClient},
+                          Buffer::copy_from(encode_struct(record)));
+  }
+
+  std::vector<ClientRecord> list_records(ClientKey key) {
+    request_claim(kClient, {.key = key});
+    return decode_client_records(report.span().subspan(sizeof(ClaimReport)));
+  }
+
+  bool is_shared_claim_valid(const WriteClaim& claim) {
+    request_claim(kClient, {.shared_claim = claim});
+    ByteSpan bytes = report.span();
+    ClaimReport decoded;
+    return consume_struct(bytes, decoded) && decoded.is_shared_claim_valid != 0;
   }
 
   ReplyStatus submit_claim(ClientId client, const WriteClaim& claim, uint32_t flags = 0) {
@@ -63,6 +82,60 @@ class AttachFenceTest : public testing::Test, public ClientDirectory {
   ClientPresence presence = ClientPresence::kConnected;
   std::optional<AttachFence> fence{std::in_place, host, copy, *this};
 };
+
+TEST_F(AttachFenceTest, ClientRecordOutlastsOtherWritersAndARollback) {
+  const ClientKey key = make_client_key(ClientKind::kTag, "vm");
+  ClientRecord record{request_claim(kClient), key, ClientState::kOpen};
+  ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+  ASSERT_EQ(submit_claim(kClient, record.claim), ReplyStatus::kOk);
+  ASSERT_EQ(submit_attach(kThirdClient, kForceFlag), ReplyStatus::kOk);
+  ASSERT_EQ(allow_handover(), ReplyStatus::kOk);
+  fence->begin_rollback(5);
+  fence->end_rollback(RollbackOutcome::kComplete);
+  copy.attachment = fence->end_reservation();
+  start_epoch();
+  world.run_for(kClientPresenceTimeout);
+
+  EXPECT_TRUE(list_records(make_client_key(ClientKind::kTag, "other")).empty());
+  const std::vector<ClientRecord> records = list_records(key);
+  ASSERT_EQ(records.size(), 1U);
+  EXPECT_EQ(records[0].has_written, 1);
+  EXPECT_FALSE(records[0].is_current(copy.attachment.owner));
+  record.state = ClientState::kAbsent;
+  ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+  EXPECT_TRUE(list_records(key).empty());
+}
+
+TEST_F(AttachFenceTest, RecordedClientPreventsAReservationWithoutItsGateway) {
+  ClientRecord record{request_claim(kClient), make_client_key(ClientKind::kAnonymous),
+                      ClientState::kOpen};
+  ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+  start_epoch();
+  world.run_for(kClientPresenceTimeout);
+  EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0), ReplyStatus::kAttachedElsewhere);
+  record.state = ClientState::kAbandoned;
+  ASSERT_EQ(record_client(record), ReplyStatus::kOk);
+  EXPECT_EQ(submit_change(kThirdClient, Operation::kReserve, 0), ReplyStatus::kOk);
+}
+
+TEST_F(AttachFenceTest, StoresNoInvalidClientRecord) {
+  const WriteClaim claim = request_claim(kClient);
+  const ClientKey key = make_client_key(ClientKind::kTag, "vm");
+  EXPECT_EQ(record_client({claim, ClientKey{}, ClientState::kOpen}), ReplyStatus::kInvalidRequest);
+  EXPECT_EQ(record_client({claim, key, ClientState{9}}), ReplyStatus::kInvalidRequest);
+  EXPECT_EQ(record_client({{claim.owner, UINT64_MAX}, key, ClientState::kOpen}), ReplyStatus::kOk);
+  EXPECT_EQ(copy.attachment.client_records, "");
+}
+
+TEST_F(AttachFenceTest, WriteOfTheResumedHolderVoidsASharedClaim) {
+  ASSERT_EQ(submit_attach(kThirdClient), ReplyStatus::kOk);
+  presence = ClientPresence::kAbsent;
+  world.run_for(kClientPresenceTimeout);
+  const WriteClaim claim = request_claim(kClient);
+  EXPECT_TRUE(is_shared_claim_valid(claim));
+  fence->record_write(++copy.watermark);
+  EXPECT_FALSE(is_shared_claim_valid(claim));
+}
 
 TEST_F(AttachFenceTest, ClaimServesUntilAnotherClientAttaches) {
   const WriteClaim claim = request_claim(kClient);

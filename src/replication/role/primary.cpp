@@ -18,14 +18,24 @@ bool is_query(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kBlockStatus;
 }
 
+bool is_valid_payload_size(const ClientRequest& header, uint64_t size_bytes) {
+  switch (header.operation) {
+    case Operation::kWrite:
+      return size_bytes == header.length_bytes;
+    case Operation::kAttach:
+      return size_bytes == 0 || size_bytes == sizeof(WriteClaim);
+    case Operation::kRequestClaim:
+      return size_bytes == 0 || size_bytes == sizeof(ClaimRequest);
+    case Operation::kRecordClient:
+      return size_bytes == sizeof(ClientRecord);
+    default:
+      return size_bytes == 0;
+  }
+}
+
 bool is_well_formed(const PendingRequest& request) {
   const ClientRequest& header = request.header;
-  const bool has_claim =
-      header.operation == Operation::kAttach && request.data.size() == sizeof(WriteClaim);
-  if (!has_claim &&
-      request.data.size() != (header.operation == Operation::kWrite ? header.length_bytes : 0)) {
-    return false;
-  }
+  if (!is_valid_payload_size(header, request.data.size())) return false;
   if (header.snapshots.selected != 0 && !is_query(header.operation)) return false;
   if (AttachFence::is_control_operation(header.operation)) return true;
   if (header.length_bytes == 0 || header.length_bytes > kMaxVolumeBytes ||

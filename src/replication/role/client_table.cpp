@@ -1,0 +1,56 @@
+#include "replication/role/client_table.h"
+
+#include <algorithm>
+
+namespace buddy {
+
+std::string ClientTable::encode_records() const {
+  const ByteSpan bytes = std::as_bytes(std::span(records_));
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+std::vector<ClientRecord> ClientTable::list_records(ClientKey key) const {
+  std::vector<ClientRecord> records = records_;
+  std::erase_if(records, [key](const ClientRecord& record) { return record.key != key; });
+  return records;
+}
+
+bool ClientTable::has_possible_writer(uint64_t volume_owner) const {
+  return std::ranges::any_of(records_, [volume_owner](const ClientRecord& record) {
+    return record.state == ClientState::kOpen && record.is_current(volume_owner);
+  });
+}
+
+void ClientTable::update_record(const ClientRecord& update, uint64_t volume_owner) {
+  const auto found = std::ranges::find_if(
+      records_, [&](const ClientRecord& record) { return record.is_same_session(update); });
+  if (found != records_.end()) {
+    found->state = update.state;
+    if (update.state == ClientState::kAbsent) records_.erase(found);
+    return;
+  }
+  if (update.state != ClientState::kOpen) return;
+  if (records_.size() >= kMaxClientRecords) {
+    records_.erase(std::ranges::min_element(records_, {}, [&](const ClientRecord& record) {
+      return std::pair(record.is_current(volume_owner), get_client_kind(record.key));
+    }));
+  }
+  records_.push_back(update);
+  // A session of a shared export may start under a claim that has attached already.
+  records_.back().has_written |= update.claim.owner == volume_owner ? 1 : 0;
+}
+
+void ClientTable::record_attach(uint64_t volume_owner) {
+  std::vector<ClientKey> continued_keys;
+  for (ClientRecord& record : records_) {
+    if (record.claim.owner != volume_owner) continue;
+    record.has_written = 1;
+    if (get_client_kind(record.key) != ClientKind::kAnonymous) continued_keys.push_back(record.key);
+  }
+  std::erase_if(records_, [&](const ClientRecord& record) {
+    return !record.claim.is_current(volume_owner) &&
+           std::ranges::find(continued_keys, record.key) != continued_keys.end();
+  });
+}
+
+}  // namespace buddy

@@ -1,0 +1,63 @@
+#include "replication/role/client_table.h"
+
+#include <gtest/gtest.h>
+
+namespace buddy {
+namespace {
+
+// The claim is current until a number above `owner` has attached.
+ClientRecord make_record(ClientKind kind, const std::string& name, uint64_t owner) {
+  return {{.owner = owner, .owner_limit = owner}, make_client_key(kind, name), ClientState::kOpen};
+}
+
+TEST(ClientTableTest, AttachReplacesOnlyTheFencedSessionsOfItsOwnClient) {
+  ClientTable table;
+  for (const uint64_t owner : {1, 2, 3}) {
+    table.update_record(make_record(ClientKind::kTag, "vm", owner), 0);
+    table.update_record(make_record(ClientKind::kAnonymous, "", owner), 0);
+  }
+  table.update_record(make_record(ClientKind::kTag, "other", 1), 0);
+  table.record_attach(2);
+
+  const auto records = table.list_records(make_client_key(ClientKind::kTag, "vm"));
+  ASSERT_EQ(records.size(), 2U);
+  EXPECT_EQ(records[0].has_written, 1);
+  EXPECT_EQ(records[1].has_written, 0);
+  EXPECT_EQ(table.list_records(make_client_key(ClientKind::kAnonymous)).size(), 3U);
+  EXPECT_EQ(table.list_records(make_client_key(ClientKind::kTag, "other")).size(), 1U);
+}
+
+TEST(ClientTableTest, OnlyAnOpenSessionIsInserted) {
+  ClientTable table;
+  ClientRecord record = make_record(ClientKind::kTag, "vm", 1);
+  record.state = ClientState::kAbandoned;
+  table.update_record(record, 0);
+  EXPECT_EQ(table.encode_records(), "");
+}
+
+TEST(ClientTableTest, FullTableEvictsFencedProcessesAndThenTheOldestFencedTag) {
+  constexpr uint64_t kVolumeOwner = 5;
+  ClientTable table;
+  const std::vector records = {make_record(ClientKind::kProcess, "current", kVolumeOwner),
+                               make_record(ClientKind::kAnonymous, "", 1),
+                               make_record(ClientKind::kTag, "oldest", 1),
+                               make_record(ClientKind::kProcess, "fenced", 1)};
+  const auto list_kept_indexes = [&] {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (!table.list_records(records[index].key).empty()) indexes.push_back(index);
+    }
+    return indexes;
+  };
+  for (const ClientRecord& record : records) table.update_record(record, kVolumeOwner);
+  for (size_t index = records.size(); index <= kMaxClientRecords; ++index) {
+    table.update_record(make_record(ClientKind::kTag, std::to_string(index), 2), kVolumeOwner);
+  }
+  EXPECT_EQ(list_kept_indexes(), (std::vector<size_t>{0, 1, 2}));
+  table.update_record(make_record(ClientKind::kTag, "newest", 2), kVolumeOwner);
+  EXPECT_EQ(list_kept_indexes(), (std::vector<size_t>{0, 1}));
+  EXPECT_EQ(table.encode_records().size(), kMaxClientRecords * sizeof(ClientRecord));
+}
+
+}  // namespace
+}  // namespace buddy
