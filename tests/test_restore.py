@@ -1,12 +1,14 @@
 """Restores of the control plane after the loss of every etcd and controller disk."""
 
 import concurrent.futures
+import subprocess
 
 import pytest
 
 from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane,
                            restore_control_plane)
 from harness import MIB, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 from verified_load import VerifiedLoad, create_volumes
 
 
@@ -253,3 +255,42 @@ def test_backup_replaces_the_empty_cluster_of_a_controller_without_restore_mode(
     cluster.run("control", "restore", backup)
     confirm_restore(cluster)
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_confirmation_names_the_remedy_for_a_refused_server(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    backup = back_up_control_plane(cluster)
+    destroy_control_plane(cluster)
+    cluster.kill("server-2", "server-3")
+    stores = [cluster.directory / f"data/server-{index}/loop-0.store" for index in (2, 3)]
+    stores[0].rename(stores[1].with_suffix(".other"))
+    stores[1].rename(stores[0])
+    stores[1].with_suffix(".other").rename(stores[1])
+    cluster.start("server-2", "server-3")
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: "move its store back" in cluster.run_failing("control", "confirm"),
+               "the error has the reason for the refusal")
+
+
+@known_bug("`control confirm` with a missing server lets a volume continue from an old disk")
+def test_old_disk_is_not_used_while_an_added_server_is_missing(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    primary, buddy = get_members(cluster.create_volume("disk", "4M"))
+    backup = back_up_control_plane(cluster)
+    store = cluster.directory / "data" / primary / "loop-0.store"
+    with cluster.connect("disk") as handle:
+        handle.pwrite(bytes(len(SECTOR)), 0)
+        cluster.pause(primary)
+        subprocess.run(["cp", "--sparse=always", store, store.with_suffix(".old")], check=True)
+        cluster.resume(primary)
+        cluster.up("--servers", 3)
+        cluster.kill(buddy)
+        handle.pwrite(SECTOR, 0)
+    destroy_control_plane(cluster)
+    cluster.kill(primary, "server-3")
+    store.with_suffix(".old").rename(store)
+    cluster.start(primary, buddy)
+    restore_control_plane(cluster, backup)
+    confirm_restore(cluster)
+    with check_known_bug():
+        assert cluster.run("volume", "confirm", "disk", check=False).returncode != 0

@@ -14,6 +14,17 @@ VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_DEGRADED, reason, remedy};
 }
 
+// Only a restore that undoes a clone's deletion causes this.
+bool is_parent_snapshot_deleted(const ClusterState& state, const Volume& volume) {
+  if (!volume.get_lineage().has_parent()) return false;
+  const proto::SnapshotReference& snapshot = volume.get_lineage().parent();
+  const Volume* parent = state.volumes.find(VolumeId{snapshot.volume()});
+  if (parent == nullptr) return state.is_deleted(VolumeId{snapshot.volume()});
+  const proto::Lineage& lineage = parent->get_lineage();
+  return !parent->is_unconfirmed && snapshot.sequence() <= lineage.decided_sequence() &&
+         find_snapshot(lineage, snapshot.sequence(), &proto::VolumeSnapshot::sequence) == nullptr;
+}
+
 // For a started volume whose configuration does not serve.
 VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresence& disks,
                                     const Volume& volume, bool lacks_candidate) {
@@ -77,6 +88,11 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
     return make_unavailable(
         kUnconfirmedReason,
         "a report or `buddy control confirm`; `buddy volume confirm` says which");
+  }
+  if (is_parent_snapshot_deleted(state, volume)) {
+    return make_unavailable(
+        "a restore has brought back this clone, but its snapshot has been deleted",
+        "deletion of the volume");
   }
   if (!volume.has_started()) {
     return make_unavailable("starting", "the commit of its first configuration");

@@ -434,7 +434,7 @@ TEST_F(UnstoredSuccessorTest, AdviceToForceWarnsOfLaterWrites) {
   expect_forced_confirmation(900);
 }
 
-TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustBeUniqueAndCoverTheHistory) {
+TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustHaveTheLongestLogAndCoverTheHistory) {
   ASSERT_EQ(call("set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: true>",
                  primary.host.get_name())
                 .error_message(),
@@ -444,10 +444,10 @@ TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustBeUniqueAndCoverTheHist
   EXPECT_NE(confirm_volume(true).find("whole history"), std::string::npos);
   report_prepare(candidate_, epoch_, 0);
   FakeServer& other = find_other_server();
-  report_prepare(other, epoch_ + 1, 0);
+  send(other, "copy_reports <volume: 1 promise: {} watermark: 900 last_sequence: 951>", epoch_ + 1);
   finish_reports();
   EXPECT_NE(confirm_volume(true), "");
-  send(other, "copy_reports <volume: 1 is_missing: true>");
+  report_prepare(other, epoch_ + 1, 900);
   expect_forced_confirmation(0);
 }
 

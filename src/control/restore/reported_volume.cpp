@@ -289,22 +289,36 @@ std::vector<const Disk*> ReportedVolume::list_restarted_proposers(const ClusterS
 }
 
 bool ReportedVolume::apply_proposed_successor(const ClusterState& state, Volume& volume) const {
-  auto proposal = find_last_proposal(volume);
-  if (!proposal) proposal = infer_lost_proposal(state, volume);
-  if (!proposal || volume.is_member(proposal->candidate)) return false;
-  const Disk* candidate = state.disks.find(proposal->candidate);
-  const auto replaced = reports_.find(volume.get_other_member(proposal->proposer));
+  if (const auto proposal = find_last_proposal(volume))
+    return apply_proposal(state, *proposal, volume);
+  const std::vector<Proposal> proposals = infer_lost_proposals(state, volume);
+  for (const Proposal& proposal : proposals) {
+    Volume successor = volume;
+    const auto is_intact = [&](const Copy& copy) { return is_copy_intact(successor, copy.disk); };
+    if (apply_proposal(state, proposal, successor) && is_history_covered(successor, is_intact)) {
+      volume = std::move(successor);
+      return true;
+    }
+  }
+  // The confirmation then names the missing history.
+  return !proposals.empty() && apply_proposal(state, proposals.front(), volume);
+}
+
+bool ReportedVolume::apply_proposal(const ClusterState& state, const Proposal& proposal,
+                                    Volume& volume) const {
+  if (volume.is_member(proposal.candidate)) return false;
+  const Disk* candidate = state.disks.find(proposal.candidate);
+  const auto replaced = reports_.find(volume.get_other_member(proposal.proposer));
   if (candidate == nullptr || replaced == reports_.end() || !replaced->second.is_missing ||
-      replaced->second.promise <= proposal->epoch) {
+      replaced->second.promise <= proposal.epoch) {
     return false;
   }
   if (!candidate->is_lost) {
     if (!has_report(candidate->id)) return false;
     const Report& report = reports_.at(candidate->id);
-    const bool is_proposer_behind =
-        has_report(proposal->proposer) &&
-        reports_.at(proposal->proposer).last_sequence < report.watermark;
-    if (report.is_missing || report.promise != proposal->epoch ||
+    const bool is_proposer_behind = has_report(proposal.proposer) &&
+                                    reports_.at(proposal.proposer).last_sequence < report.watermark;
+    if (report.is_missing || report.promise != proposal.epoch ||
         report.watermark < volume.start_sequence || is_proposer_behind)
       return false;
     Copy copy = is_copy_intact(volume, candidate->id) && volume.find_copy(candidate->id) != nullptr
@@ -324,9 +338,9 @@ bool ReportedVolume::apply_proposed_successor(const ClusterState& state, Volume&
     if (disk != nullptr && disk->is_unverified(volume) && !copy.restored_watermark_limit)
       copy.restored_watermark_limit = disk->watermark_limits.at(volume.id);
   }
-  volume.epoch = proposal->epoch;
-  volume.primary = proposal->proposer;
-  volume.buddy = proposal->candidate;
+  volume.epoch = proposal.epoch;
+  volume.primary = proposal.proposer;
+  volume.buddy = proposal.candidate;
   return true;
 }
 
@@ -398,18 +412,23 @@ std::optional<ReportedVolume::Proposal> ReportedVolume::find_last_proposal(
   return last;
 }
 
-std::optional<ReportedVolume::Proposal> ReportedVolume::infer_lost_proposal(
+std::vector<ReportedVolume::Proposal> ReportedVolume::infer_lost_proposals(
     const ClusterState& state, const Volume& volume) const {
   const DiskId proposer = has_report(volume.primary) ? volume.buddy : volume.primary;
   const Disk* disk = state.disks.find(proposer);
-  if (disk == nullptr || !disk->is_lost) return std::nullopt;
-  std::optional<Proposal> proposal;
+  if (disk == nullptr || !disk->is_lost) return {};
+  std::vector<Proposal> proposals;
+  Sequence last_sequence = 0;
   for (const auto& [reporter, report] : reports_) {
     if (report.is_missing || report.promise <= volume.epoch) continue;
-    if (proposal) return std::nullopt;
-    proposal = {report.promise, proposer, reporter};
+    proposals.push_back({report.promise, proposer, reporter});
+    last_sequence = std::max(last_sequence, report.last_sequence);
   }
-  return proposal;
+  std::erase_if(proposals, [&](const Proposal& proposal) {
+    return reports_.at(proposal.candidate).last_sequence < last_sequence;
+  });
+  std::ranges::stable_sort(proposals, std::greater(), &Proposal::epoch);
+  return proposals;
 }
 
 }  // namespace buddy

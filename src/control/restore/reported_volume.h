@@ -116,9 +116,10 @@ class ReportedVolume {
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
-  // The proposal of a lost member, if exactly one other copy has accepted a later prepare.
-  std::optional<Proposal> infer_lost_proposal(const ClusterState& state,
-                                              const Volume& volume) const;
+  // A lost member's proposals, latest first, from the copies that have accepted a later prepare.
+  // Omits each whose log is shorter than another's.
+  std::vector<Proposal> infer_lost_proposals(const ClusterState& state, const Volume& volume) const;
+  bool apply_proposal(const ClusterState& state, const Proposal& proposal, Volume& volume) const;
 
   std::map<DiskId, Report> reports_;
   Sequence last_snapshot_sequence_ = 0;

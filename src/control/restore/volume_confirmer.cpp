@@ -52,6 +52,12 @@ Result<> VolumeConfirmer::confirm_restore(proto::LogEntry entry) {
   const ClusterState& state = context_.state;
   if (!state.is_restore_unconfirmed) return {};
   if (const Disk* disk = query_missing_reports()) {
+    const auto refusals = registrar_.list_refusals();
+    if (const auto refusal = refusals.find(disk->server->name); refusal != refusals.end()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has not reported its copies, because it is refused: {}",
+                        describe_disk(state, disk->id), refusal->second);
+    }
     return make_error(
         ErrorCode::kFailedPrecondition,
         "{} has not reported its copies; start it, or remove it if it is permanently lost",

@@ -796,6 +796,29 @@ TEST_F(RestoreScenarioTest, DiskThatBackupListsAsLostKeepsItsLaterCopies) {
   expect_convergence();
 }
 
+TEST_F(RestoreScenarioTest, ReturnedCloneOfADeletedSnapshotIsReportedAsUnavailable) {
+  start_with_backup();
+  ASSERT_TRUE(cluster->execute_request(*make_create_snapshot_request("volume-1@base", {})));
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(0)));
+  for (const auto* member : {old_primary, old_buddy})
+    ASSERT_TRUE(set_mode(*member, proto::MODE_MAINTENANCE));
+  ASSERT_TRUE(cluster->execute_request(*make_clone_request("volume-1@base", "clone")));
+  cluster->run_for(2s);
+  const ServerPair clone = cluster->get_pair(cluster->get_state().volume_ids.at("clone"));
+  for (SimulatedServer* server : {&clone.primary, &clone.buddy}) cluster->crash_server(*server);
+  ASSERT_TRUE(cluster->execute_request(make_delete_request("clone")));
+  ASSERT_TRUE(cluster->execute_request(*make_delete_snapshot_request("volume-1@base")));
+  cluster->run_for(2s);
+  stop_clients();
+  restore_backup();
+  cluster->run_for(kReportDelay);
+  proto::AdminRequest request;
+  request.mutable_show_volume()->set_name("clone");
+  const proto::VolumeDescription shown = cluster->execute_request(request).value().volume();
+  EXPECT_EQ(shown.state(), proto::VOLUME_UNAVAILABLE);
+  EXPECT_THAT(shown.reason(), HasSubstr("snapshot has been deleted"));
+}
+
 TEST_F(RestoreScenarioTest, RecoveredVolumeStaysDeleted) {
   start_with_backup();
   volume = cluster->create_volume();
