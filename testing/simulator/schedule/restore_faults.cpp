@@ -26,7 +26,7 @@ class ControlPlaneRestore {
   Result<> run_steps() {
     if (lineage_ != nullptr) lineage_->resume();
     RETURN_IF_ERROR(take_backup_under_faults());
-    // A restore drops pending snapshots and rollbacks, whose outcome the model must know.
+    // A restore loses the outcome of pending snapshots and rollbacks, which the model must know.
     if (lineage_ != nullptr) {
       RETURN_IF_ERROR(restore_service(cluster_));
       RETURN_IF_ERROR(lineage_->pause());
