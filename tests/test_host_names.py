@@ -1,6 +1,7 @@
 """Clusters whose hosts have names, with nameservers of the test's own."""
 
 import signal
+import socket
 import subprocess
 import time
 
@@ -130,3 +131,23 @@ def test_etcd_restarts_without_the_first_nameserver(create_cluster, scratch_dire
     cluster.start(member)
     for name in VOLUME_NAMES:
         cluster.write_volume(name, SECTOR)
+
+
+@in_private_namespaces
+def test_second_address_is_used_if_the_first_drops_packets(create_cluster, scratch_directory):
+    run_tool("ip", "link", "set", "lo", "up")
+    records = ""
+    for number, zone in enumerate(ADDRESSES, 1):
+        for address in (f"fd00::{number}", f"10.9.0.{number}"):
+            run_tool("ip", "address", "add", address, "dev", "lo")
+            records += "".join(f"{address} {role}-{zone}.test\n"
+                               for role in ("control", "store1", "store2"))
+    (scratch_directory / "hosts").write_text(records)
+    run_tool("mount", "--bind", scratch_directory / "hosts", "/etc/hosts")
+    assert socket.getaddrinfo("control-a.test", 0)[0][0] == socket.AF_INET6
+    run_tool("nft", "table ip6 loss { chain input { type filter hook input priority 0; drop; }; }")
+    cluster = configure_cluster(create_cluster)
+    cluster.up()
+    cluster.create_volume("disk", "1M")
+    cluster.write_volume("disk", SECTOR)
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR

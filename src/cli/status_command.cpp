@@ -108,10 +108,28 @@ void print_reasons(const proto::ClusterStatus& status) {
   print_table(rows);
 }
 
+// Names the etcd members without which stopping the next host could stop the control plane. While a
+// zone is down, its member is expected to be absent, and the wait follows only the heal.
+std::vector<std::string> list_awaited_etcd_members(const proto::ClusterStatus& status) {
+  const bool is_zone_down = std::ranges::any_of(status.fleet().groups(), [](const auto& zone) {
+    return zone.server_count() > 0 && zone.up_server_count() == 0;
+  });
+  std::vector<std::string> names;
+  size_t member_count = 0;
+  for (const proto::ProcessStatus& process : status.processes()) {
+    if (process.role() != "etcd") continue;
+    ++member_count;
+    if (process.state() != "up") names.push_back(process.name());
+  }
+  if (is_zone_down && 2 * names.size() < member_count) names.clear();
+  return names;
+}
+
 class StatusCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
-    options.add_duration("--wait", timeout_,
-                         "Wait this long for every volume to be healthy, and fail otherwise");
+    options.add_duration(
+        "--wait", timeout_,
+        "Wait this long for every volume and etcd member to be healthy, and fail otherwise");
   }
 
   Result<> execute() override {
@@ -122,10 +140,14 @@ class StatusCommand : public AdminCommand {
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
-      const std::string counts =
-          fmt::format("{} degraded and {} unavailable volumes", status.volumes().degraded(),
-                      status.volumes().unavailable());
-      if (!timeout_ || status.volumes().degraded() + status.volumes().unavailable() == 0) {
+      std::string counts = fmt::format("{} degraded and {} unavailable volumes",
+                                       status.volumes().degraded(), status.volumes().unavailable());
+      const std::vector<std::string> members = list_awaited_etcd_members(status);
+      if (!members.empty()) {
+        counts += fmt::format(", and unhealthy etcd members ({})", fmt::join(members, ", "));
+      }
+      if (!timeout_ ||
+          (status.volumes().degraded() + status.volumes().unavailable() == 0 && members.empty())) {
         print_status(status);
         return {};
       }

@@ -51,6 +51,13 @@ class HostCache {
     if (Entry& entry = entries_[host]; !entry.is_resolved) entry.addresses = std::move(addresses);
   }
 
+  void demote_address(const std::string& host, const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    std::ranges::stable_partition(entries_[host].addresses, [&](const SocketAddress& other) {
+      return !have_same_host(other, address);
+    });
+  }
+
  private:
   struct Entry {
     std::vector<SocketAddress> addresses;
@@ -90,6 +97,13 @@ class HostCache {
     entry.is_lookup_pending = false;
     entry.refresh_time = Clock::now() + kRefreshInterval;
     if (resolution) {
+      // Known addresses keep their order, and new ones go first.
+      const auto find_rank = [&](const SocketAddress& address) {
+        const auto known =
+            std::ranges::find_if(entry.addresses, std::bind_front(have_same_host, address));
+        return known == entry.addresses.end() ? -1 : known - entry.addresses.begin();
+      };
+      std::ranges::stable_sort(*resolution, {}, find_rank);
       entry.addresses = *resolution;
       entry.is_resolved = true;
     } else if (!entry.addresses.empty()) {
@@ -133,6 +147,11 @@ void add_address_hint(const std::string& address, const std::string& ip_address)
   if (Resolution hint = resolve_host(ip_address)) {
     get_host_cache().add_hint(parse_host_and_port(address).value().host, std::move(*hint));
   }
+}
+
+void demote_cached_address(const std::string& address, const SocketAddress& resolved) {
+  if (!has_host_name(address)) return;
+  get_host_cache().demote_address(parse_host_and_port(address).value().host, resolved);
 }
 
 std::string find_address_hint(const std::string& address) {

@@ -22,6 +22,10 @@ void await_cached_address(const std::string& address, std::function<void(Resolut
 // Uses the IP address `ip_address` for the host name in `address` until a lookup of it succeeds.
 void add_address_hint(const std::string& address, const std::string& ip_address);
 
+// Records that a connection to `resolved`, an address of the host name in `address`, was abandoned
+// before it was established. Later resolutions list it last, so that a retry starts with another.
+void demote_cached_address(const std::string& address, const SocketAddress& resolved);
+
 // An IP address by which other machines can reach the host name in `address`. Empty if `address`
 // has no host name, or the name is not yet known or has only loopback addresses.
 std::string find_address_hint(const std::string& address);

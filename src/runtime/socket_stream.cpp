@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 
+#include "runtime/host_cache.h"
 #include "runtime/process_identity.h"
 #include "runtime/send_queue.h"
 
@@ -129,6 +130,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // No handler runs afterwards.
   void close() {
     failure_timer_.reset();
+    if (state_ == State::kConnecting && address_index_ < addresses_.size()) {
+      demote_cached_address(peer_name_, addresses_[address_index_]);
+    }
     if (std::exchange(state_, State::kClosed) == State::kClosed) return;
     send_timer_->stop();
     // Ends a multishot receive even if the cancellation arrives while the kernel is running it.

@@ -74,7 +74,9 @@ MemberStatus parse_status(const Json& response) {
           .identifier = parse_integer(response.at("header"), "member_id"),
           .leader = parse_integer(response, "leader"),
           .term = parse_integer(response, "raftTerm"),
-          .commit_index = parse_integer(response, "raftIndex")};
+          .commit_index = parse_integer(response, "raftIndex"),
+          .applied_index = parse_integer(response, "raftAppliedIndex"),
+          .database_bytes = parse_integer(response, "dbSize")};
 }
 
 // `parse` may throw.
@@ -87,6 +89,24 @@ Result<std::invoke_result_t<Parse, Json&>> parse_response(Result<Json> response,
     return make_error(ErrorCode::kProtocolViolation, "malformed answer from etcd: {}",
                       error.what());
   }
+}
+
+Result<HttpsResponse> send_call(HttpsClient& client, const std::string& method, const Json& request,
+                                CallTiming timing, const std::set<size_t>& excluded_indexes = {}) {
+  return client.send_request({.target = "/v3/" + method,
+                              .body = request.dump(),
+                              .timeout = timing.timeout,
+                              .hedge_interval = timing.hedge_interval,
+                              .excluded_indexes = excluded_indexes});
+}
+
+Result<Json> parse_body(const Result<HttpsResponse>& response, const std::string& method) {
+  if (!response) return make_error(response.error().code, "etcd: {}", response.error().message);
+  Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (!body.is_object()) {
+    return make_error(ErrorCode::kProtocolViolation, "etcd's answer to {} is not JSON", method);
+  }
+  return body;
 }
 
 }  // namespace
@@ -107,6 +127,11 @@ Json make_barrier_operation() {
   return make_delete_operation("buddy/v1/barrier", {});
 }
 
+Json make_serializable(Json range_operation) {
+  range_operation.at("request_range")["serializable"] = true;
+  return range_operation;
+}
+
 Json make_comparison(std::string_view key, std::string_view value) {
   if (value.empty()) return {{"key", encode_base64(key)}, {"target", "VERSION"}, {"version", "0"}};
   return {{"key", encode_base64(key)}, {"target", "VALUE"}, {"value", encode_base64(value)}};
@@ -114,20 +139,46 @@ Json make_comparison(std::string_view key, std::string_view value) {
 
 Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Json& request,
                        CallTiming timing) {
-  const Result<HttpsResponse> response =
-      client.send_request({"/v3/" + method, request.dump(), timing.timeout, timing.hedge_interval});
-  if (!response) return make_error(response.error().code, "etcd: {}", response.error().message);
-  Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (!body.is_object()) {
-    return make_error(ErrorCode::kProtocolViolation, "etcd's answer to {} is not JSON", method);
-  }
-  return body;
+  return parse_body(send_call(client, method, request, timing), method);
 }
 
 Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
-                                          CallTiming timing) {
-  return parse_response(call_etcd(client, "kv/txn", transaction, timing),
-                        [&](Json& response) { return parse_transaction(response, transaction); });
+                                          CallTiming timing,
+                                          const std::set<size_t>& excluded_indexes) {
+  const auto response = send_call(client, "kv/txn", transaction, timing, excluded_indexes);
+  return parse_response(parse_body(response, "kv/txn"), [&](Json& body) {
+    TransactionResult result = parse_transaction(body, transaction);
+    result.address_index = response->address_index;
+    return result;
+  });
+}
+
+Result<std::string> download_database(HttpsClient& client, Duration timeout) {
+  const auto response = client.send_request({.target = "/v3/maintenance/snapshot",
+                                             .body = "{}",
+                                             .timeout = timeout,
+                                             .hedge_interval = timeout,
+                                             .max_response_bytes = INT64_MAX});
+  RETURN_IF_ERROR(response);
+  // Each line is one message of a stream. One that breaks off ends with an error in place of a
+  // result.
+  std::string database;
+  for (std::string_view rest = response->body; !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    const Result<std::string> part = parse_response(
+        Json::parse(line, nullptr, /*allow_exceptions=*/false),
+        [](Json& message) { return decode_base64(message.at("result").at("blob")); });
+    RETURN_IF_ERROR(part);
+    database += *part;
+  }
+  return database;
+}
+
+Result<> transfer_leadership(HttpsClient& leader_client, uint64_t successor, CallTiming timing) {
+  RETURN_IF_ERROR(call_etcd(leader_client, "maintenance/transfer-leadership",
+                            {{"targetID", std::to_string(successor)}}, timing));
+  return {};
 }
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing) {
@@ -164,9 +215,11 @@ std::string make_member_url(const std::string& address) {
 }
 
 Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,
-                                                  const Json& request, CallTiming timing) {
-  return parse_response(call_etcd(client, "cluster/member/" + method, request, timing),
-                        parse_members);
+                                                  const Json& request, CallTiming timing,
+                                                  const std::set<size_t>& excluded_indexes) {
+  const std::string path = "cluster/member/" + method;
+  return parse_response(
+      parse_body(send_call(client, path, request, timing, excluded_indexes), path), parse_members);
 }
 
 }  // namespace buddy

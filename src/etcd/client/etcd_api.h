@@ -18,6 +18,8 @@ using Json = nlohmann::json;
 struct KeyValue {
   std::string key;
   std::string value;
+
+  bool operator==(const KeyValue&) const = default;
 };
 
 // The operations of a transaction. An empty `end_key` selects `key` alone.
@@ -28,6 +30,8 @@ Json make_delete_operation(std::string_view key, std::string_view end_key);
 // Changes nothing, but makes etcd order the transaction through Raft. A read-only transaction can
 // be stale after a member was paused (etcd-io/etcd#20418).
 Json make_barrier_operation();
+// Makes a range operation read the member's own database, without asking the leader.
+Json make_serializable(Json range_operation);
 
 // Holds if `key` has `value`; for an empty `value`, if `key` does not exist.
 Json make_comparison(std::string_view key, std::string_view value);
@@ -37,6 +41,7 @@ struct TransactionResult {
   uint64_t revision = 0;
   // For each operation of the branch that ran; empty except for ranges.
   std::vector<std::vector<KeyValue>> ranges;
+  size_t address_index = 0;  // Of the member that answered.
 };
 
 struct CallTiming {
@@ -48,7 +53,11 @@ struct CallTiming {
 Result<Json> call_etcd(HttpsClient& client, const std::string& method, const Json& request,
                        CallTiming timing);
 Result<TransactionResult> run_transaction(HttpsClient& client, const Json& transaction,
-                                          CallTiming timing);
+                                          CallTiming timing,
+                                          const std::set<size_t>& excluded_indexes = {});
+
+// The member's database file, as it would send it to a joining member.
+Result<std::string> download_database(HttpsClient& client, Duration timeout);
 
 struct MemberStatus {
   std::string version;
@@ -58,9 +67,14 @@ struct MemberStatus {
   uint64_t leader = 0;  // The leader's identifier, or 0.
   uint64_t term = 0;
   uint64_t commit_index = 0;
+  uint64_t applied_index = 0;
+  uint64_t database_bytes = 0;
 };
 
 Result<MemberStatus> fetch_member_status(HttpsClient& client, CallTiming timing);
+
+// `leader_client` connects to the current leader.
+Result<> transfer_leadership(HttpsClient& leader_client, uint64_t successor, CallTiming timing);
 
 // Sends `candidate` the Raft message with which `leader` would transfer its leadership, so that it
 // campaigns at once. A member in a later term ignores it. `peer_client` connects to the candidate's
@@ -78,6 +92,7 @@ struct ListedMember {
 std::string make_member_url(const std::string& address);
 // `method` is "list", "add", "update" or "remove". Returns the resulting members.
 Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,
-                                                  const Json& request, CallTiming timing);
+                                                  const Json& request, CallTiming timing,
+                                                  const std::set<size_t>& excluded_indexes = {});
 
 }  // namespace buddy

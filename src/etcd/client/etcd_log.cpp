@@ -29,7 +29,7 @@ constexpr size_t kMaxPageRecordCount = 256;
 struct Worker {
   Worker(const char* name, std::unique_ptr<HttpsClient> client)
       : name(name), client(std::move(client)) {}
-  ~Worker() { client->cancel(); }
+  ~Worker() { client.get_https_client().cancel(); }
 
   void log_failure(const Error& error) {
     if (failure_log_time && Clock::now() - *failure_log_time < kFailureLogInterval) return;
@@ -46,7 +46,7 @@ struct Worker {
   const char* name;
   // Set while requests fail. Used on the loop's thread only.
   std::optional<Clock::time_point> failure_log_time;
-  std::unique_ptr<HttpsClient> client;
+  ConfirmingClient client;
   boost::asio::thread_pool thread{1};
 };
 
@@ -70,21 +70,23 @@ class EtcdLog final : public DurableLog {
         snapshot_worker_("snapshot", std::move(clients[1])) {}
 
   Result<> start_watchdog(const EtcdLogOptions& options) {
-    auto watchdog = LeaderWatchdog::create(
-        options, [this](size_t index) { record_worker_.client->redirect_requests(index); });
+    auto watchdog = LeaderWatchdog::create(options, [this](size_t index) {
+      record_worker_.client.get_https_client().redirect_requests(index);
+    });
     RETURN_IF_ERROR(watchdog);
     watchdog_ = std::move(*watchdog);
     return {};
   }
 
   void read(uint64_t first_index, Callback<LogPage> callback) override {
-    run_on_worker(record_worker_, std::move(callback),
-                  [this, first_index, deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
-                    auto page = read_log_page(client, first_index, page_record_count_,
-                                              deadline - Clock::now());
-                    page_record_count_ = adapt_page_record_count(page_record_count_, page);
-                    return page;
-                  });
+    run_on_worker(
+        record_worker_, std::move(callback),
+        [this, first_index, deadline = Clock::now() + kCallTimeout](ConfirmingClient& client) {
+          auto page =
+              read_log_page(client, first_index, page_record_count_, deadline - Clock::now());
+          page_record_count_ = adapt_page_record_count(page_record_count_, page);
+          return page;
+        });
   }
 
   void append(LogHead expected, uint64_t term, std::string record,
@@ -93,15 +95,16 @@ class EtcdLog final : public DurableLog {
     AppendRequest request{expected, term, std::move(record), loop_.generate_random()};
     run_on_worker(record_worker_, std::move(callback),
                   [request = std::move(request),
-                   deadline = Clock::now() + kCallTimeout](HttpsClient& client) {
+                   deadline = Clock::now() + kCallTimeout](ConfirmingClient& client) {
                     return append_log_record(client, request, deadline - Clock::now());
                   });
   }
 
   void write_snapshot(LogSnapshot snapshot, Callback<void> callback) override {
-    run_on_worker(snapshot_worker_, std::move(callback),
-                  [snapshot = std::move(snapshot), nonce = loop_.generate_random()](
-                      HttpsClient& client) { return write_log_snapshot(client, snapshot, nonce); });
+    run_on_worker(
+        snapshot_worker_, std::move(callback),
+        [snapshot = std::move(snapshot), nonce = loop_.generate_random()](
+            ConfirmingClient& client) { return write_log_snapshot(client, snapshot, nonce); });
   }
 
   void read_snapshot(Callback<LogSnapshot> callback) override {
@@ -114,7 +117,7 @@ class EtcdLog final : public DurableLog {
     boost::asio::post(worker.thread, [this, &worker, callback = std::move(callback),
                                       operation = std::move(operation)]() mutable {
       const auto start_time = Clock::now();
-      Result<Value> result = operation(*worker.client);
+      Result<Value> result = operation(worker.client);
       if (!result) std::this_thread::sleep_until(start_time + kFailureDelay);
       loop_.post([&worker, lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
                   result = std::move(result)]() mutable {

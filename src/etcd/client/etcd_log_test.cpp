@@ -28,6 +28,7 @@ class StaleReadClient final : public HttpsClient {
     if (is_read_only && responses_.contains(request.body)) return responses_[request.body];
     return responses_[request.body] = client_->send_request(request);
   }
+  size_t get_address_count() const override { return 1; }
   void switch_address() override {}
   void redirect_requests(size_t) override {}
   void cancel() override {}
@@ -42,6 +43,11 @@ class EtcdLogTest : public EtcdClusterFixture {
   std::unique_ptr<HttpsClient> create_client(const std::string& tls_directory = "tls") {
     return HttpsClient::create(get_tls_files(get_path(tls_directory)), {members_[0].client_address})
         .value();
+  }
+
+  Result<LogPage> read_first_record(const std::string& tls_directory = "tls") {
+    ConfirmingClient client(create_client(tls_directory));
+    return read_log_page(client, 1, 1, 30s);
   }
 
   void write_snapshot(const LogSnapshot& snapshot) {
@@ -62,10 +68,10 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheExpectedHead) {
   }
 
   // A repeated request recognizes its own record, but not another writer's equal one.
-  const auto client = create_client();
+  ConfirmingClient client(create_client());
   const auto append = [&](uint64_t nonce) {
     return retry_call<bool>([&](auto done) {
-      done(append_log_record(*client, {{1, 4}, 2, "takeover", nonce}, 5s));
+      done(append_log_record(client, {{1, 4}, 2, "takeover", nonce}, 5s));
     });
   };
   EXPECT_TRUE(append(7));
@@ -97,11 +103,11 @@ TEST_F(EtcdLogTest, NeverReturnsADamagedRecord) {
   append_record("record");
   const Json put = make_put_operation("buddy/v1/records/00000000000000000001", "0123456789abcdefg");
   ASSERT_TRUE(run_transaction(*create_client(), {{"success", Json::array({put})}}, {30s, 1s}));
-  EXPECT_EQ(read_log_page(*create_client(), 1, 1, 30s).error().code, ErrorCode::kDamaged);
+  EXPECT_EQ(read_first_record().error().code, ErrorCode::kDamaged);
 }
 
 TEST_F(EtcdLogTest, StaleReadsNeverShortenTheLogOrHideASnapshot) {
-  StaleReadClient client(create_client());
+  ConfirmingClient client(std::make_unique<StaleReadClient>(create_client()));
   append_record("1");
   EXPECT_EQ(read_log_page(client, 3, 1, 30s).value().head.last_index, 1U);
   EXPECT_EQ(read_log_snapshot(client).value().index, 0U);
@@ -123,8 +129,8 @@ TEST_F(EtcdLogTest, ReportsAnAlarmAndAnAbsentMember) {
   kill_member(absent);
 
   // The absent member's error comes last, and must not replace etcd's own.
-  const auto both = HttpsClient::create(options.tls, options.endpoints);
-  EXPECT_THAT(append_log_record(**both, {{}, 1, "record", 1}, 30s).error().message,
+  ConfirmingClient both(HttpsClient::create(options.tls, options.endpoints).value());
+  EXPECT_THAT(append_log_record(both, {{}, 1, "record", 1}, 30s).error().message,
               testing::HasSubstr("database space exceeded"));
   const auto monitor = EtcdMonitor::create(options).value();
   std::vector<LogMember> members;
@@ -139,11 +145,11 @@ TEST_F(EtcdLogTest, ReportsAnAlarmAndAnAbsentMember) {
 
 TEST_F(EtcdLogTest, EtcdRefusesAnotherAuthoritysCertificate) {
   ASSERT_TRUE(generate_tls_files(get_path("other")));
-  EXPECT_FALSE(read_log_page(*create_client("other"), 1, 1, 30s));
+  EXPECT_FALSE(read_first_record("other"));
   // This client trusts etcd, so the refusal is etcd's.
   std::ofstream(get_tls_files(get_path("other")).certificate_path, std::ios::app)
       << std::ifstream(get_tls_files(get_path("tls")).certificate_path).rdbuf();
-  EXPECT_FALSE(read_log_page(*create_client("other"), 1, 1, 30s));
+  EXPECT_FALSE(read_first_record("other"));
 }
 
 TEST_F(EtcdLogTest, SurvivesASilentLeader) {

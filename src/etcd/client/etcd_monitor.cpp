@@ -11,6 +11,7 @@
 #include "common/log.h"
 #include "etcd/client/etcd_api.h"
 #include "etcd/client/launcher_status.h"
+#include "etcd/client/log_operations.h"
 #include "runtime/host_cache.h"
 
 namespace buddy {
@@ -19,12 +20,22 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryInterval = 200ms;
 constexpr CallTiming kPollTiming{.timeout = 1s, .hedge_interval = 1s};
+constexpr const char* kDamageMessage = "its database is damaged: restart it";
 
 class PollingMonitor final : public EtcdMonitor {
  public:
+  // A member has applied at most `commit_index` Raft entries to reach `last_index`.
+  struct Progress {
+    uint64_t cluster_identifier = 0;
+    uint64_t commit_index = 0;
+    uint64_t last_index = 0;
+  };
+
   struct Endpoint {
     LogMember member;
     std::unique_ptr<HttpsClient> client;
+    uint64_t identifier = 0;  // The last known one.
+    Progress progress;
   };
 
   explicit PollingMonitor(std::vector<Endpoint> endpoints)
@@ -64,6 +75,7 @@ class PollingMonitor final : public EtcdMonitor {
       }
       poll_membership();
       for (const Endpoint& endpoint : endpoints_) members.push_back(endpoint.member);
+      members.insert(members.end(), unconfigured_members_.begin(), unconfigured_members_.end());
       std::unique_lock lock(mutex_);
       members_ = std::move(members);
       const bool is_healthy = std::ranges::all_of(members_, &std::string::empty, &LogMember::error);
@@ -72,13 +84,19 @@ class PollingMonitor final : public EtcdMonitor {
     }
   }
 
-  void poll_status(Endpoint& endpoint) const {
+  void poll_status(Endpoint& endpoint) {
     const auto status = fetch_member_status(*endpoint.client, kPollTiming);
     LogMember& member = endpoint.member;
     member.is_reachable = status.has_value();
     member.error =
         status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
-    if (status) member.version = status->version;
+    if (status) {
+      member.version = status->version;
+      endpoint.identifier = status->identifier;
+      if (member.error.empty()) member.error = find_damage(endpoint, *status);
+    } else {
+      endpoint.progress = {};
+    }
 
     std::optional<LauncherStatus> launcher;
     if (!status && status.error().code != ErrorCode::kTimeout) {
@@ -90,6 +108,48 @@ class PollingMonitor final : public EtcdMonitor {
     if (!launcher) return;
     member.name = launcher->name;
     member.error = launcher->reason;
+  }
+
+  // Members that have applied the same Raft entries have the same head, unless one has skipped an
+  // entry. Such a member confirms nothing, so the log then depends on each of the others.
+  std::string find_damage(Endpoint& endpoint, const MemberStatus& status) {
+    endpoint.progress = {};
+    const auto last_index =
+        read_last_index(*endpoint.client, /*is_ordered=*/false, kPollTiming.timeout);
+    if (!last_index) {
+      return last_index.error().code == ErrorCode::kDamaged ? kDamageMessage : "";
+    }
+    if (const auto later = fetch_member_status(*endpoint.client, kPollTiming)) {
+      endpoint.progress = {later->cluster_identifier, later->commit_index, *last_index};
+    }
+    const bool is_behind = std::ranges::any_of(endpoints_, [&](const Endpoint& other) {
+      return other.progress.cluster_identifier == status.cluster_identifier &&
+             other.progress.commit_index <= status.applied_index &&
+             other.progress.last_index > *last_index;
+    });
+    return is_behind ? kDamageMessage : "";
+  }
+
+  // A member that has left the configuration still counts in etcd's majority.
+  void find_unconfigured_members(const std::vector<ListedMember>& listed) {
+    unconfigured_members_.clear();
+    // Otherwise an endpoint may stand for the member, under another address or a new identity.
+    if (listed.size() <= endpoints_.size()) return;
+    for (const ListedMember& member : listed) {
+      if (std::ranges::any_of(endpoints_, [&](const Endpoint& endpoint) {
+            return endpoint.identifier == member.identifier ||
+                   endpoint.member.address == member.client_address;
+          })) {
+        continue;
+      }
+      unconfigured_members_.push_back(
+          {.name = member.name.empty() ? fmt::format("{:x}", member.identifier) : member.name,
+           .address = member.client_address,
+           .is_reachable = true,  // It is not polled, and must count as impaired, not as down.
+           .error = fmt::format("it has a vote, but is not in etcd_endpoints: restart the "
+                                "controllers with it, or run `etcdctl member remove {:x}`",
+                                member.identifier)});
+    }
   }
 
   static void log_health(const LogMember& member) {
@@ -106,6 +166,7 @@ class PollingMonitor final : public EtcdMonitor {
     if (source == endpoints_.end()) return;
     const auto listed = call_membership(*source->client, "list", Json::object(), kPollTiming);
     if (!listed) return;
+    find_unconfigured_members(*listed);
     // A joining etcd exits if the membership changes before it has started. The list does not
     // show a join that is about to begin, so every member must also be running.
     const bool is_settled =
@@ -140,6 +201,7 @@ class PollingMonitor final : public EtcdMonitor {
   }
 
   std::vector<Endpoint> endpoints_;
+  std::vector<LogMember> unconfigured_members_;
   std::map<uint64_t, std::string> published_addresses_;
   mutable std::mutex mutex_;
   std::vector<LogMember> members_;           // Guarded by mutex_.

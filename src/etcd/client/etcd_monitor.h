@@ -15,7 +15,8 @@ class EtcdMonitor {
   static Result<std::unique_ptr<EtcdMonitor>> create(const EtcdLogOptions& options);
   virtual ~EtcdMonitor() = default;
 
-  // Thread-safe. In the order of the endpoints; empty until each has been polled.
+  // Thread-safe. In the order of the endpoints, followed by etcd's members that are not among them.
+  // Empty until each endpoint has been polled.
   virtual std::vector<LogMember> get_members() const = 0;
   // Thread-safe. Tells the member that waits with `incarnation` that its disk is not an old copy.
   virtual void vouch_for_member(uint64_t incarnation) = 0;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,11 +25,18 @@ struct HttpRequest {
   // Treats every other status as a failed attempt.
   bool requires_status_ok = true;
   std::map<std::string, std::string> headers;
+  // Addresses that must not receive the request. If there are any, the request prefers the address
+  // that last answered such a request, and leaves the preference of other requests unchanged.
+  std::set<size_t> excluded_indexes;
+  uint64_t max_response_bytes = 256 * kMiB;
 };
 
 struct HttpsResponse {
   unsigned status = 0;
   std::string body;
+  // Only a client sets these. Header names are in lower case.
+  size_t address_index = 0;
+  std::map<std::string, std::string> headers;
 };
 
 // A blocking client of several equivalent servers, with persistent connections. It prefers the
@@ -42,6 +50,7 @@ class HttpsClient {
 
   // Returns the first answer. Fails at the timeout, or as soon as every address has failed.
   virtual Result<HttpsResponse> send_request(const HttpRequest& request) = 0;
+  virtual size_t get_address_count() const = 0;
   // Prefers the next address for a while.
   virtual void switch_address() = 0;
   // Thread-safe. Prefers the address at `index` for a while, and repeats the current or the next

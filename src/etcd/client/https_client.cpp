@@ -1,8 +1,10 @@
 #include "etcd/client/https.h"
 
+#include <numeric>
 #include <optional>
 #include <utility>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/beast/http.hpp>
@@ -20,7 +22,6 @@ using Clock = std::chrono::steady_clock;
 using AsioError = boost::system::error_code;
 using asio::ip::tcp;
 
-constexpr size_t kMaxResponseBytes = 256 * kMiB;
 // How long the client stays with another address before it tries the first one again.
 constexpr Duration kFailbackDelay = 10s;
 
@@ -67,11 +68,16 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
     for (const SocketAddress& address : *resolution) {
       std::memcpy(endpoints.emplace_back().data(), address.get(), address.size);
     }
-    asio::async_connect(connection->stream.next_layer(), endpoints,
+    const auto record_address = [this](AsioError, const tcp::endpoint& endpoint) {
+      std::memcpy(&connecting_address.emplace().storage, endpoint.data(), endpoint.size());
+      return true;
+    };
+    asio::async_connect(connection->stream.next_layer(), endpoints, record_address,
                         bind_step([this](const auto&) { start_handshake(); }));
   }
 
   void start_handshake() {
+    connecting_address.reset();
     AsioError ignored;
     (void)connection->stream.next_layer().set_option(tcp::no_delay(true), ignored);
     connection->stream.async_handshake(asio::ssl::stream_base::client,
@@ -83,13 +89,13 @@ struct Attempt : std::enable_shared_from_this<Attempt> {
   }
 
   void read_response() {
-    parser.body_limit(kMaxResponseBytes);
     http::async_read(connection->stream, connection->buffer, parser,
                      bind_step([this](size_t) { outcome = AsioError(); }));
   }
 
   size_t server_index = 0;
   std::unique_ptr<TlsConnection> connection;
+  std::optional<SocketAddress> connecting_address;
   bool is_connection_reused = false;
   http::request<http::string_body> request;
   http::response_parser<http::string_body> parser;
@@ -104,16 +110,28 @@ class HedgingClient final : public HttpsClient {
   };
 
   HedgingClient(asio::ssl::context tls, std::vector<Server> servers)
-      : tls_(std::move(tls)), servers_(std::move(servers)) {}
+      : tls_(std::move(tls)), servers_(std::move(servers)), secondary_order_(servers_.size()) {
+    std::iota(secondary_order_.begin(), secondary_order_.end(), 0);
+  }
 
   Result<HttpsResponse> send_request(const HttpRequest& request) override {
     if (Clock::now() >= failback_time_) preferred_index_ = 0;
     Result<HttpsResponse> response = run_attempts(request);
-    if (!response) switch_address();
-    for (const auto& attempt : std::exchange(attempts_, {})) attempt->connection->close();
+    if (!response && request.excluded_indexes.empty()) switch_address();
+    for (const auto& attempt : std::exchange(attempts_, {})) {
+      attempt->connection->close();
+      if (attempt->connecting_address) {
+        demote_cached_address(servers_[attempt->server_index].address,
+                              *attempt->connecting_address);
+      }
+      if (response && response->address_index == attempt->server_index) continue;
+      std::erase(secondary_order_, attempt->server_index);
+      secondary_order_.push_back(attempt->server_index);
+    }
     return response;
   }
 
+  size_t get_address_count() const override { return servers_.size(); }
   void switch_address() override { set_preferred_index((preferred_index_ + 1) % servers_.size()); }
   void redirect_requests(size_t index) override {
     asio::post(*io_, [this, index] {
@@ -124,16 +142,35 @@ class HedgingClient final : public HttpsClient {
   void cancel() override { io_->stop(); }
 
  private:
+  // The addresses that may receive `request`, the preferred one first.
+  std::vector<size_t> list_candidates(const HttpRequest& request) const {
+    std::vector<size_t> indexes;
+    for (size_t offset = 0; offset < servers_.size(); ++offset) {
+      const size_t index = request.excluded_indexes.empty()
+                               ? (preferred_index_ + offset) % servers_.size()
+                               : secondary_order_[offset];
+      if (!request.excluded_indexes.contains(index)) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
   Result<HttpsResponse> run_attempts(const HttpRequest& request) {
+    const size_t candidate_count = list_candidates(request).size();
+    if (candidate_count == 0) {
+      return make_error(ErrorCode::kUnavailable, "excluded_indexes leaves no address");
+    }
     const auto deadline = Clock::now() + request.timeout;
     auto hedge_time = Clock::now();
     size_t attempt_count = 0;
     bool has_refusal = false;
     Error error{ErrorCode::kTimeout, "no answer before the timeout"};
     while (Clock::now() < deadline && !io_->stopped()) {
-      if (std::exchange(is_redirected_, false)) start_attempt(request, preferred_index_);
+      if (std::exchange(is_redirected_, false) &&
+          !request.excluded_indexes.contains(preferred_index_)) {
+        start_attempt(request, preferred_index_);
+      }
       if (Clock::now() >= hedge_time) {
-        start_attempt(request, (preferred_index_ + attempt_count++) % servers_.size());
+        start_attempt(request, list_candidates(request)[attempt_count++ % candidate_count]);
         hedge_time = Clock::now() + request.hedge_interval;
       }
       io_->run_one_until(std::min(deadline, hedge_time));
@@ -148,7 +185,7 @@ class HedgingClient final : public HttpsClient {
       has_refusal |= is_refusal;
       if (attempt->is_connection_reused && !is_refusal) {
         start_attempt(request, attempt->server_index);  // The server may have restarted.
-      } else if (attempt_count < servers_.size()) {
+      } else if (attempt_count < candidate_count) {
         hedge_time = Clock::now();
       } else if (attempts_.empty()) {
         break;
@@ -166,6 +203,7 @@ class HedgingClient final : public HttpsClient {
     attempt.request.set(http::field::host, server.address);
     for (const auto& [name, value] : request.headers) attempt.request.set(name, value);
     attempt.request.prepare_payload();
+    attempt.parser.body_limit(request.max_response_bytes);
     attempt.is_connection_reused = server.idle_connection != nullptr;
     if (attempt.is_connection_reused) {
       attempt.connection = std::move(server.idle_connection);
@@ -192,12 +230,21 @@ class HedgingClient final : public HttpsClient {
     }
     if (attempt.parser.keep_alive()) server.idle_connection = std::move(attempt.connection);
     HttpsResponse response{attempt.parser.get().result_int(),
-                           std::move(attempt.parser.get().body())};
+                           std::move(attempt.parser.get().body()), attempt.server_index};
     if (request.requires_status_ok && attempt.parser.get().result() != http::status::ok) {
       return make_error(ErrorCode::kUnavailable, "{}: status {}: {:.200}", server.address,
                         response.status, extract_error_message(response.body));
     }
-    if (attempt.server_index != preferred_index_) set_preferred_index(attempt.server_index);
+    for (const auto& field : attempt.parser.get()) {
+      response.headers[boost::to_lower_copy(std::string(field.name_string()))] =
+          std::string(field.value());
+    }
+    if (!request.excluded_indexes.empty()) {
+      std::erase(secondary_order_, attempt.server_index);
+      secondary_order_.insert(secondary_order_.begin(), attempt.server_index);
+    } else if (attempt.server_index != preferred_index_) {
+      set_preferred_index(attempt.server_index);
+    }
     return response;
   }
 
@@ -210,6 +257,7 @@ class HedgingClient final : public HttpsClient {
   const std::shared_ptr<asio::io_context> io_ = std::make_shared<asio::io_context>();
   asio::executor_work_guard<asio::io_context::executor_type> work_{io_->get_executor()};
   std::vector<Server> servers_;
+  std::vector<size_t> secondary_order_;  // For requests with excluded_indexes; silent ones last.
   std::vector<std::shared_ptr<Attempt>> attempts_;
   size_t preferred_index_ = 0;
   Clock::time_point failback_time_;

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "etcd/etcd_cluster_fixture.h"
+#include "simulator/known_miss.h"
 
 namespace buddy {
 namespace {
@@ -22,6 +23,7 @@ class CallbackClient final : public HttpsClient {
   Result<HttpsResponse> send_request(const HttpRequest& request) override {
     return handler_(request);
   }
+  size_t get_address_count() const override { return 1; }
   void switch_address() override {}
   void redirect_requests(size_t) override {}
   void cancel() override {}
@@ -68,6 +70,7 @@ class LeaderWatchdogTest : public EventLoopFixture {
   Duration handshake_duration_ = 5ms;
   std::array<uint64_t, 3> commit_indexes_ = {9, 9, 8};
   std::optional<size_t> losing_candidate_index_;
+  Duration election_duration_{};
 
   std::vector<size_t> candidate_indexes_;
   std::vector<size_t> redirected_indexes_;
@@ -93,6 +96,7 @@ class LeaderWatchdogTest : public EventLoopFixture {
     EXPECT_THAT(request.body, ElementsAre(0x08, 14, 0x10, index + 1, 0x18, 1, 0x20, term_));
     candidate_indexes_.push_back(index);
     ++term_;
+    election_end_time_ = time_ + election_duration_;
     leader_identifier_ = index == losing_candidate_index_ ? 0 : index + 1;
     return {204};
   }
@@ -100,7 +104,7 @@ class LeaderWatchdogTest : public EventLoopFixture {
   Json make_status(size_t index) const {
     return {{"version", "3.4.23"},
             {"header", {{"member_id", std::to_string(index + 1)}}},
-            {"leader", std::to_string(leader_identifier_)},
+            {"leader", std::to_string(time_ < election_end_time_ ? 0 : leader_identifier_)},
             {"raftTerm", std::to_string(term_)},
             {"raftIndex", std::to_string(commit_indexes_[index])}};
   }
@@ -115,6 +119,7 @@ class LeaderWatchdogTest : public EventLoopFixture {
     return list;
   }
 
+  Duration election_end_time_{};
   uint64_t term_ = 2;
   uint64_t leader_identifier_ = 1;
 };
@@ -133,6 +138,14 @@ TEST_F(LeaderWatchdogTest, TriesTheOtherFollowerIfTheFirstDoesNotWin) {
   EXPECT_THAT(candidate_indexes_, ElementsAre(2, 1));
   EXPECT_THAT(redirected_indexes_, ElementsAre(1));
   EXPECT_LT(replacement_delay_, 230ms);
+}
+
+TEST_F(LeaderWatchdogTest, LetsASlowElectionFinish) {
+  election_duration_ = 100ms;
+  run_watchdog();
+  EXPECT_EQ(redirected_indexes_.size(), 1U);
+  check_known_miss(candidate_indexes_.size(), size_t{1},
+                   "no status tells a slow election from a lost one");
 }
 
 TEST_F(LeaderWatchdogTest, ToleratesOneLostProbeWhereHandshakesAreSlow) {

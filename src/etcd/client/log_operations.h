@@ -3,7 +3,7 @@
 // The blocking form of DurableLog's operations. docs/etcd.md gives the key layout.
 
 #include "control/log/durable_log.h"
-#include "etcd/client/etcd_api.h"
+#include "etcd/client/confirming_client.h"
 
 namespace buddy {
 
@@ -18,12 +18,17 @@ struct AppendRequest {
 // Putting this into etcd sets LogHead::is_truncated.
 KeyValue make_truncation_marker();
 
-Result<LogPage> read_log_page(HttpsClient& client, uint64_t first_index, size_t max_record_count,
-                              Duration timeout);
-Result<bool> append_log_record(HttpsClient& client, const AppendRequest& request, Duration timeout);
+// The last index in one member's database, unconfirmed. If `is_ordered`, the member first applies
+// every committed entry.
+Result<uint64_t> read_last_index(HttpsClient& client, bool is_ordered, Duration timeout);
+
+Result<LogPage> read_log_page(ConfirmingClient& client, uint64_t first_index,
+                              size_t max_record_count, Duration timeout);
+Result<bool> append_log_record(ConfirmingClient& client, const AppendRequest& request,
+                               Duration timeout);
 
 // `nonce` is random, and separates concurrent uploads for one index.
-Result<> write_log_snapshot(HttpsClient& client, const LogSnapshot& snapshot, uint64_t nonce);
-Result<LogSnapshot> read_log_snapshot(HttpsClient& client);
+Result<> write_log_snapshot(ConfirmingClient& client, const LogSnapshot& snapshot, uint64_t nonce);
+Result<LogSnapshot> read_log_snapshot(ConfirmingClient& client);
 
 }  // namespace buddy

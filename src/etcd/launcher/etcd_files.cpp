@@ -1,10 +1,12 @@
 #include "etcd/launcher/etcd_files.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include <google/protobuf/unknown_field_set.h>
@@ -12,6 +14,7 @@
 
 #include "common/buffer.h"
 #include "common/units.h"
+#include "etcd/launcher/etcd_encoding.h"
 #include "runtime/file_descriptor.h"
 
 namespace buddy {
@@ -22,44 +25,10 @@ namespace fs = std::filesystem;
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kPreallocatedSegmentBytes = 64'000'000;
 
-Buffer read_file_or_empty(const fs::path& path) {
-  std::error_code error;
-  const uintmax_t size = fs::file_size(path, error);
-  const Buffer content = Buffer::allocate(error ? 0 : size);
-  std::ifstream file(path, std::ios::binary);
-  file.read(reinterpret_cast<char*>(content.data()), static_cast<std::streamsize>(content.size()));
-  return content.slice(0, file.gcount());
-}
-
 bool is_zero(ByteSpan bytes) {
   return bytes.empty() || (bytes[0] == std::byte{0} &&
                            std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
-
-ByteSpan get_clamped_range(ByteSpan bytes, uint64_t offset, uint64_t size = UINT64_MAX) {
-  bytes = bytes.subspan(std::min<uint64_t>(offset, bytes.size()));
-  return bytes.first(std::min<uint64_t>(size, bytes.size()));
-}
-
-// A protobuf message with at most one bytes field, read without its schema.
-struct Message {
-  explicit Message(ByteSpan encoded) {
-    using google::protobuf::UnknownField;
-    google::protobuf::UnknownFieldSet fields;
-    is_valid = fields.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()));
-    for (int index = 0; index < fields.field_count(); ++index) {
-      const UnknownField& field = fields.field(index);
-      if (field.type() == UnknownField::TYPE_LENGTH_DELIMITED) data = field.length_delimited();
-      if (field.type() == UnknownField::TYPE_VARINT && field.number() < std::ssize(integers)) {
-        integers[field.number()] = field.varint();
-      }
-    }
-  }
-
-  bool is_valid = false;
-  std::array<uint64_t, 4> integers{};  // By field number.
-  std::string data;
-};
 
 // Numbers the fields from 1, with `data` last.
 std::string encode_message(std::initializer_list<uint64_t> integers, const std::string& data = {}) {
@@ -84,6 +53,14 @@ std::string encode_put_request(const KeyValue& entry) {
   return encoded;
 }
 
+// CRC-32C.
+uint32_t extend_checksum(uint32_t checksum, const std::string& data) {
+  boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> crc(
+      boost::detail::reflect_unsigned(~checksum));
+  crc.process_bytes(data.data(), data.size());
+  return crc.checksum();
+}
+
 class WriteAheadLogReader {
  public:
   enum class Ending { kClean, kIrregular, kDamaged };
@@ -101,13 +78,21 @@ class WriteAheadLogReader {
       if (length > rest.size()) return Ending::kDamaged;
       const uint64_t begin = offset + sizeof(length);
       offset = begin + divide_rounding_up(length, 8) * 8;
-      if (read_record(Message(rest.first(length)))) continue;
+      if (read_record(EtcdMessage(rest.first(length)))) continue;
       if (!has_zero_sector(segment, begin, offset)) return Ending::kDamaged;
       return is_zero(get_clamped_range(segment, offset)) ? Ending::kClean : Ending::kIrregular;
     }
   }
 
   RaftPosition get_position() const { return position_; }
+  uint64_t get_cluster_identifier() const { return cluster_identifier_; }
+  // etcd ignores a snapshot that it received just before a crash, without the hard state after it.
+  RaftPosition find_committed_snapshot() const {
+    const auto latest =
+        std::find_if(snapshots_.rbegin(), snapshots_.rend(),
+                     [&](RaftPosition entry) { return entry.index <= commit_index_; });
+    return latest == snapshots_.rend() ? RaftPosition() : *latest;
+  }
   // Where the valid records of the last segment end.
   uint64_t get_end_offset() const { return end_offset_; }
 
@@ -124,10 +109,10 @@ class WriteAheadLogReader {
   static constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
   // Raft needs (term, index) to identify an entry, and other members may have reached later terms.
   static constexpr uint64_t kRaftTermMargin = 1'000'000;
-  enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+  enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
   std::string encode_frame(RecordType type, const std::string& data) {
-    checksum_ = extend_checksum(data);
+    checksum_ = extend_checksum(checksum_, data);
     std::string record = encode_message({type, checksum_}, data);
     const uint64_t padding_bytes = -record.size() % 8;
     const uint64_t length = record.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56);
@@ -145,15 +130,8 @@ class WriteAheadLogReader {
     return false;
   }
 
-  // Each record carries the CRC-32C of all data so far.
-  uint32_t extend_checksum(const std::string& data) const {
-    boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> crc(
-        boost::detail::reflect_unsigned(~checksum_));
-    crc.process_bytes(data.data(), data.size());
-    return crc.checksum();
-  }
-
-  bool read_record(const Message& record) {
+  // Each record carries the checksum of all data so far.
+  bool read_record(const EtcdMessage& record) {
     const uint64_t type = record.integers[1];
     const auto checksum = static_cast<uint32_t>(record.integers[2]);
     if (!record.is_valid || type == 0) return false;
@@ -162,11 +140,15 @@ class WriteAheadLogReader {
       checksum_ = checksum;
       return is_continuous;
     }
-    if (extend_checksum(record.data) != checksum) return false;
+    const std::string& data = record.strings[3];
+    if (extend_checksum(checksum_, data) != checksum) return false;
     checksum_ = checksum;
 
-    const auto fields = Message(std::as_bytes(std::span(record.data))).integers;
+    const auto fields = EtcdMessage(std::as_bytes(std::span(data))).integers;
+    if (type == kMetadata) cluster_identifier_ = fields[2];
     if (type == kState) term_ = fields[1];
+    if (type == kState) commit_index_ = fields[3];
+    if (type == kSnapshot) snapshots_.insert({.term = fields[2], .index = fields[1]});
     if (type == kEntry) position_ = {.term = fields[2], .index = fields[3]};
     if (type == kSnapshot) position_ = std::max(position_, {.term = fields[2], .index = fields[1]});
     return true;
@@ -175,7 +157,10 @@ class WriteAheadLogReader {
   uint32_t checksum_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t term_ = 0;
+  uint64_t commit_index_ = 0;
+  uint64_t cluster_identifier_ = 0;
   RaftPosition position_;
+  std::set<RaftPosition> snapshots_;
 };
 
 // A tool that restores a file and its modification time leaves a later change time.
@@ -183,6 +168,21 @@ bool was_last_changed_by_write(const fs::path& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
          status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
+}
+
+// etcd preallocates a segment, so its end is an unwritten extent. A tool that overwrites the file
+// in place leaves zeros or a hole there. tmpfs has no extents.
+bool has_preallocated_end(const fs::path& path) {
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
+  auto* const request = reinterpret_cast<fiemap*>(storage.data());
+  request->fm_start = kPreallocatedSegmentBytes - 1;
+  request->fm_length = 1;
+  request->fm_flags = FIEMAP_FLAG_SYNC;
+  request->fm_extent_count = 1;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (ioctl(file.get(), FS_IOC_FIEMAP, request) != 0) return errno == EOPNOTSUPP;
+  return request->fm_mapped_extents == 1 &&
+         (request->fm_extents[0].fe_flags & FIEMAP_EXTENT_UNWRITTEN) != 0;
 }
 
 std::set<fs::path> list_segments(const fs::path& directory) {
@@ -206,65 +206,13 @@ Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
     }
     is_last_segment_unmodified = ending == Ending::kClean &&
                                  segment.size() >= kPreallocatedSegmentBytes &&
-                                 was_last_changed_by_write(path);
+                                 was_last_changed_by_write(path) && has_preallocated_end(path);
   }
   if (reader.get_position().index == 0) {
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
-  return WriteAheadLogSummary{reader.get_position(), is_last_segment_unmodified};
-}
-
-// The structures of bbolt.
-struct PageHeader {
-  uint64_t identifier;
-  uint16_t flags;
-  uint16_t element_count;
-  uint32_t overflow_page_count;
-};
-
-struct MetaPage {
-  PageHeader header;
-  uint32_t magic, version, page_bytes, flags;
-  uint64_t root_page, root_sequence, free_list_page, page_count, transaction, checksum;
-};
-
-struct BranchElement {
-  uint32_t key_offset, key_bytes;
-  uint64_t child_page;
-};
-
-struct LeafElement {
-  uint32_t flags, key_offset, key_bytes, value_bytes;
-};
-
-constexpr uint32_t kDatabaseMagic = 0xED0CDAED;
-constexpr uint16_t kBranchPageFlag = 1;
-constexpr uint16_t kLeafPageFlag = 2;
-constexpr uint32_t kBucketElementFlag = 1;
-
-// Appends the page's children to `pending`. Returns false if the page is malformed.
-bool inspect_page(ByteSpan page, uint64_t identifier, std::vector<uint64_t>& pending) {
-  PageHeader header{};
-  if (!consume_struct(page, header) || header.identifier != identifier) return false;
-  if (header.flags != kBranchPageFlag && header.flags != kLeafPageFlag) return false;
-  for (size_t index = 0; index < header.element_count; ++index) {
-    const ByteSpan origin = page;  // Offsets are relative to their element.
-    if (header.flags == kBranchPageFlag) {
-      BranchElement element{};
-      if (!consume_struct(page, element)) return false;
-      pending.push_back(element.child_page);
-      continue;
-    }
-    LeafElement element{};
-    if (!consume_struct(page, element) || element.key_bytes == 0) return false;
-    ByteSpan value = get_clamped_range(origin, uint64_t{element.key_offset} + element.key_bytes,
-                                       element.value_bytes);
-    if (value.size() != element.value_bytes) return false;
-    uint64_t bucket_root = 0;  // 0 for a bucket that is stored inline.
-    if (element.flags == kBucketElementFlag && !consume_struct(value, bucket_root)) return false;
-    if (bucket_root != 0) pending.push_back(bucket_root);
-  }
-  return true;
+  return WriteAheadLogSummary{reader.get_position(), reader.find_committed_snapshot(),
+                              reader.get_cluster_identifier(), is_last_segment_unmodified};
 }
 
 }  // namespace
@@ -290,32 +238,13 @@ Result<> commit_write_ahead_log(const fs::path& directory, const KeyValue& marke
   return {};
 }
 
-Result<> inspect_database(const fs::path& path) {
-  const Buffer content = read_file_or_empty(path);
-  if (content.empty()) return make_error(ErrorCode::kNotFound, "{} is missing", path.string());
-  const ByteSpan database = content.span();
-
-  // The first two pages hold the two latest roots.
-  MetaPage meta{};
-  MetaPage other{};
-  ByteSpan bytes = database;
-  bool is_valid = consume_struct(bytes, meta);
-  bytes = get_clamped_range(database, meta.page_bytes);
-  is_valid = is_valid && consume_struct(bytes, other) && meta.magic == kDatabaseMagic &&
-             other.magic == kDatabaseMagic;
-  if (other.transaction > meta.transaction) meta = other;
-
-  std::set<uint64_t> visited;
-  std::vector<uint64_t> pending = {meta.root_page};
-  while (is_valid && !pending.empty()) {
-    const uint64_t identifier = pending.back();
-    pending.pop_back();
-    is_valid = visited.insert(identifier).second &&
-               inspect_page(get_clamped_range(database, identifier * meta.page_bytes), identifier,
-                            pending);
-  }
-  if (!is_valid) return make_error(ErrorCode::kDamaged, "{} has an invalid page", path.string());
-  return {};
+Result<> inspect_raft_snapshot(const fs::path& directory, RaftPosition position) {
+  const fs::path path =
+      directory / fmt::format("{:016x}-{:016x}.snap", position.term, position.index);
+  const EtcdMessage snapshot(read_file_or_empty(path).span());
+  const std::string& data = snapshot.strings[2];
+  if (!data.empty() && extend_checksum(0, data) == snapshot.integers[1]) return {};
+  return make_error(ErrorCode::kDamaged, "{} is missing or fails its checksum", path.string());
 }
 
 }  // namespace buddy

@@ -12,6 +12,8 @@ namespace buddy {
 
 struct WriteAheadLogSummary {
   RaftPosition position;
+  RaftPosition snapshot_position;  // Of the snapshot that etcd would start from, or zeros.
+  uint64_t cluster_identifier = 0;
   // The log ends as a killed etcd leaves it, and nothing else has touched its last file.
   bool is_last_segment_unmodified = false;
 };
@@ -24,8 +26,7 @@ Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path
 // drops the entries after it, although they may have been acknowledged.
 Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker);
 
-// Verifies the page tree of a bbolt database, which etcd would otherwise crash on. Fails with
-// kNotFound or kDamaged.
-Result<> inspect_database(const std::filesystem::path& path);
+// Verifies the file with etcd's membership as of `position`. Fails with kDamaged.
+Result<> inspect_raft_snapshot(const std::filesystem::path& directory, RaftPosition position);
 
 }  // namespace buddy

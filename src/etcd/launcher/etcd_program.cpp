@@ -17,6 +17,8 @@ namespace {
 // Before adding one, run etcd_test with it in PATH: etcd_files.cpp reads its private
 // files, and 3.7 lacks a flag that the launcher passes.
 constexpr std::array<std::string_view, 2> kSupportedVersions = {"3.4", "3.5"};
+// After a crash, these can skip committed entries on one member.
+constexpr std::array<std::string_view, 3> kUnsafeVersions = {"3.5.0", "3.5.1", "3.5.2"};
 constexpr std::string_view kVersionPrefix = "etcd Version: ";
 constexpr size_t kMaxVersionTextBytes = 256;
 
@@ -74,6 +76,12 @@ Result<EtcdProgram> inspect_etcd_program(const std::string& program) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is etcd {}, expected {}: install one of those, or set etcd.program to it",
                       *path, version, fmt::join(kSupportedVersions, " or "));
+  }
+  if (std::ranges::count(kUnsafeVersions, version.substr(0, version.find_first_of("-+"))) > 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is etcd {}, which can lose committed entries in a crash: install 3.5.3 "
+                      "or a later 3.5, or set etcd.program to it",
+                      *path, version);
   }
   return EtcdProgram{*path, version};
 }

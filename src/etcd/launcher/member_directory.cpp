@@ -1,14 +1,17 @@
 #include "etcd/launcher/member_directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <fstream>
 
 #include "common/log.h"
 #include "etcd/client/log_operations.h"
-#include "etcd/launcher/etcd_files.h"
+#include "etcd/launcher/etcd_database.h"
+#include "etcd/launcher/etcd_encoding.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_system.h"
 
@@ -16,6 +19,9 @@ namespace buddy {
 namespace {
 
 namespace fs = std::filesystem;
+
+// More than the files that a start writes.
+constexpr size_t kWriteProbeBytes = 64 * kKiB;
 
 Result<> remove_path(const fs::path& path) {
   std::error_code error;
@@ -31,8 +37,9 @@ Result<> recreate_file(const fs::path& path, std::string_view content) {
 }
 
 // Differs after the file system has been mounted again, which a block-level rollback requires. The
-// sysfs directory of a mounted ext4 or XFS identifies it across mount namespaces.
-std::string get_mount_identity(const struct statx& status) {
+// sysfs directory of a mounted ext4 or XFS identifies it across mount namespaces. Fails for file
+// systems such as btrfs and ZFS, whose snapshots keep inodes and change times, and need no remount.
+Result<std::string> get_mount_identity(const fs::path& path, const struct statx& status) {
   std::error_code ignored;
   const fs::path device = fs::read_symlink(
       fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor), ignored);
@@ -42,7 +49,13 @@ std::string get_mount_identity(const struct statx& status) {
       return fmt::format("sysfs:{}", entry.st_ino);
     }
   }
-  return fmt::format("mount:{}", status.stx_mnt_id);
+  struct statfs file_system {};
+  if (statfs(path.c_str(), &file_system) == 0 &&
+      (file_system.f_type == TMPFS_MAGIC || file_system.f_type == OVERLAYFS_SUPER_MAGIC)) {
+    return fmt::format("mount:{}", status.stx_mnt_id);
+  }
+  return make_error(ErrorCode::kNotFound, "the file system of {} can be rolled back unnoticed",
+                    path.string());
 }
 
 }  // namespace
@@ -55,35 +68,67 @@ Result<> MemberDirectory::acquire_lock() const {
                     errno == EWOULDBLOCK ? "another etcd member uses it" : describe_errno(errno));
 }
 
+Result<WriteAheadLogSummary> MemberDirectory::verify_files() const {
+  Result<WriteAheadLogSummary> log = inspect_write_ahead_log(get_member_path() / "wal");
+  RETURN_IF_ERROR(log);
+  const fs::path directory = get_member_path() / "snap";
+  const auto inspect_file = [&](const std::string& name) {
+    return inspect_database(read_file_or_empty(directory / name).span(), log->position.index);
+  };
+  const Result<DatabaseSummary> database = inspect_file("db");
+  RETURN_IF_ERROR(database);
+  const uint64_t snapshot_index = log->snapshot_position.index;
+  if (snapshot_index == 0) return log;
+  RETURN_IF_ERROR(inspect_raft_snapshot(directory, log->snapshot_position));
+  // After a crash, the database that came with the snapshot may not yet have replaced the old one.
+  if (database->consistent_index < snapshot_index &&
+      !inspect_file(fmt::format("{:016x}.snap.db", snapshot_index))) {
+    return make_error(ErrorCode::kDamaged,
+                      "etcd's database has consistent_index={}, but its Raft snapshot has index {}",
+                      database->consistent_index, snapshot_index);
+  }
+  return log;
+}
+
 MemberReport MemberDirectory::inspect() const {
-  const auto log = inspect_write_ahead_log(get_member_path() / "wal");
-  const Result<> database = inspect_database(get_member_path() / "snap" / "db");
-  if (log && database) {
+  const Result<WriteAheadLogSummary> log = verify_files();
+  if (log) {
     const Result<std::string> recorded = read_private_file(get_fingerprint_path());
     const Result<std::string> actual = compute_fingerprint();
     const bool is_proven =
         log->is_last_segment_unmodified && recorded && actual && *recorded == *actual;
     return {.state = is_proven ? MemberState::kProven : MemberState::kUnproven,
-            .position = log->position};
+            .position = log->position,
+            .cluster_identifier = log->cluster_identifier};
   }
   std::error_code ignored;
   if (fs::exists(get_member_path(), ignored)) {
-    log_event(LogLevel::kWarning, "etcd_data_unusable", "reason=\"{}\"",
-              log ? database.error().message : log.error().message);
+    log_event(LogLevel::kWarning, "etcd_data_unusable", "reason=\"{}\"", log.error().message);
     return {.state = MemberState::kEmpty};
   }
-  return {.state = fs::exists(get_authorization_path(), ignored) ? MemberState::kEmptyAuthorized
-                                                                 : MemberState::kEmpty};
+  if (!fs::exists(get_authorization_path(), ignored)) return {.state = MemberState::kEmpty};
+  MemberReport report{.state = MemberState::kEmptyAuthorized};
+  std::ifstream(get_authorization_path()) >> report.bootstrap_token;
+  return report;
 }
 
-Result<> MemberDirectory::authorize_bootstrap() const {
+Result<> MemberDirectory::check_writable() const {
+  std::error_code ignored;
+  const fs::path path =
+      (fs::exists(get_member_path(), ignored) ? get_member_path() : root_) / "write-probe";
+  const Result<> creation = recreate_file(path, std::string(kWriteProbeBytes, 'x'));
+  const Result<> removal = remove_path(path);
+  return creation ? removal : creation;
+}
+
+Result<> MemberDirectory::authorize_bootstrap(uint64_t token) const {
   if (std::error_code ignored; fs::exists(get_etcd_path(), ignored)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} already holds etcd data, so it cannot form a new cluster",
                       root_.string());
   }
   RETURN_IF_ERROR(create_private_directory(root_));
-  return recreate_file(get_authorization_path(), "");
+  return replace_file(get_authorization_path(), std::to_string(token), /*is_durable=*/true);
 }
 
 Result<> MemberDirectory::commit_all_entries() const {
@@ -123,7 +168,9 @@ Result<std::string> MemberDirectory::compute_fingerprint() const {
     if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID, &status) != 0) {
       return make_error(ErrorCode::kNotFound, "{}: {}", path.string(), describe_errno(errno));
     }
-    fingerprint += fmt::format(" {}/{}/{}.{:09}", get_mount_identity(status), status.stx_ino,
+    const Result<std::string> mount_identity = get_mount_identity(path, status);
+    RETURN_IF_ERROR(mount_identity);
+    fingerprint += fmt::format(" {}/{}/{}.{:09}", *mount_identity, status.stx_ino,
                                status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
   }
   return fingerprint;

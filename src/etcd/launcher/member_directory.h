@@ -4,7 +4,7 @@
 #include <string>
 
 #include "common/result.h"
-#include "etcd/launcher/start_decision.h"
+#include "etcd/launcher/etcd_files.h"
 
 namespace buddy {
 
@@ -22,7 +22,11 @@ class MemberDirectory {
   // Reports the state and position, without a name.
   MemberReport inspect() const;
 
-  Result<> authorize_bootstrap() const;
+  // Fails if the file system is read-only or full. Leaves the fingerprint valid.
+  Result<> check_writable() const;
+
+  // `token` is MemberReport::bootstrap_token.
+  Result<> authorize_bootstrap(uint64_t token = 0) const;
   // Keeps the whole log through --force-new-cluster, and sets LogHead::is_truncated.
   Result<> commit_all_entries() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
@@ -36,6 +40,7 @@ class MemberDirectory {
   std::filesystem::path get_authorization_path() const { return root_ / "bootstrap-authorized"; }
   std::filesystem::path get_fingerprint_path() const { return get_member_path() / "fingerprint"; }
   std::filesystem::path get_anchor_path() const { return get_member_path() / "fingerprint-anchor"; }
+  Result<WriteAheadLogSummary> verify_files() const;
   Result<std::string> compute_fingerprint() const;
 
   std::filesystem::path root_;

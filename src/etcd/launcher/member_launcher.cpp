@@ -1,6 +1,7 @@
 #include "etcd/launcher/member_launcher.h"
 
 #include <algorithm>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -17,6 +18,9 @@ namespace buddy {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kWriteProbeInterval = 1s;
+// Each attempt downloads the databases of the other members.
+constexpr Duration kDamagedSourceInterval = 5s;
 
 // docs/etcd.md explains each value.
 constexpr std::array kFixedArguments = {"--heartbeat-interval=25",
@@ -34,7 +38,8 @@ constexpr std::array kFixedArguments = {"--heartbeat-interval=25",
                                         "--log-level=error"};
 
 struct StartPlan {
-  bool is_new_cluster = false;
+  // Nonzero for a new cluster.
+  uint64_t bootstrap_token = 0;
   // etcd ignores these when it has data.
   std::vector<EtcdMember> members;
 };
@@ -110,26 +115,47 @@ class MemberLauncher {
     if (options_.is_sole_survivor) return plan_sole_survivor(*peers);
 
     for (;; std::this_thread::sleep_for(kPollInterval)) {
+      if (!endpoint_.get_report().is_writable) {
+        std::this_thread::sleep_for(kWriteProbeInterval);
+        inspect_disk();
+        continue;
+      }
       if (peers->is_majority_healthy()) {
         Result<StartPlan> plan = rejoin_cluster(*peers);
-        if (plan || !is_retryable(plan.error().code)) return plan;
+        const bool is_source_damaged = !plan && plan.error().code == ErrorCode::kDamaged;
+        if (plan || (!is_source_damaged && !is_retryable(plan.error().code))) return plan;
         log_progress("etcd_member_waiting", plan.error().message);
+        if (is_source_damaged) std::this_thread::sleep_for(kDamagedSourceInterval);
         continue;
       }
       const std::vector<MemberReport> reports = peers->fetch_reports();
+      RETURN_IF_ERROR(update_bootstrap_token(reports));
       const StartDecision decision = decide_start(endpoint_.get_report(), reports);
       const bool is_waiting = decision.action == StartAction::kWait;
       log_progress(is_waiting ? "etcd_member_waiting" : "etcd_member_starting", decision.reason);
-      if (!is_waiting)
-        return StartPlan{decision.action == StartAction::kBootstrap, options_.members};
+      if (!is_waiting) return StartPlan{endpoint_.get_report().bootstrap_token, options_.members};
     }
   }
 
-  // A healthy majority has every committed entry, so whatever this disk holds is dispensable.
+  // The token is durable before it is reported, because a peer may then start with it.
+  Result<> update_bootstrap_token(const std::vector<MemberReport>& peers) {
+    const MemberReport self = endpoint_.get_report();
+    if (self.state != MemberState::kEmptyAuthorized) return {};
+    std::random_device device;
+    const uint64_t token =
+        choose_bootstrap_token(self, peers, std::uniform_int_distribution<uint64_t>(1)(device));
+    if (token == self.bootstrap_token) return {};
+    RETURN_IF_ERROR(directory_.authorize_bootstrap(token));
+    inspect_disk();
+    return {};
+  }
+
+  // A healthy majority has every committed entry. Once the database that would replace this disk's
+  // is verified, whatever this disk holds is dispensable.
   Result<StartPlan> rejoin_cluster(MemberPeers& peers) {
     // A joining etcd exits if the membership changes before it has started, so joins take turns.
     for (const MemberReport& peer : peers.fetch_reports()) {
-      if (is_launcher_state(peer.state) && peer.name < self_.name) {
+      if (is_launcher_state(peer.state) && peer.is_writable && peer.name < self_.name) {
         return make_error(ErrorCode::kUnavailable, "{} joins first", peer.name);
       }
     }
@@ -138,6 +164,7 @@ class MemberLauncher {
       return make_error(ErrorCode::kUnavailable, "no member reports the cluster's version");
     }
     RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
+    RETURN_IF_ERROR(peers.verify_leader_database());
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
     inspect_disk();
@@ -165,9 +192,15 @@ class MemberLauncher {
   }
 
   void inspect_disk() {
-    MemberReport report = directory_.inspect();
+    // The other members must not wait for a disk on which etcd cannot start.
+    const Result<> probe = directory_.check_writable();
+    MemberReport report = probe ? directory_.inspect()
+                                : MemberReport{.state = MemberState::kEmpty, .is_writable = false};
     report.name = self_.name;
     endpoint_.set_report(std::move(report));
+    if (!probe) {
+      log_progress("etcd_member_waiting", "its disk is not writable: " + probe.error().message);
+    }
   }
 
   void log_progress(std::string_view event, const std::string& reason) {
@@ -192,7 +225,7 @@ class MemberLauncher {
         "--initial-advertise-peer-urls=https://" + self_.peer_address,
         "--advertise-client-urls=https://" + self_.client_address,
         fmt::format("--initial-cluster={}", fmt::join(peer_urls, ",")),
-        fmt::format("--initial-cluster-state={}", plan.is_new_cluster ? "new" : "existing")};
+        fmt::format("--initial-cluster-state={}", plan.bootstrap_token != 0 ? "new" : "existing")};
     const std::string certificate_path = directory_.get_certificate_path();
     for (const std::string_view prefix : {"--", "--peer-"}) {
       arguments.push_back(fmt::format("{}cert-file={}", prefix, certificate_path));
@@ -201,6 +234,9 @@ class MemberLauncher {
           fmt::format("{}trusted-ca-file={}", prefix, options_.tls.certificate_path));
     }
     arguments.insert(arguments.end(), kFixedArguments.begin(), kFixedArguments.end());
+    if (plan.bootstrap_token != 0) {
+      arguments.push_back(fmt::format("--initial-cluster-token={:016x}", plan.bootstrap_token));
+    }
     if (!options_.metrics_address.empty()) {
       arguments.push_back("--listen-metrics-urls=http://" +
                           select_listen_address("", options_.metrics_address));

@@ -96,11 +96,13 @@ TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
   const Json members = list_members();
   EtcdMemberOptions options = get_options(0);
   options.etcd_program = get_path("other etcd's");
-  for (const std::string version : {"3.3.27", "3.6.0", "3.7.0-rc.1", "3.40.1", "4.0.0"}) {
+  for (const std::string version :
+       {"3.3.27", "3.5.0", "3.5.2", "3.6.0", "3.7.0-rc.1", "3.40.1", "4.0.0"}) {
     std::ofstream(options.etcd_program) << "#!/bin/sh\necho 'etcd Version: " << version << "'\n";
     fs::permissions(options.etcd_program, fs::perms::owner_all);
     start_member(0, options);
-    EXPECT_TRUE(wait_for_output(0, fmt::format("is etcd {}, expected 3.4 or 3.5", version)));
+    const char* reason = version.starts_with("3.5") ? "which can lose" : "expected 3.4 or 3.5";
+    EXPECT_TRUE(wait_for_output(0, fmt::format("is etcd {}, {}", version, reason)));
     kill_member(0);
   }
   EXPECT_EQ(list_members(), members);

@@ -1,40 +1,47 @@
 #include "etcd/launcher/member_peers.h"
 
 #include <algorithm>
+#include <charconv>
 #include <thread>
 
 #include "etcd/client/launcher_status.h"
+#include "etcd/launcher/rejoin_source.h"
 
 namespace buddy {
 namespace {
 
-constexpr Duration kProbeTimeout = 500ms;
-constexpr CallTiming kHealthTiming{.timeout = 1s, .hedge_interval = 250ms};
+constexpr Duration kMaxProbeTimeout = 4s;
 constexpr CallTiming kMembershipTiming{.timeout = 4s, .hedge_interval = 2s};
 constexpr int kMaxListingPolls = 50;
 constexpr Duration kListingPollInterval = 20ms;
 
 // Returns etcd's answer, a launcher's report, or null.
-Json probe_peer_port(HttpsClient& client, const std::string& target = "/members") {
-  const Result<HttpsResponse> response = client.send_request({.target = target,
-                                                              .timeout = kProbeTimeout,
-                                                              .hedge_interval = kProbeTimeout,
-                                                              .requires_status_ok = false});
+Json parse_probe(const Result<HttpsResponse>& response) {
   if (!response) return nullptr;
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   return body.is_structured() ? std::move(body) : Json();
 }
 
-MemberReport fetch_report(HttpsClient& client, const std::string& name) {
-  const Json answer = probe_peer_port(client);
+MemberReport parse_report(Result<HttpsResponse> response, const std::string& name) {
+  const Json answer = parse_probe(response);
   try {
     if (answer.is_array()) {
       // A member publishes its client address through the log, which takes a majority.
       const bool has_had_majority = std::any_of(
           answer.begin(), answer.end(), [](auto& member) { return member.contains("clientURLs"); });
-      return {name, has_had_majority ? MemberState::kRunning : MemberState::kBootstrapping};
+      MemberReport report{name,
+                          has_had_majority ? MemberState::kRunning : MemberState::kBootstrapping};
+      const std::string& digits = response->headers["x-etcd-cluster-id"];
+      std::from_chars(digits.data(), digits.data() + digits.size(), report.cluster_identifier, 16);
+      return report;
     }
-    return {name, answer.at("launcher_state"), {answer.at("term"), answer.at("index")}};
+    // During an upgrade, a launcher of the previous release omits the later fields.
+    return {.name = name,
+            .state = answer.at("launcher_state"),
+            .position = {answer.at("term"), answer.at("index")},
+            .cluster_identifier = answer.value("cluster_identifier", uint64_t{0}),
+            .bootstrap_token = answer.value("bootstrap_token", uint64_t{0}),
+            .is_writable = answer.value("is_writable", true)};
   } catch (const Json::exception&) {
     return {name, MemberState::kUnreachable};
   }
@@ -45,13 +52,17 @@ MemberReport fetch_report(HttpsClient& client, const std::string& name) {
 HttpsResponse encode_launcher_report(const MemberReport& report) {
   const Json body = {{"launcher_state", report.state},
                      {"term", report.position.term},
-                     {"index", report.position.index}};
+                     {"index", report.position.index},
+                     {"cluster_identifier", report.cluster_identifier},
+                     {"bootstrap_token", report.bootstrap_token},
+                     {"is_writable", report.is_writable}};
   return {kStatusServiceUnavailable, body.dump()};
 }
 
 Result<MemberPeers> MemberPeers::create(const EtcdMemberOptions& options, const EtcdMember& self) {
   MemberPeers peers;
   peers.self_ = self;
+  peers.tls_ = options.tls;
   std::vector<std::string> client_addresses;
   for (const EtcdMember& member : options.members) {
     if (member.name == self.name) continue;
@@ -70,19 +81,31 @@ Result<MemberPeers> MemberPeers::create(const EtcdMemberOptions& options, const 
 std::vector<MemberReport> MemberPeers::fetch_reports() {
   std::vector<MemberReport> reports;
   reports.reserve(peers_.size());
-  for (Peer& peer : peers_) reports.push_back(fetch_report(*peer.client, peer.member.name));
+  for (Peer& peer : peers_) {
+    reports.push_back(parse_report(send_probe(peer, "/members"), peer.member.name));
+  }
   return reports;
 }
 
 bool MemberPeers::is_majority_healthy() {
   return cluster_client_ &&
          run_transaction(*cluster_client_, {{"success", Json::array({make_barrier_operation()})}},
-                         kHealthTiming);
+                         get_health_timing());
+}
+
+Result<> MemberPeers::verify_leader_database() {
+  // The list also has the members that have moved or joined since this configuration was written.
+  auto members = call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
+  RETURN_IF_ERROR(members);
+  std::erase_if(*members, [&](const ListedMember& member) {
+    return member.name == self_.name || has_own_address(member);
+  });
+  return verify_rejoin_source(tls_, *members, get_health_timing());
 }
 
 std::string MemberPeers::fetch_cluster_version() {
   for (Peer& peer : peers_) {
-    Json answer = probe_peer_port(*peer.client, "/version");
+    Json answer = parse_probe(send_probe(peer, "/version"));
     if (!answer.is_object()) continue;
     const Json& version = answer["etcdcluster"];
     if (version.is_string() && version != "not_decided") return version;
@@ -91,7 +114,8 @@ std::string MemberPeers::fetch_cluster_version() {
 }
 
 Result<> MemberPeers::remove_old_identity() {
-  const auto members = call_membership(*cluster_client_, "list", Json::object(), kHealthTiming);
+  const auto members =
+      call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
     if (member.name != self_.name && !has_own_address(member)) continue;
@@ -119,6 +143,21 @@ Result<std::vector<EtcdMember>> MemberPeers::add_new_identity() {
   return members;
 }
 
+Result<HttpsResponse> MemberPeers::send_probe(Peer& peer, const std::string& target) {
+  const auto start_time = std::chrono::steady_clock::now();
+  Result<HttpsResponse> response = peer.client->send_request({.target = target,
+                                                              .timeout = peer.probe_timeout,
+                                                              .hedge_interval = peer.probe_timeout,
+                                                              .requires_status_ok = false});
+  if (response) {
+    answer_timeout_ =
+        std::max(answer_timeout_, 2 * (std::chrono::steady_clock::now() - start_time));
+  } else if (response.error().code == ErrorCode::kTimeout) {
+    peer.probe_timeout = std::min(2 * peer.probe_timeout, kMaxProbeTimeout);
+  }
+  return response;
+}
+
 bool MemberPeers::has_own_address(const ListedMember& member) const {
   return std::ranges::count(member.peer_addresses, self_.peer_address) > 0;
 }
@@ -129,7 +168,7 @@ void MemberPeers::wait_until_peers_list(uint64_t identifier) {
   const auto has_identifier = [&](const Json& member) { return member.at("id") == identifier; };
   for (Peer& peer : peers_) {
     for (int poll_count = 0; poll_count < kMaxListingPolls; ++poll_count) {
-      const Json members = probe_peer_port(*peer.client);
+      const Json members = parse_probe(send_probe(peer, "/members"));
       if (!members.is_array() || std::any_of(members.begin(), members.end(), has_identifier)) break;
       std::this_thread::sleep_for(kListingPollInterval);
     }

@@ -22,6 +22,8 @@ class MemberPeers {
 
   // Whether the other members commit a transaction.
   bool is_majority_healthy();
+  // See verify_rejoin_source.
+  Result<> verify_leader_database();
   // Such as "3.4.0"; empty if no peer tells it.
   std::string fetch_cluster_version();
   // Removes every member that has this one's name or peer address.
@@ -30,15 +32,24 @@ class MemberPeers {
   Result<std::vector<EtcdMember>> add_new_identity();
 
  private:
+  static constexpr Duration kMinProbeTimeout = 500ms;
+
   struct Peer {
     EtcdMember member;
     std::unique_ptr<HttpsClient> client;  // Of the peer port.
+    // Grows while probes time out, because a handshake on a busy host can take seconds.
+    Duration probe_timeout = kMinProbeTimeout;
   };
 
+  Result<HttpsResponse> send_probe(Peer& peer, const std::string& target);
+  // For requests that need no disk, or one sync.
+  CallTiming get_health_timing() const { return {2 * answer_timeout_, answer_timeout_ / 2}; }
   bool has_own_address(const ListedMember& member) const;
   void wait_until_peers_list(uint64_t identifier);
 
   EtcdMember self_;
+  TlsFiles tls_;
+  Duration answer_timeout_ = kMinProbeTimeout;  // Allows for the slowest answered probe.
   std::vector<Peer> peers_;
   std::unique_ptr<HttpsClient> cluster_client_;  // Null if there is no peer.
 };

@@ -1,5 +1,6 @@
 #include "etcd/launcher/start_decision.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include <fmt/format.h>
@@ -7,7 +8,7 @@
 namespace buddy {
 namespace {
 
-StartDecision decide_bootstrap(const std::vector<MemberReport>& peers) {
+StartDecision decide_bootstrap(const MemberReport& self, const std::vector<MemberReport>& peers) {
   for (const MemberReport& peer : peers) {
     if (peer.state == MemberState::kUnreachable) {
       return {StartAction::kWait, "a new cluster needs all members; cannot reach " + peer.name};
@@ -15,6 +16,13 @@ StartDecision decide_bootstrap(const std::vector<MemberReport>& peers) {
     if (peer.state != MemberState::kEmptyAuthorized && peer.state != MemberState::kBootstrapping) {
       return {StartAction::kWait, peer.name + " is not forming a new cluster"};
     }
+    if (peer.state == MemberState::kEmptyAuthorized &&
+        peer.bootstrap_token != self.bootstrap_token) {
+      return {StartAction::kWait, peer.name + " has not yet agreed on the new cluster's identity"};
+    }
+  }
+  if (self.bootstrap_token == 0) {
+    return {StartAction::kWait, "no waiting member has told it the new cluster's identity"};
   }
   return {StartAction::kBootstrap, "every member is empty and authorized"};
 }
@@ -26,7 +34,14 @@ StartDecision decide_bootstrap(const std::vector<MemberReport>& peers) {
 StartDecision decide_unproven_restart(const MemberReport& self,
                                       const std::vector<MemberReport>& peers) {
   size_t running_count = 0;
+  size_t same_cluster_count = 1;
+  const MemberReport* foreign_peer = nullptr;
   for (const MemberReport& peer : peers) {
+    if (peer.cluster_identifier != 0 && peer.cluster_identifier != self.cluster_identifier) {
+      foreign_peer = &peer;
+      continue;
+    }
+    if (peer.state >= MemberState::kUnproven) ++same_cluster_count;
     if (peer.state == MemberState::kUnreachable && !self.is_vouched) {
       return {StartAction::kWait,
               fmt::format("its disk may be old, and the unreachable {0} may have a newer log: "
@@ -39,6 +54,12 @@ StartDecision decide_unproven_restart(const MemberReport& self,
     }
     if (peer.state >= MemberState::kProven) ++running_count;
   }
+  if (foreign_peer != nullptr && 2 * same_cluster_count <= peers.size() + 1) {
+    return {StartAction::kWait,
+            fmt::format("its disk and that of {} belong to different etcd clusters, so one is from "
+                        "before a restore, and no reachable majority has this disk's cluster",
+                        foreign_peer->name)};
+  }
   if (2 * running_count > peers.size() + 1) {
     return {StartAction::kWait, "the running members can elect a leader without this disk"};
   }
@@ -47,6 +68,21 @@ StartDecision decide_unproven_restart(const MemberReport& self,
 
 }  // namespace
 
+uint64_t choose_bootstrap_token(const MemberReport& self, const std::vector<MemberReport>& peers,
+                                uint64_t random_token) {
+  const MemberReport* holder = &self;
+  for (const MemberReport& peer : peers) {
+    if (peer.bootstrap_token != 0 && (holder->bootstrap_token == 0 || peer.name < holder->name)) {
+      holder = &peer;
+    }
+  }
+  if (holder->bootstrap_token != 0) return holder->bootstrap_token;
+  const bool is_first = std::ranges::all_of(peers, [&](const MemberReport& peer) {
+    return peer.state == MemberState::kEmptyAuthorized && self.name < peer.name;
+  });
+  return is_first ? random_token : 0;
+}
+
 StartDecision decide_start(const MemberReport& self, const std::vector<MemberReport>& peers) {
   switch (self.state) {
     case MemberState::kProven:
@@ -54,7 +90,7 @@ StartDecision decide_start(const MemberReport& self, const std::vector<MemberRep
     case MemberState::kUnproven:
       return decide_unproven_restart(self, peers);
     case MemberState::kEmptyAuthorized:
-      return decide_bootstrap(peers);
+      return decide_bootstrap(self, peers);
     default:
       return {
           StartAction::kWait,

@@ -23,7 +23,7 @@ struct RaftPosition {
 // Launchers exchange the values: append, never renumber.
 enum class MemberState {
   kUnreachable,
-  // No usable data.
+  // No usable data, or a disk on which etcd cannot run.
   kEmpty,
   // No data, and authorized to form a new cluster.
   kEmptyAuthorized,
@@ -47,6 +47,14 @@ struct MemberReport {
   RaftPosition position;  // For kUnproven.
   // An operator asserts that the unproven disk was not rolled back. Peers are not told.
   bool is_vouched = false;
+  // Of the etcd cluster to which the data belongs, or 0 if that is unknown. A restore forms a new
+  // cluster, whose terms start again, so positions are comparable only within one.
+  uint64_t cluster_identifier = 0;
+  // For kEmptyAuthorized: the random number from which etcd derives a new cluster's identifiers,
+  // or 0 until the member has one.
+  uint64_t bootstrap_token = 0;
+  // False while the file system is read-only or full. The state is then kEmpty.
+  bool is_writable = true;
 };
 
 enum class StartAction { kWait, kBootstrap, kRestart };
@@ -55,6 +63,11 @@ struct StartDecision {
   StartAction action;
   std::string reason;
 };
+
+// The token that the authorized member `self` must store and report, or 0 while there is none. The
+// members converge on one, which the first by name draws: it passes `random_token`.
+uint64_t choose_bootstrap_token(const MemberReport& self, const std::vector<MemberReport>& peers,
+                                uint64_t random_token);
 
 StartDecision decide_start(const MemberReport& self, const std::vector<MemberReport>& peers);
 

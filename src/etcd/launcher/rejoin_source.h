@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "etcd/client/etcd_api.h"
+
+namespace buddy {
+
+// A joining member may receive the leader's database file as it is. Succeeds if that file is intact
+// and has every record that another of `peers` has. A leader with a damaged file is asked to hand
+// over. Fails with kDamaged if no other member can take over, and otherwise with a retryable error.
+// A peer has `status_timing` to answer.
+Result<> verify_rejoin_source(const TlsFiles& tls, const std::vector<ListedMember>& peers,
+                              CallTiming status_timing);
+
+}  // namespace buddy

@@ -1,0 +1,231 @@
+"""One damaged or old etcd disk never outvotes or blocks the two intact ones."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_records,
+                          find_etcd_leader, flip_record_bit, get_consistent_index,
+                          get_data_directory, get_database_path, get_finding_messages,
+                          get_member_status, invalidate_fingerprints, read_key, read_log,
+                          replace_consistent_index, transfer_etcd_leadership,
+                          wait_for_control_leader)
+from harness import SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
+from namespaces import in_private_namespaces, run_tool
+
+RECORD_KEY = f"buddy/v1/records/{1:020}"
+
+
+def stop_with_ranked_logs(cluster):
+    """Stops the control plane as a power loss does, so that etcd-3 starts first and etcd-1 last."""
+    cluster.kill(*CONTROLLERS)
+    cluster.kill("etcd-1")
+    append_raft_entries(cluster, "etcd-3", 1)
+    cluster.kill("etcd-2")
+    cluster.kill("etcd-3")
+    invalidate_fingerprints(cluster, *MEMBERS)
+
+
+def copy_database(cluster, name):
+    cluster.pause(name)
+    database = get_database_path(cluster, name).read_bytes()
+    cluster.resume(name)
+    return database
+
+
+def test_member_that_skipped_entries_is_outvoted_and_reported(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.kill("controller-3")  # It asks etcd-3 first, and must not know of the later records.
+    wait_for_control_leader(cluster)
+    append_records(cluster, 10)
+    old_database = copy_database(cluster, "etcd-3")
+    cluster.create_volume("later", "1M")
+    cluster.write_volume("later", SECTOR)
+    path = get_database_path(cluster, "etcd-3")
+    index = int(get_member_status(cluster, "etcd-3")["raftIndex"])
+    wait_until(lambda: get_consistent_index(path.read_bytes()) >= index, "etcd-3 has synced")
+    stop_with_ranked_logs(cluster)
+    # The files are valid in themselves, so no check at the start can refuse them.
+    path.write_bytes(replace_consistent_index(old_database, index))
+
+    cluster.start(*MEMBERS)
+    cluster.run("cluster", "start", "--dir", cluster.directory, "controller-3", check=False)
+    wait_for_control_leader(cluster)
+    assert cluster.read_volume("later", len(SECTOR)) == SECTOR
+    wait_until(lambda: "etcd-3 (its database is damaged" in get_finding_messages(cluster),
+               "status names the damaged member")
+    cluster.stop("etcd-3")
+    cluster.start("etcd-3")
+    wait_until(lambda: "etcd" not in get_finding_messages(cluster), "the restart has repaired it")
+    cluster.create_volume("last", "1M")
+
+
+def zero_record_key(cluster):
+    path = get_database_path(cluster, "etcd-3")
+    field = b"\x0a" + bytes([len(RECORD_KEY)]) + RECORD_KEY.encode()
+    database = path.read_bytes()
+    assert field in database
+    path.write_bytes(database.replace(field, bytes(len(field))))
+
+
+def raise_consistent_index(cluster):
+    path = get_database_path(cluster, "etcd-3")
+    database = path.read_bytes()
+    path.write_bytes(replace_consistent_index(database, get_consistent_index(database) | 1 << 30))
+
+
+def flip_value_bit(cluster):
+    assert flip_record_bit(get_database_path(cluster, "etcd-3"), RECORD_KEY)
+
+
+@pytest.mark.parametrize("damage_database",
+                         [zero_record_key, raise_consistent_index, flip_value_bit])
+def test_damaged_database_never_starts(create_cluster, damage_database):
+    cluster = create_cluster("--servers", 2)
+    cluster.create_volume("disk", "1M")
+    expected = read_key(cluster, "etcd-3", RECORD_KEY)
+    old_identifier = get_member_status(cluster, "etcd-3")["header"]["member_id"]
+    path = get_database_path(cluster, "etcd-3")
+    wait_until(lambda: RECORD_KEY.encode() in path.read_bytes(), "etcd-3 has synced")
+    stop_with_ranked_logs(cluster)
+    damage_database(cluster)
+    cluster.start(*MEMBERS, *CONTROLLERS)
+    assert get_member_status(cluster, "etcd-3")["header"]["member_id"] != old_identifier
+    assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
+    wait_for_control_leader(cluster)
+    cluster.get_volume("disk")
+
+
+@in_private_namespaces
+def test_read_only_member_does_not_block_the_others(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2)
+    stop_with_ranked_logs(cluster)
+    directory = get_data_directory(cluster, "etcd-3")
+    run_tool("mount", "--bind", "-o", "ro", directory, directory)
+    try:
+        cluster.start(*MEMBERS)
+        cluster.start(*CONTROLLERS)
+        wait_until(lambda: "its disk is not writable" in get_finding_messages(cluster),
+                   "a leader reports the read-only member")
+        run_tool("mount", "-o", "remount,bind,rw", directory)
+        read_key(cluster, "etcd-3", RECORD_KEY)
+    finally:
+        run_tool("umount", "--lazy", directory)
+
+
+def test_rejoin_never_copies_a_damaged_database(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.kill(*CONTROLLERS)
+    # After a Raft snapshot and a restart, the leader sends its database instead of its entries.
+    append_raft_entries(cluster, "etcd-1", 1100)
+    cluster.kill(*MEMBERS)
+    cluster.start(*MEMBERS)
+    expected = read_key(cluster, "etcd-1", RECORD_KEY)
+    leader = find_etcd_leader(cluster)
+    wait_until(lambda: flip_record_bit(get_database_path(cluster, leader), RECORD_KEY),
+               "the leader has synced")
+    assert read_key(cluster, leader, RECORD_KEY) != expected
+    for name in sorted(MEMBERS, key=lambda name: name == leader):
+        cluster.stop(name)
+        cluster.start(name)
+        assert read_key(cluster, name, RECORD_KEY) == expected
+
+
+def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    backup = cluster.directory / "control.backup"
+    cluster.run("control", "backup", backup)
+    cluster.kill(*CONTROLLERS)
+    while int((status := get_member_status(cluster, "etcd-1"))["raftTerm"]) < 20:
+        transfer_etcd_leadership(cluster)
+    cluster.kill(*MEMBERS)
+    directory = get_data_directory(cluster, "etcd-1")
+    old_directory = cluster.directory / "old"
+    run_tool("cp", "--archive", "--sparse=always", directory, old_directory)
+
+    cluster.destroy(*MEMBERS, *CONTROLLERS)
+    for name in MEMBERS:
+        cluster.run("etcd", "--authorize-bootstrap", "--config",
+                    cluster.directory / f"config/etcd/{name}.toml")
+    cluster.start(*MEMBERS)
+    cluster.start(*CONTROLLERS, "--flag", "restore")
+    cluster.run("control", "restore", backup)
+    expected = read_key(cluster, "etcd-2", RECORD_KEY)
+    cluster_identifier = get_member_status(cluster, "etcd-2")["header"]["cluster_id"]
+
+    cluster.kill(*CONTROLLERS, *MEMBERS)
+    shutil.rmtree(directory)
+    old_directory.rename(directory)
+    invalidate_fingerprints(cluster, *MEMBERS)
+    cluster.start(*MEMBERS)
+    assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
+    assert cluster_identifier != status["header"]["cluster_id"]
+
+
+def restart_and_get_decision(cluster, name):
+    """Returns the first log line in which the stopped member's launcher waits or starts."""
+    start = len(read_log(cluster, name))
+    cluster.start(name)
+    return wait_until(lambda: next((line for line in read_log(cluster, name)[start:].splitlines()
+                                    if " etcd_member_" in line), None), f"{name} has decided")
+
+
+def test_btrfs_snapshot_is_not_proven(btrfs_file_system, create_cluster):
+    _, mount_directory = btrfs_file_system
+    subvolume, snapshot = mount_directory / "subvolume", mount_directory / "snapshot"
+    run_tool("btrfs", "subvolume", "create", subvolume)
+    cluster = create_cluster("--servers", 2)
+    cluster.destroy("etcd-1")
+    (subvolume / "etcd-1").mkdir()
+    get_data_directory(cluster, "etcd-1").symlink_to(subvolume / "etcd-1")
+    cluster.start("etcd-1")
+    read_key(cluster, "etcd-1", RECORD_KEY)
+    run_tool("btrfs", "subvolume", "snapshot", subvolume, snapshot)
+    append_records(cluster, 3)
+    cluster.kill(*MEMBERS)
+    subvolume.rename(mount_directory / "replaced")
+    snapshot.rename(subvolume)
+    assert "etcd_member_waiting" in restart_and_get_decision(cluster, "etcd-1")
+
+
+def roll_back_in_place(cluster, write_file):
+    """Kills etcd, and calls `write_file(path, content)` with older contents of etcd-1's files."""
+    member_directory = get_data_directory(cluster, "etcd-1") / "etcd/member"
+    cluster.pause("etcd-1")
+    contents = {path: path.read_bytes() for path in
+                [member_directory / "snap/db", *member_directory.glob("wal/*.wal")]}
+    cluster.resume("etcd-1")
+    append_records(cluster, 3)
+    read_key(cluster, "etcd-1", RECORD_KEY)
+    cluster.kill(*MEMBERS)
+    for path, content in contents.items():
+        write_file(path, content)
+
+
+def test_files_overwritten_in_place_are_not_proven(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    roll_back_in_place(cluster, Path.write_bytes)
+    assert "etcd_member_waiting" in restart_and_get_decision(cluster, "etcd-1")
+
+
+def write_changed_blocks(path, content, block_bytes=4096):
+    current = path.read_bytes()
+    with path.open("r+b") as file:
+        for offset in range(0, len(content), block_bytes):
+            block = content[offset:offset + block_bytes]
+            if block != current[offset:offset + block_bytes]:
+                file.seek(offset)
+                file.write(block)
+
+
+# A pause inside one of etcd's writes can leave a copy that the launcher refuses.
+@known_bug("a rollback that changes no metadata passes the fingerprint", is_intermittent=True)
+def test_files_with_reverted_blocks_are_not_proven(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    roll_back_in_place(cluster, write_changed_blocks)
+    decision = restart_and_get_decision(cluster, "etcd-1")
+    with check_known_bug():
+        assert "etcd_member_waiting" in decision
