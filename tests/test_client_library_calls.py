@@ -76,7 +76,6 @@ def test_detached_standby_frees_the_volume(cluster, start_client, has_refused_wr
     assert result == "ok"
 
 
-@known_bug("a standby's refused write also fails the detach behind it", is_intermittent=True)
 def test_standby_detaches_behind_a_refused_write(cluster, start_client):
     holder, standby = start_client(), start_client()
     holder.attach_volume("disk")
@@ -84,8 +83,7 @@ def test_standby_detaches_behind_a_refused_write(cluster, start_client):
     standby.attach_volume("disk")
     cluster.run("volume", "allow-handover", "disk", "--revoke")
     result = standby.call_method("write_async_and_detach", "disk")
-    with check_known_bug():
-        assert result == "ok"
+    assert result == "ok"
 
 
 def test_detach_can_be_repeated_after_a_timeout(cluster, start_client):

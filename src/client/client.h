@@ -20,6 +20,7 @@
 
 namespace buddy {
 
+class SharedRateLimits;
 class SharedRoutes;
 
 struct ClientOptions {
@@ -40,6 +41,10 @@ struct ClientOptions {
   std::function<Duration()> get_submit_delay;
   // Optional. It replaces this client's own connections to the controllers.
   SharedRoutes* shared_routes = nullptr;
+  // Optional. Without it, this client has each volume's whole limits to itself.
+  std::shared_ptr<SharedRateLimits> shared_rate_limits;
+  // Set by a server. A clone's reads of its parent are the clone's I/O, which its own limits bound.
+  bool ignores_rate_limits = false;
 };
 
 using BufferList = boost::container::small_vector<Buffer, 1>;
@@ -52,6 +57,9 @@ struct VolumeInfo {
   bool is_closed = false;
   // From OpenVolume::get_info: the number of the client that attached last, as of the latest reply.
   uint64_t owner = 0;
+  // From OpenVolume::get_info. 0 is unlimited.
+  uint64_t max_operations_per_second = 0;
+  uint64_t max_bytes_per_second = 0;
 };
 
 // A request about a volume's attachment, by a client that is not attached.

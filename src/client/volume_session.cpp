@@ -34,6 +34,7 @@ VolumeSession::VolumeSession(ClientContext& context, ActiveList& active_list,
       route_(std::in_place, context, volume_, *this),
       connection_number_(context.allocate_number()),
       flow_control_(context.flow_control),
+      throttle_(context.options.shared_rate_limits.get(), volume_),
       retry_timer_(context.runtime.create_timer([this] { send_unsent_parts(); })),
       throttle_timer_(context.runtime.create_timer([this] { start_ready_parts(); })) {
   apply_route(route);
@@ -87,8 +88,9 @@ void VolumeSession::close(Error error) {
 void VolumeSession::apply_route(const proto::Route& route) {
   if (!route_) return;
   size_bytes_ = std::max(size_bytes_, route.size_bytes());
-  operation_limiter_.set_rate(route.max_operations_per_second());
-  byte_limiter_.set_rate(route.max_bytes_per_second());
+  if (!context_.options.ignores_rate_limits) {
+    throttle_.set_rates(route.max_operations_per_second(), route.max_bytes_per_second());
+  }
   const bool is_new_epoch = Epoch{route.epoch()} > route_->get_epoch();
   if (is_new_epoch) abandon_all_attempts();
   route_->update(Epoch{route.epoch()}, DiskId{route.primary()}, DiskId{route.buddy()});
@@ -240,7 +242,7 @@ void VolumeSession::start_ready_parts() {
   while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
          bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight) {
     const std::optional<size_t> index = find_sendable_request();
-    if (!index || is_throttled()) return;
+    if (!index) return;
     const MonotonicTime now = context_.runtime.get_time();
     const VolumeRequest& request = *queue_.get_ready_requests()[*index];
     RequestPart& part = parts_.emplace_back(
@@ -249,19 +251,26 @@ void VolumeSession::start_ready_parts() {
     if (context_.options.on_request_sent && request.split_bytes == request.length_bytes) {
       context_.options.on_request_sent(now - request.submit_time);
     }
-    if (operation_limiter_.is_limited() || byte_limiter_.is_limited()) {
+    if (request.has_range()) {
       const bool is_first_part = part.offset_bytes <= part.request->offset_bytes;
       const uint64_t request_count = 1 + part.request->merged_writes.size();
-      operation_limiter_.consume(now, is_first_part && part.length_bytes > 0 ? request_count : 0);
-      byte_limiter_.consume(now, request_count * part.get_transfer_bytes());
+      throttle_.consume(now, is_first_part ? request_count : 0,
+                        request_count * part.get_transfer_bytes());
     }
     send_part(part);
   }
 }
 
-// A small request overtakes large ones that wait for the bulk window.
+// A small request overtakes large ones that wait for the bulk window. The volume's limits apply
+// only to I/O, so a control request overtakes what waits for them.
 std::optional<size_t> VolumeSession::find_sendable_request() {
   const auto& requests = queue_.get_ready_requests();
+  if (is_throttled()) {
+    const auto control = std::ranges::find_if(
+        requests, [](RequestList::iterator request) { return !request->has_range(); });
+    if (control == requests.end() || !check_window(**control)) return std::nullopt;
+    return control - requests.begin();
+  }
   if (check_window(*requests.front())) return 0;
   const auto small = std::ranges::find_if(
       requests, [](RequestList::iterator request) { return FlowControl::is_small(*request); });
@@ -281,9 +290,7 @@ bool VolumeSession::check_window(const VolumeRequest& request) {
 }
 
 bool VolumeSession::is_throttled() {
-  if (!operation_limiter_.is_limited() && !byte_limiter_.is_limited()) return false;
-  const MonotonicTime now = context_.runtime.get_time();
-  const Duration delay = std::max(operation_limiter_.get_delay(now), byte_limiter_.get_delay(now));
+  const Duration delay = throttle_.get_delay(context_.runtime.get_time());
   if (delay == Duration::zero()) return false;
   throttle_timer_->start(delay);
   return true;
@@ -459,10 +466,12 @@ void VolumeSession::fail_all_requests(const Error& error) {
   while (!queue_.is_empty()) fail_request(queue_.get_oldest(), error);
 }
 
-// The writes that follow a standby's attach must not be sent without it.
+// The writes that follow a standby's attach must not be sent without it. A detach is still due.
 void VolumeSession::fail_attach(const Error& error) {
   is_taking_over_ = false;
-  fail_all_requests(error);
+  while (!queue_.is_empty() && queue_.get_oldest()->operation != Operation::kDetach) {
+    fail_request(queue_.get_oldest(), error);
+  }
 }
 
 Error VolumeSession::make_timeout_error() const {

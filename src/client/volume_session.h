@@ -15,9 +15,9 @@
 #include "client/client_context.h"
 #include "client/completion_queue.h"
 #include "client/flow_control.h"
-#include "client/rate_limiter.h"
 #include "client/request_queue.h"
 #include "client/volume_route.h"
+#include "client/volume_throttle.h"
 
 namespace buddy {
 
@@ -53,7 +53,14 @@ class VolumeSession final : public ServerLink::User,
   // Returns whether the session still needs ticks.
   bool handle_tick(MonotonicTime now);
 
-  VolumeInfo get_info() const { return {volume_, size_bytes_, is_closed(), attach_.get_owner()}; }
+  VolumeInfo get_info() const {
+    return {volume_,
+            size_bytes_,
+            is_closed(),
+            attach_.get_owner(),
+            throttle_.get_operations_per_second(),
+            throttle_.get_bytes_per_second()};
+  }
   const std::string& get_name() const { return name_; }
   uint64_t get_generation() const { return attach_.get_generation(); }
   bool is_closed() const { return close_reason_.has_value(); }
@@ -127,8 +134,7 @@ class VolumeSession final : public ServerLink::User,
   uint64_t bytes_in_flight_ = 0;
   FlowControl flow_control_;
   bool is_resend_deferred_ = false;  // A part waits for flow_control_.
-  RateLimiter operation_limiter_;
-  RateLimiter byte_limiter_;
+  VolumeThrottle throttle_;
 
   // Both are reset by a success or a new epoch.
   Duration retry_delay_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "client/volume_throttle.h"
 #include "common/checksum.h"
 #include "common/log.h"
 #include "frontend/exports/session_table.h"
@@ -38,6 +39,7 @@ GatewayLoops::GatewayLoops(EventLoop& main_loop, GatewayOptions options)
     : main_loop_(main_loop), routes_(main_loop, post_callback), options_(std::move(options)) {
   options_.loop_group = this;
   options_.client.shared_routes = &routes_;
+  options_.client.shared_rate_limits = std::make_shared<SharedRateLimits>();
 }
 
 Result<> GatewayLoops::start() {

@@ -3,6 +3,7 @@
 
 #include "admin/snapshot_requests.h"
 #include "buddy/client.h"
+#include "client/volume_throttle.h"
 #include "config/client_config.h"
 #include "libbuddy/client_thread.h"
 
@@ -43,6 +44,7 @@ ClientOptions load_options(const std::string& config_path, std::chrono::millisec
   }
   ClientOptions options = get_value_or_throw(load_client_options(config_path));
   options.io_timeout = io_timeout;
+  options.shared_rate_limits = std::make_shared<SharedRateLimits>();
   return options;
 }
 

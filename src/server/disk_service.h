@@ -97,7 +97,8 @@ class DiskService final : private ReplicaHost {
   std::unique_ptr<SnapshotClient> snapshot_client_ =
       create_snapshot_client(runtime_, {.controller_addresses = options_.controller_addresses,
                                         .credential = derive_client_credential(options_.credential),
-                                        .io_timeout = kServerHoldTimeout});
+                                        .io_timeout = kServerHoldTimeout,
+                                        .ignores_rate_limits = true});
   ReplicaTable replicas_;
   FillSender fill_sender_;
   FillReceiver fill_receiver_;

@@ -11,12 +11,18 @@ namespace {
 // Charged for every command, which bounds their number.
 constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
 constexpr size_t kMaxExtentCount = 8192;
+// On a volume with limits, this bounds how long one connection's commands delay another's.
+constexpr Duration kRateWindowDuration = 250ms;
+
+uint64_t get_data_bytes(const nbd::RequestHeader& command) {
+  const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
+                        command.length_bytes <= kMaxNbdPayloadBytes;
+  return has_data ? command.length_bytes.value() : 0;
+}
 
 uint64_t get_memory_bytes(const nbd::RequestHeader& command) {
   if (command.command == nbd::kBlockStatus) return kMaxExtentCount * sizeof(nbd::Extent);
-  const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
-                        command.length_bytes <= kMaxNbdPayloadBytes;
-  return kCommandOverheadBytes + (has_data ? command.length_bytes.value() : 0);
+  return kCommandOverheadBytes + get_data_bytes(command);
 }
 
 // Empty for a command that is not supported.
@@ -77,6 +83,9 @@ void NbdTransmission::handle_close() {
 bool NbdTransmission::consume_message(ByteSpan& input) {
   if (state_ == State::kHeader && partial_read_.fill_struct(header_, input)) {
     handle_header();
+  } else if (state_ == State::kWaitingForMemory && is_rate_window_full()) {
+    is_waiting_for_rate_window_ = true;
+    return false;
   } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
@@ -115,6 +124,15 @@ void NbdTransmission::disconnect() {
   socket_.stop_input();
   queue_.stop();
   if (is_idle()) on_idle_();
+}
+
+bool NbdTransmission::is_rate_window_full() const {
+  const VolumeInfo info = negotiated_.handle->get_volume().get_info();
+  const auto exceeds_window = [](uint64_t amount, uint64_t rate) {
+    return rate != 0 && amount > rate / (1s / kRateWindowDuration);
+  };
+  return exceeds_window(commands_.size(), info.max_operations_per_second) ||
+         exceeds_window(submitted_bytes_, info.max_bytes_per_second);
 }
 
 void NbdTransmission::execute_due_commands() {
@@ -174,6 +192,7 @@ nbd::ErrorNumber NbdTransmission::validate_command(const nbd::RequestHeader& hea
 
 template <typename Value>
 AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::RequestHeader& header) {
+  submitted_bytes_ += get_data_bytes(header);
   return [this, command = commands_.insert(commands_.end(), header)](Result<Value> result) {
     if (!result) {
       handle_failure(*command, result.error());
@@ -185,7 +204,9 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::Reques
       send_result(*command, std::move(*result));
     }
     account_for_reply(*command);
+    submitted_bytes_ -= get_data_bytes(*command);
     commands_.erase(command);
+    if (std::exchange(is_waiting_for_rate_window_, false)) socket_.resume_input();
     if (is_idle()) on_idle_();
   };
 }

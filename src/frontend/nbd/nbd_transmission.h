@@ -37,6 +37,8 @@ class NbdTransmission {
   bool consume_message(ByteSpan& input);
   void handle_header();
   void disconnect();
+  // Whether the volume's limits would keep a further command waiting in the volume's one queue.
+  bool is_rate_window_full() const;
   void execute_due_commands();
   // Returns false while a write waits for access.
   bool try_execute_command(NbdCommand& command);
@@ -67,6 +69,8 @@ class NbdTransmission {
 
   CommandQueue queue_;
   std::list<nbd::RequestHeader> commands_;
+  uint64_t submitted_bytes_ = 0;  // The data of commands_.
+  bool is_waiting_for_rate_window_ = false;
   MemoryBudget::Account memory_;
   // The part of memory_ that belongs to commands whose replies have been queued.
   uint64_t reply_bytes_ = 0;

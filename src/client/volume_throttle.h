@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "client/rate_limiter.h"
+#include "common/identifiers.h"
+
+namespace buddy {
+
+// Makes the sessions of one volume share its limits, also across clients and threads. Its snapshots
+// are read through sessions of their own.
+class SharedRateLimits {
+ public:
+  struct Limiters {
+    std::mutex mutex;
+    RateLimiter operations;
+    RateLimiter bytes;
+  };
+
+  std::shared_ptr<Limiters> get_limiters(VolumeId volume);
+
+ private:
+  std::mutex mutex_;
+  std::map<VolumeId, std::weak_ptr<Limiters>> limiters_;
+};
+
+// Enforces a volume's limits for one session. After each request, the session waits for the shared
+// debt as of that request, so that no session can starve another.
+class VolumeThrottle {
+ public:
+  // `shared` is optional, and outlives this object.
+  VolumeThrottle(SharedRateLimits* shared, VolumeId volume) : shared_(shared), volume_(volume) {}
+
+  // 0 is unlimited.
+  void set_rates(uint64_t operations_per_second, uint64_t bytes_per_second);
+  uint64_t get_operations_per_second() const { return operations_per_second_; }
+  uint64_t get_bytes_per_second() const { return bytes_per_second_; }
+
+  // How long to wait before the next `consume`.
+  Duration get_delay(MonotonicTime now) const {
+    return send_time_ > now ? send_time_ - now : Duration::zero();
+  }
+  void consume(MonotonicTime now, uint64_t operation_count, uint64_t size_bytes);
+
+ private:
+  SharedRateLimits* const shared_;
+  const VolumeId volume_;
+  uint64_t operations_per_second_ = 0;
+  uint64_t bytes_per_second_ = 0;
+  std::shared_ptr<SharedRateLimits::Limiters> limiters_;  // Null while the volume is unlimited.
+  MonotonicTime send_time_ = MonotonicTime::min();
+};
+
+}  // namespace buddy

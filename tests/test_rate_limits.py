@@ -1,0 +1,88 @@
+"""A volume's IOPS and bandwidth limits bound its I/O, and nothing else."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from gateways import Gateway
+from harness import KIB, MIB, wait_until
+from nbd_tools import run_tool
+
+BLOCK = 4 * KIB
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster("--servers", 3)
+
+
+def test_guest_starts_and_reads_behind_a_reader_with_a_deep_queue(cluster):
+    cluster.create_volume("disk", "256M", "--bandwidth", "256K")
+    with cluster.connect("disk") as reader:
+        # At the limit, these take four minutes.
+        cookies = [reader.aio_pread(nbd.Buffer(256 * KIB), index * 256 * KIB) for index in range(240)]
+        wait_until(lambda: reader.poll(0) >= 0 and reader.aio_command_completed(cookies[0]),
+                   "the reader is served")
+        with ThreadPoolExecutor() as executor:
+            guest = executor.submit(
+                subprocess.run, ["qemu-io", "-f", "raw", "-c", "write 200M 4k", "-c", "read 200M 4k",
+                                 cluster.get_uri("disk")], capture_output=True, timeout=60)
+            while not guest.done():
+                reader.poll(100)
+        unanswered_count = reader.aio_in_flight()
+        cluster.run("volume", "limit", "disk", "--bandwidth", "0")
+    assert (guest.result().returncode, guest.result().stderr) == (0, b"")
+    assert unanswered_count > 0
+
+
+def test_detach_does_not_wait_for_the_limit(cluster):
+    cluster.create_volume("disk", "1M", "--bandwidth", "4K")
+    with Gateway(cluster) as gateway:
+        # One block leaves a debt of one second.
+        for uri in 3 * [cluster.get_uri("disk"), gateway.get_uri("disk")]:
+            run_tool("qemu-io", "-f", "raw", "-c", "write 0 4k", uri)
+
+
+def test_snapshots_share_the_limit_of_their_volume(cluster):
+    rate, duration_seconds = 100, 4
+    cluster.create_volume("disk", "1M", "--iops", rate)
+    names = ["disk"] + [f"disk@day-{index}" for index in range(4)]
+    for name in names[1:]:
+        cluster.run("snapshot", "create", name)
+
+    def count_reads(name):
+        with cluster.connect(name) as handle:
+            read_count = 0
+            while time.monotonic() < end_time:
+                handle.pread(BLOCK, 0)
+                read_count += 1
+            return read_count
+
+    end_time = time.monotonic() + duration_seconds
+    with ThreadPoolExecutor(len(names)) as executor:
+        read_counts = list(executor.map(count_reads, names))
+    assert min(read_counts) > 0
+    assert sum(read_counts) <= 1.15 * rate * duration_seconds
+
+
+def test_limit_of_the_parent_does_not_apply_to_a_clone(cluster):
+    cluster.create_volume("template", "4M")
+    cluster.write_volume("template", b"a" * 4 * MIB)
+    cluster.run("snapshot", "create", "template@base")
+    cluster.run("volume", "limit", "template", "--iops", 1)
+    cluster.run("budget", "set", "--server", "0")
+    cluster.run("volume", "clone", "template@base", "clone")
+    with cluster.connect("clone") as handle:
+        buffers = [nbd.Buffer(BLOCK) for _ in range(200)]
+        for index, buffer in enumerate(buffers):
+            handle.aio_pread(buffer, index * BLOCK)
+        deadline = time.monotonic() + 30
+        while handle.aio_in_flight() > 0 and time.monotonic() < deadline:
+            handle.poll(100)
+        unanswered_count = handle.aio_in_flight()
+        cluster.run("volume", "limit", "template", "--iops", 0)
+    assert unanswered_count == 0
+    assert all(buffer.to_bytearray() == b"a" * BLOCK for buffer in buffers)
