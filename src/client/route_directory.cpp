@@ -3,19 +3,16 @@
 #include "client/client_timing.h"
 #include "common/log.h"
 #include "common/version.h"
+#include "rpc/route_limits.h"
 
 namespace buddy {
 namespace {
 
-// Keeps a request and its answer far below kMaxFramePayloadBytes.
-constexpr size_t kMaxEntriesPerMessage = 4096;
 constexpr Duration kProcessReportInterval = 1s;
-// Longer than any valid name.
-constexpr size_t kMaxNameBytes = 1024;
 
 // Protobuf rejects a whole message for one string that is not UTF-8.
 bool is_transmittable_name(const std::string& name) {
-  return !name.empty() && name.size() <= kMaxNameBytes &&
+  return !name.empty() && name.size() <= kMaxLookupNameBytes &&
          std::ranges::all_of(name, [](char letter) { return letter >= ' ' && letter <= '~'; });
 }
 
@@ -51,7 +48,8 @@ void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
   if (!is_transmittable_name(name)) {
     return callbacks_.push([callback = std::move(callback)] {
       callback(make_error(ErrorCode::kNotFound,
-                          "a volume name has 1 to {} printable ASCII characters", kMaxNameBytes));
+                          "a volume name has 1 to {} printable ASCII characters",
+                          kMaxLookupNameBytes));
     });
   }
   const auto [lookup, is_new] = lookups_.try_emplace(name);
@@ -110,7 +108,8 @@ void RouteDirectory::send_subscriptions(Channel& channel) {
   for (auto volume = subscriptions_.begin(); volume != subscriptions_.end();) {
     proto::RouteRequest request;
     request.set_zone(zone_);
-    for (size_t count = 0; count < kMaxEntriesPerMessage && volume != subscriptions_.end(); ++count)
+    for (size_t count = 0; count < kMaxRouteRequestEntries && volume != subscriptions_.end();
+         ++count)
       request.add_volumes(to_integer(*volume++));
     channel.send_message(FrameType::kRouteRequest, request);
   }
@@ -188,10 +187,10 @@ void RouteDirectory::mark_changed(VolumeId volume) {
 void RouteDirectory::send_requests() {
   if (!has_session()) return;
   proto::RouteRequest request;
-  for (size_t count = 0; count < kMaxEntriesPerMessage && !unsent_names_.empty(); ++count) {
+  for (size_t count = 0; count < kMaxRouteRequestEntries && !unsent_names_.empty(); ++count) {
     request.add_names(std::move(unsent_names_.extract(unsent_names_.begin()).value()));
   }
-  for (size_t count = 0; count < kMaxEntriesPerMessage && !changed_subscriptions_.empty();
+  for (size_t count = 0; count < kMaxRouteRequestEntries && !changed_subscriptions_.empty();
        ++count) {
     const VolumeId volume = changed_subscriptions_.extract(changed_subscriptions_.begin()).value();
     if (subscriptions_.contains(volume)) {

@@ -5,6 +5,7 @@
 #include "control/admin/status_metrics.h"
 #include "control/leader.h"
 #include "control/state/settings.h"
+#include "rpc/route_limits.h"
 
 namespace buddy {
 namespace {
@@ -117,7 +118,8 @@ class ControllerProcess final : public Controller {
       } else if (backup_receiver_) {
         backup_receiver_->handle_server_message(server_message_);
       }
-    } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request)) {
+    } else if (frame.type == FrameType::kRouteRequest && frame.decode_message(route_request) &&
+               is_within_limits(route_request)) {
       processes_.handle_route_request(connection);
       subscriptions_.handle_request(connection, route_request);
       if (leader_) leader_->handle_route_request(connection, route_request);

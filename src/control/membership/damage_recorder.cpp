@@ -1,6 +1,7 @@
 #include "control/membership/damage_recorder.h"
 
 #include "common/seeded_bug.h"
+#include "control/state/damage_entries.h"
 
 namespace buddy {
 
@@ -19,10 +20,9 @@ void DamageRecorder::record_report(const Disk& sender, const proto::DamageReport
   const bool is_pending =
       pending != pending_indexes_.end() && pending->second > context_.state.log_index;
   if (!is_pending && report.SerializeAsString() == sender.damage.SerializeAsString()) return;
-  proto::LogEntry entry;
-  entry.mutable_put_damage()->set_disk(sender.index);
-  *entry.mutable_put_damage()->mutable_report() = report;
-  pending_indexes_[sender.id] = context_.queue.add_entry(std::move(entry));
+  for (proto::LogEntry& entry : encode_damage_entries(sender.index, report)) {
+    pending_indexes_[sender.id] = context_.queue.add_entry(std::move(entry));
+  }
 }
 
 void DamageRecorder::send_kept_logs(const Disk& damaged_disk, const Volume& volume) {

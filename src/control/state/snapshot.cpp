@@ -4,6 +4,7 @@
 
 #include "common/buffer.h"
 #include "common/checksum.h"
+#include "control/state/damage_entries.h"
 #include "rpc/range_codec.h"
 
 namespace buddy {
@@ -117,9 +118,8 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
       entry.set_limit(limit);
     }
     if (disk->damage.copies().empty()) continue;
-    proto::DamageEntry& damage = *entries.emplace_back().mutable_put_damage();
-    damage.set_disk(disk->index);
-    *damage.mutable_report() = disk->damage;
+    std::ranges::move(encode_damage_entries(disk->index, disk->damage),
+                      std::back_inserter(entries));
   }
   for (const auto& [name, server] : state.servers) {
     if (server.mode == proto::MODE_ACTIVE) continue;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "control/state/damage_entries.h"
 #include "control/state/prefetch.h"
 #include "control/state/settings.h"
 #include "rpc/lineage.h"
@@ -437,7 +438,7 @@ Result<> StateMachine::put_damage(const proto::DamageEntry& entry) {
                       entry.disk());
   }
   // The volumes of the previous report and of the new one.
-  proto::DamageReport affected = std::exchange(disk->damage, entry.report());
+  proto::DamageReport affected = apply_damage_entry(entry, disk->damage);
   affected.MergeFrom(entry.report());
   for (const proto::CopyDamage& damage : affected.copies()) {
     if (Volume* volume = begin_change(VolumeId{damage.volume()}, false)) {
