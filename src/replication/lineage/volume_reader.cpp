@@ -18,19 +18,18 @@ uint64_t count_blocks(const std::vector<AllocationRun>& runs) {
   return block_count;
 }
 
-// Zero where both are, over the shorter of the two prefixes.
-std::vector<AllocationRun> overlay_runs(std::vector<AllocationRun> own,
-                                        std::vector<BlockStatus> parent) {
+// Applies `is_zero` to the flags of each block, over the shorter of the two prefixes.
+std::vector<AllocationRun> combine_runs(std::vector<AllocationRun> first,
+                                        std::vector<AllocationRun> second,
+                                        const std::function<bool(bool, bool)>& is_zero) {
   std::vector<AllocationRun> runs;
-  auto own_run = own.begin();
-  auto parent_run = parent.begin();
-  while (own_run != own.end() && parent_run != parent.end()) {
-    const uint64_t count = std::min(own_run->block_count, parent_run->length_bytes / kBlockBytes);
-    append_run(runs, count, own_run->is_zero && parent_run->is_zero);
-    own_run->block_count -= count;
-    parent_run->length_bytes -= count * kBlockBytes;
-    if (own_run->block_count == 0) ++own_run;
-    if (parent_run->length_bytes < kBlockBytes) ++parent_run;
+  auto first_run = first.begin();
+  auto second_run = second.begin();
+  while (first_run != first.end() && second_run != second.end()) {
+    const uint64_t count = std::min(first_run->block_count, second_run->block_count);
+    append_run(runs, count, is_zero(first_run->is_zero, second_run->is_zero));
+    if ((first_run->block_count -= count) == 0) ++first_run;
+    if ((second_run->block_count -= count) == 0) ++second_run;
   }
   return runs;
 }
@@ -74,25 +73,41 @@ void VolumeReader::update_parent() {
 }
 
 void VolumeReader::get_allocation(BlockRange range, Sequence as_of, RunCallback callback) {
-  // The parent counts if it did before the query, which may precede the arrival of its blocks.
-  const uint64_t parent_end = is_within_parent(range) ? parent_block_count_ : 0;
-  if (parent_end != 0)
-    range.block_count = std::min(range.block_count, parent_end - range.first_block);
-  auto on_runs = [=, this, callback = std::move(callback)](std::vector<AllocationRun> runs) {
-    if (parent_end == 0) return callback(ReplyStatus::kOk, std::move(runs));
-    add_parent_allocation(range.first_block, std::move(runs), callback);
+  const auto get_own_allocation = [this, as_of](BlockRange own_range, RunCallback on_runs) {
+    local_.get_allocation(own_range.first_block, own_range.block_count,
+                          std::bind_front(std::move(on_runs), ReplyStatus::kOk), as_of);
   };
-  local_.get_allocation(range.first_block, range.block_count, std::move(on_runs), as_of);
+  // The parent counts if it did before the query, which may precede the arrival of its blocks.
+  if (!is_within_parent(range)) return get_own_allocation(range, std::move(callback));
+  range.block_count = std::min(range.block_count, parent_block_count_ - range.first_block);
+  // The scan comes first, because a block never loses its version: if it then has no data, it has
+  // been zeroed.
+  get_changes(range, 0, as_of, [=, this](ReplyStatus, const std::vector<AllocationRun>& changes) {
+    get_own_allocation({range.first_block, count_blocks(changes)},
+                       [=, this](ReplyStatus, std::vector<AllocationRun> runs) {
+                         add_parent_allocation(range.first_block, changes, std::move(runs),
+                                               callback);
+                       });
+  });
 }
 
-void VolumeReader::add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> runs,
+void VolumeReader::add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> changes,
+                                         std::vector<AllocationRun> runs,
                                          const RunCallback& callback) {
   const uint64_t length_bytes = count_blocks(runs) * kBlockBytes;
   parent_->get_block_status(
       first_block * kBlockBytes, length_bytes,
-      [runs = std::move(runs), callback](Result<std::vector<BlockStatus>> status) {
-        if (!status) return callback(get_status(status.error()), {});
-        callback(ReplyStatus::kOk, overlay_runs(runs, std::move(*status)));
+      [changes = std::move(changes), runs = std::move(runs),
+       callback](const Result<std::vector<BlockStatus>>& statuses) {
+        if (!statuses) return callback(get_status(statuses.error()), {});
+        std::vector<AllocationRun> parent;
+        for (const BlockStatus& status : *statuses) {
+          append_run(parent, status.length_bytes / kBlockBytes, status.is_zero);
+        }
+        const auto inherited = combine_runs(changes, parent, [](bool is_unwritten, bool is_zero) {
+          return !is_unwritten || is_zero;
+        });
+        callback(ReplyStatus::kOk, combine_runs(runs, inherited, std::logical_and()));
       });
 }
 

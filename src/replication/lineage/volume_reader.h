@@ -46,8 +46,9 @@ class VolumeReader {
   // `runs` describe all of `range`. Reads the zero runs from the parent, and the others locally.
   void read_runs(BlockRange range, const std::vector<AllocationRun>& runs, Sequence as_of,
                  DataCallback callback);
-  void add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> runs,
-                             const RunCallback& callback);
+  // `changes` are zero where the clone has no version, and `runs` where it has no data.
+  void add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> changes,
+                             std::vector<AllocationRun> runs, const RunCallback& callback);
 
   ReplicaHost& host_;
   const VolumeView& view_;
