@@ -17,12 +17,18 @@ namespace {
 
 // Creates the directory of each Unix socket. A path that is too long for sockaddr_un is rewritten
 // to start from a descriptor of that directory, which must stay open.
-Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string>& addresses) {
+Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string>& addresses,
+                                                         bool is_group_access_enabled) {
   std::vector<FileDescriptor> directories;
   for (std::string& address : addresses) {
     const std::filesystem::path path = get_unix_path(address).value_or("");
     if (path.empty()) continue;
+    const bool is_new = !exists(absolute(path).parent_path());
     RETURN_IF_ERROR(create_private_directory(path.parent_path()));
+    // The group may reach the socket, but not list the session files.
+    if (is_new && is_group_access_enabled && chmod(path.parent_path().c_str(), 0710) != 0) {
+      return make_file_error("change the mode of", path.parent_path());
+    }
     if (path.native().size() < sizeof(sockaddr_un::sun_path)) continue;
     const FileDescriptor& directory =
         directories.emplace_back(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
@@ -38,13 +44,14 @@ Result<> run_gateway(const GatewayConfig& config) {
   GatewayOptions options = config.options;
   options.is_process_running = is_process_running;
   options.client.description = "gateway " + describe_own_process();
+  auto socket_directories =
+      prepare_socket_paths(options.listen_addresses, config.is_group_access_enabled);
+  RETURN_IF_ERROR(socket_directories);
   if (!std::ranges::all_of(options.listen_addresses, [](const std::string& address) {
         return get_unix_path(address).has_value();
       })) {
     RETURN_IF_ERROR(create_private_directory(options.state_directory));
   }
-  auto socket_directories = prepare_socket_paths(options.listen_addresses);
-  RETURN_IF_ERROR(socket_directories);
   auto loop = create_daemon_loop(config);
   RETURN_IF_ERROR(loop);
   GatewayLoops gateway(**loop, options);
