@@ -94,7 +94,7 @@ TEST_F(FlowControlTest, JitterDoesNotCollapseWindow) {
   run_load(2s, get_round_trip);
   const double used_share = run_load(20s, get_round_trip);
   EXPECT_GT(used_share, 0.5);
-  check_known_miss(0.9, used_share, "the few samples of a drain underestimate the base delay");
+  check_known_miss(0.9, used_share, 2, "the few samples of a drain underestimate the base delay");
 }
 
 TEST_F(FlowControlTest, OrdinaryGuestIgnoresStandingQueueBelowOverload) {

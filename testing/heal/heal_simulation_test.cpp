@@ -59,7 +59,7 @@ TEST_F(HealSimulationTest, CausesNoStormAndMeetsTheDeadlineOnASlowZoneLink) {
   scenario.timeout = 20s;
   EXPECT_GE(measure_p99_over_goal(), 3 * ratio);
 
-  check_known_miss(ratio, 1.0, "the rate that meets the deadline queues on this link");
+  check_known_miss(ratio, 1.0, 2, "the rate that meets the deadline queues on this link");
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ Duration get_p99(const std::vector<Duration>& sorted_latencies) {
 
 template <typename Value>
 void check_goal(const Value& value, const Value& limit, std::string_view known_miss_cause) {
-  if (!known_miss_cause.empty()) return check_known_miss(value, limit, known_miss_cause);
+  if (!known_miss_cause.empty()) return check_known_miss(value, limit, 3, known_miss_cause);
   EXPECT_LE(value, limit);
 }
 
@@ -219,7 +219,8 @@ TEST_P(FairnessTest, FortyVolumesSaturateSlowLink) {
     start_volumes({40, kind, 64 * kKiB});
     limit_clients_uplink(12 * kMiB);
     const Figures figures = measure_overload(4s);
-    check_known_miss(figures.p99, figures.get_p99_goal(), "one block per volume queues for 13 ms");
+    check_known_miss(figures.p99, figures.get_p99_goal(), 10,
+                     "one block per volume queues for 13 ms");
     EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * 12);
   }
 }
@@ -242,7 +243,7 @@ TEST_P(FairnessTest, FortyVolumesSaturateServerLinks) {
   start_volumes({40, Kind::kRead, 256 * kKiB, 8});
   limit_server_links(50 * kMiB);
   const Figures figures = measure_overload(1s);
-  check_known_miss(kUseGoal * 150, figures.tenant_mib_per_second,
+  check_known_miss(kUseGoal * 150, figures.tenant_mib_per_second, 2,
                    "the confirmations of reads wait behind the replies of both members");
 }
 
@@ -305,7 +306,7 @@ TEST_P(FairnessTest, VolumesSaturateDiskBandwidth) {
       const Figures figures = measure_overload(1500ms);
       const bool is_write = kind == Kind::kWrite;
       const double disk_count = volume_count == 1 ? 1 : is_write ? 1.5 : 3;
-      check_known_miss(figures.p99, figures.get_p99_goal(),
+      check_known_miss(figures.p99, figures.get_p99_goal(), 3,
                        "a part or a checkpoint cannot be interrupted");
       EXPECT_GE(figures.tenant_mib_per_second, kUseGoal * (is_write ? 0.9 : 1) * 50 * disk_count);
     }
@@ -331,7 +332,7 @@ TEST_P(FairnessTest, TrimsSaturateDisks) {
   start_volumes({40, Kind::kZero, 4 * kMiB, 32});
   limit_disks({.minimum_latency = 1ms, .maximum_latency = 2ms, .operations_per_second = 1000});
   const Figures figures = measure_overload(1s);
-  check_known_miss(figures.p99, figures.get_p99_goal(), "a checkpoint cannot be interrupted");
+  check_known_miss(figures.p99, figures.get_p99_goal(), 3, "a checkpoint cannot be interrupted");
 }
 
 TEST_P(FairnessTest, JitterDoesNotCollapseWindow) {
