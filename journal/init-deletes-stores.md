@@ -9,4 +9,7 @@ server deleted every store of a relative `data_directory`, and a gateway's sessi
 **Fix.** It reads the credentials first, and removes only the keys and the configuration files that start with its
 header.
 
+**Attempts and wrong guesses.** The first fix removed the keys by their names in every directory, also another
+program's. It now does so only beside a generated `cluster.toml`.
+
 **Test.** The first three tests of `tests/test_operator_files.py`.

@@ -8,4 +8,6 @@ it as a user.
 
 **Fix.** The refusal fails the waiting requests, as a timeout does, and the session stays a standby.
 
+**Attempts and wrong guesses.** The first fix also failed a detach that was queued behind the refused write.
+
 **Test.** `tests/test_client_library_calls.py::test_detached_standby_frees_the_volume`.

@@ -107,15 +107,13 @@ def test_size_lookup_of_a_snapshot_is_correct_or_fails(cluster, start_client):
     assert result in (str(MIB), "kNotFound", "kInvalidArgument")
 
 
-@known_bug("a snapshot can be read after its detach")
 def test_detached_snapshot_refuses_reads(cluster, start_client):
     cluster.run("snapshot", "create", "disk@first")
     client = start_client()
     assert client.call_method("open_snapshot", "disk@first") == "ok"
     assert client.call_method("detach", "disk@first") == "ok"
     result = client.call_method("read", "disk@first")
-    with check_known_bug():
-        assert result == "kFailedPrecondition"
+    assert result == "kFailedPrecondition"
 
 
 @known_bug("administrative calls ignore io_timeout while the control plane has a leader")

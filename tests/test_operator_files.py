@@ -9,7 +9,6 @@ import subprocess
 import pytest
 
 from harness import BUDDY, MIB, connect_uri, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def format_server(network, number):
@@ -121,8 +120,7 @@ def test_backup_to_standard_output_is_complete_or_fails(create_cluster, scratch_
     assert result.returncode != 0 or not backup.read_bytes().startswith(b"Wrote")
 
 
-@pytest.mark.parametrize("name", ["server.key", pytest.param("client.key", marks=known_bug(
-    "buddy init deletes another program's client.key in any directory of hosts/"))])
+@pytest.mark.parametrize("name", ["server.key", "client.key"])
 def test_init_keeps_keys_of_other_programs(scratch_directory, name):
     deployment = Deployment(scratch_directory, "/var/lib/buddy/{name}")
     assert deployment.run_init().returncode == 0
@@ -130,5 +128,4 @@ def test_init_keeps_keys_of_other_programs(scratch_directory, name):
     key_file.parent.mkdir()
     key_file.write_text("a TLS key of another program\n")
     assert deployment.run_init().returncode == 0
-    with check_known_bug():
-        assert key_file.exists()
+    assert key_file.exists()

@@ -74,8 +74,7 @@ def test_drain_does_not_succeed_before_the_copies_are_rebuilt(create_cluster):
         assert exit_status != 0
 
 
-@pytest.mark.parametrize("redirection", ["2>/dev/null", pytest.param("2>&-", marks=known_bug(
-    "a daemon exits at its start if its standard error is closed"))])
+@pytest.mark.parametrize("redirection", ["2>/dev/null", "2>&-"])
 def test_daemon_runs_without_standard_error(create_cluster, redirection):
     cluster = create_cluster("--servers", 2)
     cluster.create_volume("disk", "1M")
@@ -87,7 +86,6 @@ def test_daemon_runs_without_standard_error(create_cluster, redirection):
         try:
             wait_until(lambda: gateway.poll() is not None or cluster.socket.exists(),
                        "the gateway listens or has exited")
-            with check_known_bug():
-                assert gateway.poll() is None
+            assert gateway.poll() is None
         finally:
             gateway.kill()

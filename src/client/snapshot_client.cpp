@@ -49,6 +49,7 @@ class SnapshotHandle final : public OpenSnapshot {
     refuse_change(std::move(callback));
   }
   void detach(Callback<void> callback) override {
+    is_detached_ = true;
     on_idle_.push_back(std::move(callback));
     finish_detaches();
   }
@@ -64,6 +65,10 @@ class SnapshotHandle final : public OpenSnapshot {
           callback(std::move(result));
         }));
     request.snapshots.selected = info_.sequence;
+    if (is_detached_) {
+      request.error = {ErrorCode::kFailedPrecondition, "the snapshot is detached"};
+      return completions_.push(std::move(request));
+    }
     if (request.offset_bytes <= info_.size_bytes &&
         request.length_bytes <= info_.size_bytes - request.offset_bytes) {
       return session_->submit(std::move(request));
@@ -90,6 +95,7 @@ class SnapshotHandle final : public OpenSnapshot {
   const std::shared_ptr<ReadSession> session_;
   CompletionQueue<VolumeRequest> completions_;
   size_t query_count_ = 0;
+  bool is_detached_ = false;
   std::vector<Callback<void>> on_idle_;  // Of detach.
   Lifetime lifetime_;
 };

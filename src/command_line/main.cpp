@@ -1,5 +1,8 @@
 // Builds the command line from the registered commands, and runs the selected one.
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -114,6 +117,15 @@ void check_values_not_empty(std::span<char*> arguments) {
   }
 }
 
+// Otherwise a store or a socket could get such a number, and receive the log.
+void occupy_standard_descriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    // A closed standard output must still fail a command that prints.
+    if (fcntl(descriptor, F_GETFD) < 0)
+      open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int run_program(int argument_count, char** arguments, bool is_json_requested) {
   CLI::App root(kProgramDescription, "buddy");
   root.set_version_flag("--version", fmt::format("buddy {}", get_product_version()));
@@ -165,6 +177,7 @@ int run_program(int argument_count, char** arguments, bool is_json_requested) {
 }  // namespace buddy
 
 int main(int argument_count, char** arguments) {
+  buddy::occupy_standard_descriptors();
   // Known also if the arguments before it are invalid.
   const bool is_json =
       std::count(arguments, arguments + argument_count, std::string_view("--json")) > 0;

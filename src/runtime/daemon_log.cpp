@@ -10,9 +10,9 @@
 #include <vector>
 
 #include <spdlog/logger.h>
+#include <spdlog/sinks/null_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
-#include "common/check.h"
 #include "runtime/log_rate_limiter.h"
 
 namespace buddy {
@@ -27,7 +27,7 @@ constexpr size_t kMaxFieldsBytes = 4096;
 // own stream, without a buffer that the exit would flush.
 spdlog::sink_ptr create_error_sink() {
   FILE* stream = fdopen(STDERR_FILENO, "w");
-  CHECK(stream != nullptr);
+  if (stream == nullptr) return std::make_shared<spdlog::sinks::null_sink_st>();  // Not writable.
   std::setvbuf(stream, nullptr, _IONBF, 0);
   return std::make_shared<spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>>(
       stream);

@@ -94,19 +94,28 @@ void remove_if_empty(const fs::path& directory) {
     fs::remove(directory);
 }
 
+Result<bool> is_generated_config(const fs::path& path) {
+  if (!fs::is_regular_file(path) || path.extension() != ".toml") return false;
+  return read_file(path).map(
+      [](const std::string& text) { return text.starts_with(kGeneratedHeader); });
+}
+
 Result<> remove_generated_configs(const fs::path& directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (!entry.is_regular_file() || entry.path().extension() != ".toml") continue;
-    const Result<std::string> text = read_file(entry.path());
-    RETURN_IF_ERROR(text);
-    if (text->starts_with(kGeneratedHeader)) fs::remove(entry.path());
+    const Result<bool> is_generated = is_generated_config(entry.path());
+    RETURN_IF_ERROR(is_generated);
+    if (*is_generated) fs::remove(entry.path());
   }
   return {};
 }
 
 // Keeps everything else, such as the stores and session files of daemons that run in place.
 Result<> remove_generated_files(const fs::path& host_directory) {
-  for (const fs::path& file : list_key_files()) fs::remove(host_directory / file);
+  const Result<bool> is_generated = is_generated_config(host_directory / "cluster.toml");
+  RETURN_IF_ERROR(is_generated);
+  if (*is_generated) {
+    for (const fs::path& file : list_key_files()) fs::remove(host_directory / file);
+  }
   RETURN_IF_ERROR(remove_generated_configs(host_directory));
   for (const fs::directory_entry& entry : fs::directory_iterator(host_directory)) {
     if (!entry.is_directory()) continue;
@@ -127,11 +136,13 @@ Result<> write_host_keys(const Topology& topology, const std::set<Role>& roles,
     const TlsFiles tls = get_tls_files(kTlsDirectory);
     files.insert(files.end(), {tls.certificate_path, tls.key_path});
   }
+  // It comes first, because it marks the keys as generated.
+  RETURN_IF_ERROR(write_client_config(topology, host_directory / "cluster.toml",
+                                      is_client_only ? kClientKeyFile : kClusterKeyFile));
   for (const fs::path& file : files) {
     RETURN_IF_ERROR(copy_credential(credentials / file, host_directory / file));
   }
-  return write_client_config(topology, host_directory / "cluster.toml",
-                             is_client_only ? kClientKeyFile : kClusterKeyFile);
+  return {};
 }
 
 }  // namespace
