@@ -23,13 +23,14 @@ def test_guest_starts_and_reads_behind_a_reader_with_a_deep_queue(cluster):
     cluster.create_volume("disk", "256M", "--bandwidth", "256K")
     with cluster.connect("disk") as reader:
         # At the limit, these take four minutes.
-        cookies = [reader.aio_pread(nbd.Buffer(256 * KIB), index * 256 * KIB) for index in range(240)]
+        cookies = [reader.aio_pread(nbd.Buffer(256 * KIB), offset)
+                   for offset in range(0, 60 * MIB, 256 * KIB)]
         wait_until(lambda: reader.poll(0) >= 0 and reader.aio_command_completed(cookies[0]),
                    "the reader is served")
         with ThreadPoolExecutor() as executor:
-            guest = executor.submit(
-                subprocess.run, ["qemu-io", "-f", "raw", "-c", "write 200M 4k", "-c", "read 200M 4k",
-                                 cluster.get_uri("disk")], capture_output=True, timeout=60)
+            command = ["qemu-io", "-f", "raw", "-c", "write 200M 4k", "-c", "read 200M 4k",
+                       cluster.get_uri("disk")]
+            guest = executor.submit(subprocess.run, command, capture_output=True, timeout=60)
             while not guest.done():
                 reader.poll(100)
         unanswered_count = reader.aio_in_flight()

@@ -19,6 +19,7 @@ def test_group_reaches_a_socket_whose_directory_the_gateway_has_created(
     gateway = Gateway(cluster, listen=[f"unix:{socket_path}"], socket_group_access=is_enabled)
     gateway.address = str(socket_path)
     with gateway:
-        result = subprocess.run(["qemu-io", "-f", "raw", "-c", "read 0 4k", gateway.get_uri("disk")],
-                                user=65534, group=65534, extra_groups=[os.getgid()], timeout=60)
+        result = subprocess.run(
+            ["qemu-io", "-f", "raw", "-c", "read 0 4k", gateway.get_uri("disk")],
+            user=65534, group=65534, extra_groups=[os.getgid()], timeout=60)
     assert (result.returncode == 0) == is_enabled
