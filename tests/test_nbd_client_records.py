@@ -1,0 +1,58 @@
+"""The effect of a volume's records of earlier NBD clients on later ones."""
+
+import pytest
+
+from gateways import Gateway
+from harness import connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import start_qemu, try_write
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    started = create_cluster("--servers", 3)
+    started.create_volume("disk")
+    return started
+
+
+@pytest.mark.parametrize("export_name", [
+    "disk+new", pytest.param("disk", marks=known_bug("export_needs_tag has an invalid format"))])
+def test_gateway_survives_a_client_that_needs_a_tag(cluster, export_name):
+    # With this policy, an untagged client is anonymous, as one on another host is.
+    with Gateway(cluster, multi_connection="never") as gateway, start_qemu(gateway) as reader:
+        assert try_write(gateway.get_uri("disk+writer"), 0x22)
+        assert try_write(gateway.get_uri(export_name), 0x33) == (export_name != "disk")
+        output = reader.run("read 0 4k")
+        with check_known_bug():
+            assert "read 4096/4096" in output
+
+
+@known_bug("the volume's record of an anonymous session outlasts the session file")
+def test_deletion_of_the_session_file_admits_anonymous_clients(cluster):
+    with Gateway(cluster, multi_connection="never") as gateway:
+        with start_qemu(gateway) as killed_guest:
+            assert killed_guest.write(0x11)
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+        assert not try_write(gateway.get_uri("disk"), 0x33)
+        gateway.stop()
+        gateway.find_session_file().unlink()
+        gateway.start()
+        with check_known_bug():
+            wait_until(lambda: try_write(gateway.get_uri("disk"), 0x33), "a new client has written",
+                       timeout_seconds=10)
+
+
+@pytest.mark.parametrize("has_written", [
+    True, pytest.param(False, marks=known_bug("a restart records the tag's outdated session"))])
+def test_tag_writes_after_its_former_gateway_has_returned(cluster, has_written):
+    with Gateway(cluster) as former, Gateway(cluster, name="third") as current:
+        with start_qemu(former, export_name="disk+vm") as crashed_guest:
+            assert not has_written or crashed_guest.write(0x11)
+            former.kill()
+        wait_until(lambda: try_write(current.get_uri("disk+vm"), 0x22), "the guest has moved")
+        former.start()
+        # The volume gets the former gateway's updates before it admits this client.
+        with connect_uri(former.get_uri("disk+probe")):
+            pass
+        with check_known_bug():
+            assert try_write(current.get_uri("disk+vm"), 0x33)
