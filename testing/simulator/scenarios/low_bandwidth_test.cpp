@@ -1,12 +1,12 @@
 // One server's links keep answering, but carry only a part of the writes, while every other latency
 // is near its limit. StallChecker bounds each request.
 
-#include "simulator/scenarios/scenario_fixture.h"
+#include "simulator/scenarios/stall_fixture.h"
 
 namespace buddy {
 namespace {
 
-class LowBandwidthTest : public ScenarioTest {
+class LowBandwidthTest : public StallTest {
  protected:
   static constexpr uint64_t kSeedCount = 6;
 
@@ -54,6 +54,13 @@ class LowBandwidthTest : public ScenarioTest {
         .bytes_per_second = bytes_per_second};
   }
 
+  void limit_peer_bandwidth(const SimulatedServer& server, uint64_t bytes_per_second) {
+    for (const SimulatedServer& peer : cluster->get_servers()) {
+      limit_bandwidth(server, peer, bytes_per_second);
+      limit_bandwidth(peer, server, bytes_per_second);
+    }
+  }
+
   std::vector<VolumeId> volumes;
   uint64_t write_count = 0;
 };
@@ -64,13 +71,20 @@ TEST_F(LowBandwidthTest, FailoverAndFailedRejoinFitTheStallBound) {
     for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
       SCOPED_TRACE(fmt::format("server_count={} seed={}", server_count, seed));
       start_loaded_cluster(seed, server_count);
-      for (const SimulatedServer& peer : cluster->get_servers()) {
-        limit_bandwidth(cluster->get_servers()[0], peer, 15'000);
-        limit_bandwidth(peer, cluster->get_servers()[0], 15'000);
-      }
+      limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
       run_load(20s);
       expect_no_violation();
     }
+  }
+}
+
+TEST_F(LowBandwidthTest, FailoverDirectlyAfterAnOverloadFitsTheStallBound) {
+  for (uint64_t seed = 41; seed <= 60 && !IsSkipped(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    start_loaded_cluster(seed, /*server_count=*/9, /*is_overloaded=*/true);
+    limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
+    run_load(10s);
+    check_known_stall({}, "nothing measures the bandwidth of an idle link");
   }
 }
 

@@ -1,5 +1,6 @@
 // Load above the capacity of the network or the disks. See journal/overload.md.
 
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -71,6 +72,16 @@ TEST_F(OverloadTest, BurstOnSaturatedNetworkFinishes) {
     submit_burst();
     ASSERT_TRUE(wait_for_writes(2 * kTransferTime)) << "unfinished_count=" << unfinished_count;
   }
+}
+
+TEST_F(OverloadTest, BurstOnSaturatedNetworkCausesNoReconfiguration) {
+  start_volumes(16);
+  const uint64_t initial_count = get_counter("control.configuration");
+  set_data_link_conditions({.bytes_per_second = 512 * kKiB, .is_queue_shared = true});
+  submit_burst();
+  ASSERT_TRUE(wait_for_writes(10min));
+  check_known_miss(get_counter("control.configuration") - initial_count, uint64_t{0},
+                   "a queue of seconds looks like a silent partner");
 }
 
 TEST_F(OverloadTest, CongestionOfEveryLinkCausesNoReconfiguration) {
