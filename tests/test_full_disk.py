@@ -1,0 +1,132 @@
+"""A full file system costs the writes that need space, and nothing else."""
+
+import contextlib
+import errno
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import KIB, MIB, wait_until
+from known_bugs import check_known_bug, known_bug
+from timed_export import TimedExport
+
+SERVERS = ("server-1", "server-2")
+
+
+@pytest.fixture
+def create_mounted_cluster(scratch_directory, create_cluster):
+    """Returns a function that starts two servers, each on a file system of its own."""
+    if not os.access("/dev/loop-control", os.W_OK):
+        pytest.skip("mounting an image needs loop devices")
+
+    def mount_file_system(server, file_system):
+        image = scratch_directory / f"{server}.img"
+        image.touch()
+        os.truncate(image, 320 * MIB)
+        block_options = ["-b", "4096"] if file_system == "ext4" else []
+        subprocess.run([f"mkfs.{file_system}", "-q", *block_options, image], check=True,
+                       capture_output=True)
+        script = f"mount -o loop {image} /mnt && echo && exec cat"
+        holder = holders.enter_context(subprocess.Popen(
+            ["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE))
+        if not holder.stdout.readline():
+            pytest.skip(f"this kernel cannot mount {file_system}")
+        return Path(f"/proc/{holder.pid}/root/mnt")
+
+    def create(file_system="ext4"):
+        cluster = create_cluster("--servers", len(SERVERS), "--capacity", "256M", "--no-start")
+        for server in SERVERS:
+            cluster.link_data_directories(mount_file_system(server, file_system), server)
+        cluster.up()
+        return cluster
+
+    with contextlib.ExitStack() as holders:
+        yield create
+
+
+def fill_file_system(cluster, server):
+    """Returns the path of a new file that takes all free space of the server's file system."""
+    path = Path(cluster.get_processes()[server]["data_directory"]) / "filler"
+    with path.open("ab") as file:
+        for step_bytes in (16 * MIB, MIB, 4 * KIB):
+            with pytest.raises(OSError) as error:
+                while True:
+                    os.posix_fallocate(file.fileno(), path.stat().st_size, step_bytes)
+            assert error.value.errno == errno.ENOSPC
+    return path
+
+
+def fill_member(cluster, role):
+    """Creates `disk`. Returns its export, the full server, the filler and the refused offset."""
+    server = cluster.create_volume("disk", "100M")[role]
+    export = TimedExport(cluster, "disk")
+    assert export.fill_range(0, 8 * MIB, b"a")[0] == "ok"
+    filler = fill_file_system(cluster, server)
+    outcome, offset = export.fill_range(8 * MIB, 92 * MIB, b"b", step_bytes=64 * KIB)
+    assert outcome == "ENOSPC"
+    return export, server, filler, offset
+
+
+@known_bug("a write that a full buddy cannot store blocks later requests")
+def test_full_buddy_serves_reads_and_trims(create_mounted_cluster):
+    export, _, filler, offset = fill_member(create_mounted_cluster(), "buddy")
+    with check_known_bug():
+        assert export.read_data(offset, 4 * KIB) in (bytes(4 * KIB), b"b" * 4 * KIB)
+    assert export.trim_range(0, MIB) == "ok"
+    assert export.trim_range(offset, 64 * KIB) == "ok"
+    filler.unlink()
+    wait_until(lambda: export.write_data(MIB, b"c" * MIB) == "ok", "writes succeed again")
+    assert export.read_data(0, 2 * MIB) == bytes(MIB) + b"c" * MIB
+    assert export.read_data(offset, 64 * KIB) == bytes(64 * KIB)
+
+
+@known_bug("a full buddy cannot rejoin after a restart")
+def test_volume_serves_reads_after_its_full_buddy_restarts(create_mounted_cluster):
+    cluster = create_mounted_cluster()
+    export, server, _, _ = fill_member(cluster, "buddy")
+    cluster.stop(server)
+    cluster.start(server)
+    with check_known_bug():
+        assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
+
+
+@known_bug("a full copy-on-write file system cannot overwrite the store's reserves")
+def test_deletion_frees_space_on_full_btrfs(create_mounted_cluster):
+    cluster = create_mounted_cluster("btrfs")
+    cluster.create_volume("other", "48M")
+    cluster.write_volume("other", b"o" * 48 * MIB)
+    export, server, _, _ = fill_member(cluster, "primary")
+    cluster.run("volume", "delete", "other", "--force")
+    with check_known_bug():
+        wait_until(lambda: export.write_data(0, b"c" * MIB) == "ok", "writes succeed again",
+                   timeout_seconds=20)
+    cluster.stop(server)
+    cluster.start(server)
+    assert export.read_data(0, 2 * MIB) == b"c" * MIB + b"a" * MIB
+
+
+@pytest.mark.parametrize("role", ["primary", "buddy"])
+@known_bug("a trim waits without a bound once tombstones endanger the reserves")
+def test_every_trim_is_answered_on_a_full_file_system(create_mounted_cluster, role):
+    cluster = create_mounted_cluster()
+    server = cluster.create_volume("sparse", "32M")[role]
+    cluster.create_volume("disk", "100M")
+    fill_file_system(cluster, server)
+    assert TimedExport(cluster, "disk").fill_range(0, 100 * MIB, b"a")[0] == "ENOSPC"
+    export = TimedExport(cluster, "sparse")
+    for round_index in range(32):
+        for start in range(round_index % 2 * 4 * KIB, 32 * MIB, MIB):
+            cookies = [export.handle.aio_trim(4 * KIB, offset)
+                       for offset in range(start, start + MIB, 8 * KIB)]
+            outcomes = set()
+            for cookie in cookies:
+                outcomes.add(export.wait_for_reply(cookie))
+                with check_known_bug():
+                    assert outcomes <= {"ok", "ENOSPC"}
+            if "ENOSPC" in outcomes:
+                assert export.read_data(0, 4 * KIB) == bytes(4 * KIB)
+                return
+        cluster.run("snapshot", "create", f"sparse@round{round_index}", check=False)

@@ -1,0 +1,49 @@
+"""An NBD connection whose requests have a timeout."""
+
+import time
+
+import nbd
+
+from harness import KIB
+
+TIMEOUT_SECONDS = 15
+
+
+class TimedExport:
+    """Each request's outcome is "ok", the name of an error number, or "timeout"."""
+
+    def __init__(self, cluster, name):
+        self.handle = nbd.NBD()
+        self.handle.connect_uri(cluster.get_uri(name))
+
+    def wait_for_reply(self, cookie):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        try:
+            while not self.handle.aio_command_completed(cookie):
+                if time.monotonic() > deadline:
+                    return "timeout"
+                self.handle.poll(100)
+        except nbd.Error as error:
+            return error.errno or str(error)
+        return "ok"
+
+    def write_data(self, offset, data):
+        buffer = nbd.Buffer.from_bytearray(bytearray(data))
+        return self.wait_for_reply(self.handle.aio_pwrite(buffer, offset))
+
+    def fill_range(self, offset, length, byte, step_bytes=256 * KIB):
+        """Stops at the first failure. Returns the last outcome and the acknowledged end offset."""
+        for start in range(offset, offset + length, step_bytes):
+            outcome = self.write_data(start, byte * min(step_bytes, offset + length - start))
+            if outcome != "ok":
+                return outcome, start
+        return "ok", offset + length
+
+    def trim_range(self, offset, length):
+        return self.wait_for_reply(self.handle.aio_trim(length, offset))
+
+    def read_data(self, offset, length):
+        """Returns the data, or the outcome of a failure."""
+        buffer = nbd.Buffer(length)
+        outcome = self.wait_for_reply(self.handle.aio_pread(buffer, offset))
+        return bytes(buffer.to_bytearray()) if outcome == "ok" else outcome
