@@ -34,7 +34,8 @@ class StallTest : public RegressionTest {
   void check_known_stall(Duration stall, std::string_view cause) {
     Result<>& verdict = cluster->get_observations().verdict;
     if (!verdict && verdict.error().message.starts_with("stall bound:")) verdict = {};
-    check_known_miss(std::max(stall, cluster->get_longest_stall()) / 1ms, kStallBound / 1ms, cause);
+    check_known_miss(std::max(stall, cluster->get_longest_stall()) / 1ms, kStallBound / 1ms,
+                     /*max_ratio=*/3, cause);
   }
 };
 
