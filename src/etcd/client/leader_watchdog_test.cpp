@@ -144,7 +144,7 @@ TEST_F(LeaderWatchdogTest, LetsASlowElectionFinish) {
   election_duration_ = 100ms;
   run_watchdog();
   EXPECT_EQ(redirected_indexes_.size(), 1U);
-  check_known_miss(candidate_indexes_.size(), size_t{1},
+  check_known_miss(candidate_indexes_.size(), size_t{1}, 3,
                    "no status tells a slow election from a lost one");
 }
 
