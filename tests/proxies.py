@@ -49,7 +49,7 @@ def start_single_process_proxy(*targets):
 
 @contextlib.contextmanager
 def start_threaded_proxy(gateway):
-    """Runs in this process, which has loaded libnbd. `upstreams` are its sockets to the gateway."""
+    """Runs in this process. `upstreams` are its sockets to the gateway."""
     proxy = copy.copy(gateway)
     proxy.address += "t"
     with threaded_proxy.create_proxy_server(proxy.address, [gateway.address]) as server:

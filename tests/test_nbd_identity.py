@@ -7,7 +7,9 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -29,7 +31,8 @@ def cluster(create_cluster):
 def check_guest_is_fenced_by_write(cluster, guest, uri):
     wait_until(lambda: try_write(uri, 0x22), "another client has written")
     assert not guest.write(0xaa)
-    assert cluster.read_volume("disk", 4 * KIB) == b"\x22" * 4 * KIB
+    # This process is anonymous while it runs a proxy.
+    assert cluster.read_volume("disk+check", 4 * KIB) == b"\x22" * 4 * KIB
 
 
 @pytest.mark.parametrize("export_name, policy", [("disk+vm", "never"), ("disk", "local")])
@@ -74,14 +77,11 @@ def test_untagged_guests_of_a_single_process_proxy_are_kept_apart(cluster):
             check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
 
 
-@known_bug("a proxy that has loaded libnbd counts as one client")
 def test_untagged_guests_of_a_proxy_with_libnbd_are_kept_apart(cluster):
     with (Gateway(cluster) as gateway, start_threaded_proxy(gateway) as proxy,
           start_qemu(proxy) as guest):
         assert guest.write(0x11)
-        has_second_written = try_write(proxy.get_uri("disk"), 0x22)
-        with check_known_bug():
-            assert not has_second_written
+        assert not try_write(proxy.get_uri("disk"), 0x22)
 
 
 @known_bug("an anonymous guest that has written continues after one broken connection only")
@@ -95,6 +95,15 @@ def test_anonymous_guest_continues_after_every_gateway_restart(cluster):
         has_written = guest.write(0x13)
         with check_known_bug():
             assert has_written
+
+
+def test_program_without_libnbd_is_one_client_that_ends_with_its_process(cluster):
+    program = ("import sys, transports\n"
+               "sessions = [transports.NbdSession(sys.argv[1], 'disk') for _ in range(2)]\n"
+               "for session in sessions: session.execute('write', 0, 512, bytes(512))")
+    for _ in range(3):
+        run_tool(sys.executable, "-c", program, cluster.get_uri("disk"),
+                 cwd=Path(__file__).with_name("promises"))
 
 
 def test_tagged_guest_counts_as_attached_after_its_proxy_has_ended(cluster):

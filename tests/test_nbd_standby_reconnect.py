@@ -5,13 +5,10 @@ import pytest
 
 from gateways import Gateway
 from harness import SECTOR, connect_uri, wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import get_reconnecting_options, start_qemu, start_qemu_io
 
 
-@pytest.mark.parametrize("export_name", [
-    "disk+vm",
-    pytest.param("disk", marks=known_bug("an anonymous standby reconnects to a read-only export"))])
+@pytest.mark.parametrize("export_name", ["disk+vm", "disk"])
 def test_standby_stays_writable_after_its_permit_has_expired(create_cluster, export_name):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -34,14 +31,11 @@ def test_standby_stays_writable_after_its_permit_has_expired(create_cluster, exp
 
         # QEMU rejects a read-only reconnect, and repeats it without end.
         with connect_uri(uri) as reconnected:
-            with check_known_bug():
-                assert not reconnected.is_read_only()
+            assert not reconnected.is_read_only()
             reconnected.pwrite(SECTOR, 0)
 
 
-@pytest.mark.parametrize("export_name", [
-    "disk+vm",
-    pytest.param("disk", marks=known_bug("an anonymous holder's reconnect uses up the permit"))])
+@pytest.mark.parametrize("export_name", ["disk+vm", "disk"])
 def test_standby_survives_a_reconnect_of_the_holder(create_cluster, export_name):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -53,6 +47,4 @@ def test_standby_survives_a_reconnect_of_the_holder(create_cluster, export_name)
             gateway.stop()
             gateway.start()
             assert source.write(0x12)
-            has_written = destination.write(0x22)
-            with check_known_bug():
-                assert has_written
+            assert destination.write(0x22)

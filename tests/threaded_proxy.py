@@ -1,4 +1,4 @@
-"""A proxy for Unix sockets that does not fork. As a program, it does not load libnbd.
+"""A proxy for Unix sockets that does not fork.
 
     threaded_proxy.py ADDRESS TARGET...
 """

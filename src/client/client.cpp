@@ -16,7 +16,8 @@ namespace buddy {
 namespace {
 
 uint32_t encode_options(const ClaimOptions& options) {
-  return (options.is_forced ? kForceFlag : 0) | (options.has_other_writer ? kOtherWriterFlag : 0);
+  return (options.is_forced ? kForceFlag : 0) | (options.has_other_writer ? kOtherWriterFlag : 0) |
+         (options.may_be_last_writer ? kLastWriterFlag : 0);
 }
 
 // The application's reference to a session, which outlives it to detach in the background.

@@ -153,7 +153,8 @@ struct ClaimOptions {
   bool is_forced = false;
   // Another user of this OpenVolume is writing, and counts as a live client.
   bool has_other_writer = false;
-  // Only for request_claim.
+  // The rest is only for request_claim. See kLastWriterFlag.
+  bool may_be_last_writer = false;
   ClaimRequest request;
 };
 

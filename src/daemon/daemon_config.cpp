@@ -188,6 +188,7 @@ void read_tuning(ConfigTable& table, GatewayConfig& config) {
   table.read("force_attach", options.is_attach_forced);
   read_choice(table, "multi_connection", options.multi_connection_policy,
               {{"local", MultiConnectionPolicy::kLocal},
+               {"direct", MultiConnectionPolicy::kDirect},
                {"always", MultiConnectionPolicy::kAlways},
                {"never", MultiConnectionPolicy::kNever}});
   auto connection_count = static_cast<uint32_t>(options.max_connection_count);

@@ -26,6 +26,8 @@ enum class MultiConnectionPolicy {
   kAlways,
   // For clients behind a proxy: no process counts as a client.
   kNever,
+  // As kLocal, for a gateway that no proxy connects to: every process counts as a client.
+  kDirect,
 };
 
 struct GatewayOptions {

@@ -103,6 +103,9 @@ inline constexpr uint32_t kIdleFlag = 16;
 // kAttach and kRequestClaim: primaries have answered kWaitingForWriter for kClientPresenceTimeout
 // in total, so only a connected writer counts. Each primary would otherwise restart the wait.
 inline constexpr uint32_t kWaitExpiredFlag = 32;
+// kRequestClaim: the claim may be for the last writer's reconnect, so its attach must neither use
+// up a permit nor void the claims of standbys.
+inline constexpr uint32_t kLastWriterFlag = 64;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

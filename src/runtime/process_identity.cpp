@@ -19,6 +19,7 @@
 #include <sstream>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/proxy_detection.h"
 #include "runtime/socket_address.h"
 
 namespace buddy {
@@ -31,8 +32,8 @@ constexpr int kFlagsField = 7;
 constexpr int kStartTimeField = 20;
 // A session record has no room for a second whole boot identifier.
 constexpr size_t kMaxParentIdBytes = 40;
-// The parent_id of a process that is not known to be an NBD client. No process has it.
-constexpr auto kUnknownProgramParentId = "unknown";
+// The parent_id of a process that may be a proxy. No process has it.
+constexpr auto kProxyParentId = "unknown";
 // PF_FORKNOEXEC, SO_PASSPIDFD, SCM_PIDFD and PID_FS_MAGIC, which Debian 12's headers lack.
 constexpr unsigned kForkedWithoutExecFlag = 0x40;
 constexpr int kPassPidfdOption = 76;
@@ -111,40 +112,11 @@ std::string describe_process(pid_t pid) {
   return fmt::format("{} (pid {})", read_command_name(pid), pid);
 }
 
-// Only root and the process's own user can read its mappings.
-bool has_loaded_libnbd(pid_t pid) {
-  std::ifstream mappings = open_text_file(fmt::format("/proc/{}/maps", pid));
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.find("/libnbd.so") != std::string::npos) return true;
-  }
-  return false;
-}
-
-// Nothing in a proxy's connections distinguishes it from a client, so every other program counts as
-// a proxy.
-bool is_known_nbd_client(pid_t pid) {
-  static constexpr std::array kNames = {"kvm",     "fio",     "nbdcopy", "nbddump",
-                                        "nbdfuse", "nbdinfo", "nbdublk"};
-  std::ifstream arguments = open_text_file(fmt::format("/proc/{}/cmdline", pid));
-  std::string argument;
-  std::getline(arguments, argument, '\0');
-  const std::string name = fs::path(argument).filename();
-  if (name == "nbd-client") {
-    // With -persist, which may be abbreviated, another process reconnects.
-    while (std::getline(arguments, argument, '\0')) {
-      if (argument.starts_with("-p") || argument.starts_with("--p")) return false;
-    }
-    return true;
-  }
-  return name.starts_with("qemu") || std::ranges::find(kNames, name) != kNames.end() ||
-         has_loaded_libnbd(pid);
-}
-
 PeerIdentity identify_process(pid_t pid) {
   PeerIdentity peer{
       .id = make_process_id(pid), .description = describe_process(pid), .is_process = true};
-  if (!is_known_nbd_client(pid)) {
-    peer.parent_id = kUnknownProgramParentId;
+  if (may_be_proxy(pid)) {
+    peer.parent_id = kProxyParentId;
   } else if (const pid_t parent = find_forking_parent(pid)) {
     peer.parent_id = make_process_id(parent).substr(0, kMaxParentIdBytes);
   }

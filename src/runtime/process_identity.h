@@ -1,8 +1,8 @@
 #pragma once
 
 // Identifies processes through the operating system. Deterministic code does not call this.
-// An identity is empty if this process lacks the descriptors to determine it. A program that is not
-// known to be an NBD client may be a proxy, so it gets a parent_id as a proxy's child does.
+// An identity is empty if this process lacks the descriptors to determine it. A process that may be
+// a proxy gets a parent_id, as a proxy's child does.
 
 #include <string>
 #include <string_view>

@@ -28,6 +28,7 @@ bool is_silent(NbdSocket& socket, Duration waited) {
 }  // namespace
 
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record) {
+  if (options.multi_connection_policy == MultiConnectionPolicy::kDirect) return !record.is_process;
   return !record.is_process || options.multi_connection_policy == MultiConnectionPolicy::kNever ||
          ((!record.parent_id.empty() || is_hidden_process(record)) &&
           !is_bug_seeded("proxy_child_is_a_new_client"));

@@ -50,6 +50,12 @@ void ExportOpener::open_export(Request request) {
                      "invalid tag {:?}: expected 1 to {} printable ASCII characters", record.tag,
                      kMaxTagBytes));
     }
+    // Its client would get the volume's current data instead of a snapshot's.
+    if (is_snapshot_path(record.tag) && !is_snapshot_path(record.volume_name)) {
+      return request.callback(make_error(
+          ErrorCode::kInvalidArgument,
+          "invalid tag {:?}: expected no '@'; a snapshot's export is VOLUME@NAME+TAG", record.tag));
+    }
   }
   record.set_peer(request.socket->get_peer());
   // A parent that opens exports itself, as fio does before it forks its jobs, is no proxy.
@@ -129,17 +135,21 @@ void ExportOpener::advance_opening(Opening opening) {
   if (volume == nullptr) return start_session(opening, candidates);
   // Another client of a shared export may have started a session during the request.
   if (!opening->grant || opening->shared_claim.owner != find_shared_claim(*opening).owner) {
-    return request_claim(opening);
+    return request_claim(opening, candidates);
   }
   start_session(opening, candidates);
 }
 
-void ExportOpener::request_claim(Opening opening) {
+void ExportOpener::request_claim(Opening opening, const SessionList& candidates) {
   const auto get_options = [this, opening] {
     return context_.arbiter.get_claim_options(opening->record.volume_name, *opening->target,
                                               runtime_.get_time() - opening->start_time);
   };
   ClaimOptions options = get_options();
+  const VolumeInfo info = opening->target->data->get_info();
+  options.may_be_last_writer = std::ranges::any_of(candidates, [&](const auto& candidate) {
+    return candidate->is_broken && candidate->is_last_writer(info);
+  });
   opening->grant.reset();
   opening->shared_claim = find_shared_claim(*opening);
   options.request = {.shared_claim = opening->shared_claim, .key = opening->record.key};
@@ -185,7 +195,8 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
 bool ExportOpener::is_replaceable(const SessionRecord& client, const PeerIdentity& peer) const {
   const MultiConnectionPolicy policy = context_.options.multi_connection_policy;
   return is_limited_to_one_connection(context_.options, client) &&
-         (policy == MultiConnectionPolicy::kNever || !peer.parent_id.empty() ||
+         (policy == MultiConnectionPolicy::kNever ||
+          (policy != MultiConnectionPolicy::kDirect && !peer.parent_id.empty()) ||
           (peer.is_process && peer.id == client.peer_id));
 }
 
@@ -215,14 +226,14 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
   if (!chosen_claim) return finish_opening(opening, tl::unexpected(chosen_claim.error()));
   record.claim = *chosen_claim;
   // No other client has written since the last writer opened the export.
-  std::erase_if(candidates, [&](const auto& candidate) {
-    return candidate->record.role != SessionRole::kReader &&
-           candidate->record.claim.owner == info.owner;
-  });
+  std::erase_if(candidates, [&](const auto& candidate) { return candidate->is_last_writer(info); });
   for (const auto& candidate : candidates) {
+    if (candidate->record.role != SessionRole::kClaimant) continue;
     WriteClaim claim = candidate->record.claim;
     claim.owner = record.claim.owner;
-    if (candidate->record.role == SessionRole::kClaimant && claim.is_older(record.claim)) {
+    // A standby may write beside a connected holder, also after its permit has expired.
+    const bool may_be_standby = candidate->is_broken && claim.is_under_permit();
+    if (claim.is_older(record.claim) || (may_be_standby && !record.claim.is_granted())) {
       record.claim = claim;
     }
   }

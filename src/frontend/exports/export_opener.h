@@ -66,9 +66,9 @@ class ExportOpener {
   // Returns the callback of a step, which passes the step's value to `store`.
   template <typename Value, typename Store>
   Client::Callback<Value> make_step_callback(Opening opening, Store store);
-  void request_claim(Opening opening);
+  // `candidates` are the sessions whose client this one may be, here and in start_session.
+  void request_claim(Opening opening, const SessionList& candidates);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);
-  // `candidates` are the sessions whose client this one may be.
   void start_session(Opening opening, SessionList candidates);
   // Fails if the client must be refused.
   Result<WriteClaim> choose_claim(const OpeningState& opening) const;

@@ -287,6 +287,14 @@ TEST_F(ExportOpenerTest, ProcessOfAnotherPidNamespaceResumesButMayBeAChildOfAPro
   EXPECT_THAT(expect_refusal("user 0/2"), HasSubstr("cannot be told from"));
 }
 
+TEST_F(ExportOpenerTest, EveryProcessIsAClientOfAGatewayWithoutProxies) {
+  options.multi_connection_policy = MultiConnectionPolicy::kDirect;
+  for (const auto* process : {"user 0/1", "user 0/2", "parent>1", "parent>2"}) {
+    close_client(start_writer(process));
+  }
+  EXPECT_THAT(expect_refusal("user 0/1"), HasSubstr("this client's broken connection"));
+}
+
 TEST_F(ExportOpenerTest, ReaderWithTheTagOfABrokenSessionDoesNotEndIt) {
   close_client(start_writer("vm", "disk+vm"));
   NbdTestClient& reader = open_as("reader", "disk+vm");
@@ -624,6 +632,7 @@ TEST_F(ExportOpenerTest, RejectsInvalidNames) {
   EXPECT_THAT(connect().request_export("disk+").back().data, HasSubstr("invalid tag \"\""));
   EXPECT_EQ(connect().request_export("disk+" + std::string(65, 'x')).back().type,
             nbd::kReplyUnknown);
+  EXPECT_THAT(connect().request_export("disk+vm@daily").back().data, HasSubstr("VOLUME@NAME+TAG"));
   EXPECT_TRUE(cluster.attach_force_flags.empty());
 }
 

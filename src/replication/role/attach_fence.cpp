@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxRecordedClients = 64;
 constexpr uint64_t kPermitStride = 2 * kOwnerStride;
+// A permit's number is at least kOwnerStride above the owner, which leaves room for 16 such claims.
+constexpr uint64_t kLastWriterStride = kOwnerStride / 16;
 
 bool has_flag(const ClientRequest& request, uint32_t flag) {
   return (request.flags & flag) != 0;
@@ -362,7 +364,7 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
     numbered.owner = numbered.last_owner = generate_owner();
     return numbered;
   }
-  if (has_permit() || has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
+  if (is_standby_request(request) || has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
   const ReplyStatus status = check_other_writers(request);
   if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kOk;
   // An uncommitted write would void the claim.
@@ -473,7 +475,10 @@ WriteClaim AttachFence::make_claim(const PendingRequest& request) const {
   WriteClaim claim{.owner = generate_owner(),
                    .generation = newest_.client == ClientId{} ? newest_.generation : UINT64_MAX,
                    .sequence = kMaxSequence};
-  if (has_permit() || request.header.operation == Operation::kAttach) {
+  if (has_flag(request.header, kLastWriterFlag) && is_handover_pending()) {
+    claim.owner = newest_.owner + 1 + runtime_.generate_random() % kLastWriterStride;
+  }
+  if (is_standby_request(request) || request.header.operation == Operation::kAttach) {
     claim.owner_limit = newest_.last_owner;
   } else if (check_other_writers(request) == ReplyStatus::kOk) {
     claim.owner_limit = newest_.owner + 1;
@@ -548,6 +553,10 @@ bool AttachFence::is_holder(const PendingRequest& request, uint64_t generation) 
 bool AttachFence::has_permit() const {
   return newest_.handover_seconds != 0 && runtime_.get_time() < permit_deadline_ &&
          is_handover_pending();
+}
+
+bool AttachFence::is_standby_request(const PendingRequest& request) const {
+  return has_permit() && !has_flag(request.header, kLastWriterFlag);
 }
 
 bool AttachFence::is_handover_pending() const {

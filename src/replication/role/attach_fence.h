@@ -130,6 +130,7 @@ class AttachFence {
   uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
+  bool is_standby_request(const PendingRequest& request) const;
   // The last permit has been neither used nor revoked. It may have expired.
   bool is_handover_pending() const;
 
