@@ -27,6 +27,21 @@ bool is_limited_to_one_connection(const GatewayOptions& options, const SessionRe
          options.multi_connection_policy != MultiConnectionPolicy::kAlways;
 }
 
+bool has_broken_last_writer(const SessionList& sessions, const VolumeInfo& info) {
+  return std::ranges::any_of(sessions, [&](const auto& session) {
+    return session->is_broken && session->is_last_writer(info);
+  });
+}
+
+// Whether the client may be the last writer, which has used another gateway. Under a permit it may
+// be a migration's destination instead, and a process may have chosen this gateway to read.
+bool may_be_moved_writer(ClientKey key, const ClaimGrant& grant, const VolumeInfo& info) {
+  return get_client_kind(key) != ClientKind::kProcess && !grant.claim.is_under_permit() &&
+         std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
+           return record.claim.owner == info.owner;
+         });
+}
+
 }  // namespace
 
 std::string get_volume_name(const std::string& export_name) {
@@ -146,10 +161,8 @@ void ExportOpener::request_claim(Opening opening, const SessionList& candidates)
                                               runtime_.get_time() - opening->start_time);
   };
   ClaimOptions options = get_options();
-  const VolumeInfo info = opening->target->data->get_info();
-  options.may_be_last_writer = std::ranges::any_of(candidates, [&](const auto& candidate) {
-    return candidate->is_broken && candidate->is_last_writer(info);
-  });
+  options.may_be_last_writer =
+      has_broken_last_writer(candidates, opening->target->data->get_info());
   opening->grant.reset();
   opening->shared_claim = find_shared_claim(*opening);
   options.request = {.shared_claim = opening->shared_claim, .key = opening->record.key};
@@ -225,6 +238,9 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
   const Result<WriteClaim> chosen_claim = choose_claim(*opening);
   if (!chosen_claim) return finish_opening(opening, tl::unexpected(chosen_claim.error()));
   record.claim = *chosen_claim;
+  const bool may_be_last_writer =
+      has_broken_last_writer(candidates, info) ||
+      (opening->grant && may_be_moved_writer(record.key, *opening->grant, info));
   // No other client has written since the last writer opened the export.
   std::erase_if(candidates, [&](const auto& candidate) { return candidate->is_last_writer(info); });
   for (const auto& candidate : candidates) {
@@ -243,6 +259,7 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
   const bool is_writable =
       record.claim.is_granted() && (is_continued || record.claim.is_current(info.owner));
   record.role = is_writable ? SessionRole::kClaimant : SessionRole::kReader;
+  record.may_have_written = is_writable && may_be_last_writer;
   if (opening->request.is_query) {
     return finish_opening(opening, std::make_shared<Session>(Session{record}));
   }

@@ -191,6 +191,18 @@ TEST_P(ExportOpenerPeerTest, LastWriterContinuesThroughEveryGateway) {
   EXPECT_EQ(cluster.client_tables["disk"].encode_records(), "");
 }
 
+TEST_F(ExportOpenerTest, WriterInANewSessionNeverReadsItsSuccessorsWrites) {
+  close_client(start_writer(kRemote, "other+vm"));
+  replace_gateway();
+  close_client(start_writer(kRemote));
+  for (const auto& [name, new_name] : {std::pair("disk", "disk+new"), {"other+vm", "other+new"}}) {
+    NbdTestClient& reconnected = open_as(kRemote, name);
+    start_writer("successor", new_name);
+    reconnected.send_command(nbd::kRead, 0, 1);
+    EXPECT_TRUE(reconnected.wait_until_closed()) << name;
+  }
+}
+
 TEST_P(ExportOpenerPeerTest, AnotherGatewayDoesNotRenewAVoidClaim) {
   open_as(GetParam());
   open_as(GetParam(), "disk+vm");

@@ -26,6 +26,7 @@ struct Session {
     // A version 1 file also records a standby as a writer.
     const bool is_standby = record.has_version_1_claim() && info.owner < claim.owner;
     return record.role == SessionRole::kRevoked ||
+           (record.may_have_written && !claim.is_current(info.owner)) ||
            (record.role == SessionRole::kWriter && claim.owner != info.owner && !is_standby);
   }
   // Starts to write `record`.

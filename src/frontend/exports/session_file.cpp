@@ -36,7 +36,8 @@ struct StoredRecord {
   uint64_t generation = 0;
   std::array<char, 68> tag{};
   ClientState recorded_state{};
-  uint16_t is_ended = 0;
+  uint8_t may_have_written = 0;
+  uint8_t is_ended = 0;
   Sequence sequence = 0;
 };
 static_assert(sizeof(StoredRecord) == kSlotBytes);
@@ -68,7 +69,8 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .owner_limit = record.claim.owner_limit,
                       .generation = record.claim.generation,
                       .recorded_state = record.recorded_state,
-                      .is_ended = static_cast<uint16_t>(record.is_ended),
+                      .may_have_written = static_cast<uint8_t>(record.may_have_written),
+                      .is_ended = static_cast<uint8_t>(record.is_ended),
                       .sequence = record.claim.sequence};
   encode_text(record.volume_name, stored.volume_name);
   encode_text(record.peer_id + '\n' + record.parent_id, stored.peer_ids);
@@ -95,6 +97,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .is_abandoned = stored.is_abandoned != 0,
           .key = stored.key,
           .recorded_state = stored.recorded_state,
+          .may_have_written = stored.may_have_written != 0,
           .is_ended = stored.is_ended != 0};
 }
 

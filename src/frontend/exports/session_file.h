@@ -40,7 +40,8 @@ struct SessionRecord {
   }
   // Without a state.
   ClientRecord make_client_record() const {
-    const bool has_written = role == SessionRole::kWriter || role == SessionRole::kRevoked;
+    const bool has_written =
+        may_have_written || role == SessionRole::kWriter || role == SessionRole::kRevoked;
     return {.claim = claim, .key = key, .has_written = static_cast<uint16_t>(has_written)};
   }
 
@@ -62,6 +63,9 @@ struct SessionRecord {
   ClientKey key{};
   // The last state that the volume has confirmed.
   ClientState recorded_state{};
+  // The client may have been the last writer in an earlier session, so another client's write
+  // fences it although this session has not written.
+  bool may_have_written = false;
   // Only the volume's record remains to be removed.
   bool is_ended = false;
 };
