@@ -1,0 +1,70 @@
+"""Requests that arrive between a restore and `buddy control confirm`."""
+
+import concurrent.futures
+
+from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
+from harness import MIB, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
+
+NEW_SECTOR = b"new!" * 128
+
+
+def get_members(volume):
+    return [volume["primary"], volume["buddy"]]
+
+
+def back_up_control_plane(cluster):
+    backup = cluster.directory / "control.backup"
+    cluster.run("settings", "set", "is_rebalance_enabled=false")
+    cluster.run("control", "backup", backup)
+    return backup
+
+
+@known_bug("before `control confirm`, a name opens the deleted volume that had it in the backup")
+def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    old_members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.write_volume("disk", SECTOR)
+    backup = back_up_control_plane(cluster)
+    cluster.kill(*old_members)
+    wait_until(lambda: all(cluster.get_servers()[name]["state"] != "up" for name in old_members),
+               "both members are down")
+    cluster.run("volume", "delete", "disk", "--force")
+    new_members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.write_volume("disk", NEW_SECTOR)
+
+    destroy_control_plane(cluster)
+    cluster.kill(*new_members)
+    cluster.start(*old_members)
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: "buddy vouch" in cluster.run_failing("volume", "confirm", "disk"),
+               "both members of the deleted volume have reported")
+    cluster.run("vouch")  # No disk is an old copy.
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        read = pool.submit(cluster.read_volume, "disk", len(NEW_SECTOR))
+        concurrent.futures.wait([read], timeout=5)
+        cluster.start(*new_members)
+        confirm_restore(cluster)
+    # The opening may wait or fail.
+    with check_known_bug():
+        assert read.exception() is not None or read.result() == NEW_SECTOR
+
+
+@known_bug("a relative resize of an unconfirmed volume adds to the backup's size")
+def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    members = get_members(cluster.create_volume("disk", "4M"))
+    backup = back_up_control_plane(cluster)
+    cluster.run("volume", "resize", "disk", "--size", "8M")
+    cluster.write_volume("disk", SECTOR, 4 * MIB)
+    destroy_control_plane(cluster)
+    cluster.kill(*members)
+    restore_control_plane(cluster, backup)
+
+    resize = cluster.run("volume", "resize", "disk", "--size", "+2M", check=False)
+    cluster.start(*members)
+    confirm_restore(cluster)
+    with cluster.connect("disk") as handle:
+        size_bytes = handle.get_size()
+    with check_known_bug():
+        assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
