@@ -1,7 +1,8 @@
 # Who may write a volume
 
 The sections up to "Checking it" describe 0.2.0. [The first write decides](#the-first-write-decides) and
-[A tag or a process](#a-tag-or-a-process) each replaced part of what precedes them.
+[A tag or a process](#a-tag-or-a-process) each replaced part of what precedes them. So did
+[fenced-tag-at-second-gateway.md](fenced-tag-at-second-gateway.md) and [proxy-counted-as-client.md](proxy-counted-as-client.md).
 
 ## The problem
 

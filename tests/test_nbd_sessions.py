@@ -145,6 +145,30 @@ def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_g
             assert not has_written
 
 
+@known_bug("two VMs with one tag are one client")
+def test_stale_guest_never_overwrites_another_with_its_tag(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        with start_qemu(gateway, export_name="disk+vm") as second:
+            assert second.write(0x22)
+        has_written = guest.write(0xaa)
+        with check_known_bug():
+            assert not has_written
+
+
+@known_bug("a restarted gateway does not attach again for an idle guest")
+def test_idle_guest_keeps_its_volume_after_a_gateway_restart(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway) as guest:
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        has_other_written = try_write(cluster.get_uri("disk"), 0x22)
+        with check_known_bug():
+            assert not has_other_written
+
+
 def test_guests_of_a_shared_export_all_write_after_a_gateway_restart(cluster):
     with Gateway(cluster, shared_exports=["disk"]) as gateway, start_qemu(gateway) as first:
         gateway.stop()
