@@ -5,6 +5,6 @@ The clone was healthy, and no read of it returned.
 
 **Cause.** The snapshot was resolved in the unconfirmed record.
 
-**Fix.** No snapshot of an unconfirmed volume resolves.
+**Fix.** No snapshot of an unconfirmed volume resolves. A resize, which would start from the backup's size, is refused too.
 
-**Test.** `tests/test_restore.py::test_snapshot_of_unconfirmed_volume_is_not_cloned`.
+**Test.** `tests/test_restore.py::test_unconfirmed_volume_is_neither_cloned_nor_resized`.

@@ -179,7 +179,7 @@ def test_export_waits_for_the_current_size_and_snapshot(create_cluster):
         assert not finished
 
 
-def test_snapshot_of_unconfirmed_volume_is_not_cloned(create_cluster):
+def test_unconfirmed_volume_is_neither_cloned_nor_resized(create_cluster):
     cluster = create_cluster("--servers", 4)
     members = get_members(cluster.create_volume("disk", "4M"))
     cluster.run("snapshot", "create", "disk@daily")
@@ -192,6 +192,7 @@ def test_snapshot_of_unconfirmed_volume_is_not_cloned(create_cluster):
         cluster.run("server-admin", "remove", name, "--force")
     confirm_restore(cluster)
     assert "unconfirmed" in cluster.run_failing("volume", "clone", "disk@daily", "copy")
+    assert "unconfirmed" in cluster.run_failing("volume", "resize", "disk", "--size", "+1M")
 
 
 @pytest.mark.parametrize("are_servers_paused", [False, True])

@@ -5,6 +5,7 @@
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
 #include "control/admin/waiting_disks.h"
+#include "control/lineage/lineage_queries.h"
 #include "control/membership/last_copy_check.h"
 #include "control/state/settings.h"
 #include "rpc/validation.h"
@@ -45,6 +46,7 @@ Result<> ChangeWriter::resize_volume(const Request& request) {
   const Result<const Volume*> found = find_volume(context_.state, request.resize_volume().name());
   RETURN_IF_ERROR(found);
   const Volume& volume = **found;
+  RETURN_IF_ERROR(check_confirmed(volume));
   uint64_t size_bytes = request.resize_volume().size_bytes();
   // The bound prevents an overflow.
   if (request.resize_volume().is_relative() && size_bytes <= kMaxVolumeBytes) {

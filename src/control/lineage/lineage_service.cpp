@@ -18,10 +18,7 @@ constexpr Duration kWaiterCheckInterval = 1s;
 constexpr size_t kMaxListedNames = 5;
 
 Result<> check_changeable(const Volume& volume) {
-  if (volume.is_unconfirmed) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is unconfirmed after a restore",
-                      volume.name);
-  }
+  RETURN_IF_ERROR(check_confirmed(volume));
   if (volume.get_lineage().has_rollback()) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being rolled back",
                       volume.name);
