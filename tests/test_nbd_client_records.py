@@ -1,11 +1,13 @@
 """The effect of a volume's records of earlier NBD clients on later ones."""
 
+import nbd
 import pytest
 
 from gateways import Gateway
 from harness import connect_uri, wait_until
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
+from proxies import start_single_process_proxy
 
 
 @pytest.fixture
@@ -56,3 +58,20 @@ def test_tag_writes_after_its_former_gateway_has_returned(cluster, has_written):
             pass
         with check_known_bug():
             assert try_write(current.get_uri("disk+vm"), 0x33)
+
+
+@pytest.mark.parametrize("reader_count", [
+    16, pytest.param(256, marks=known_bug("a full table evicts a fenced client's record"))])
+def test_fenced_guest_stays_fenced_after_many_other_clients(cluster, reader_count):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        first.kill()
+        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+        for index in range(reader_count):
+            # It closes without NBD_CMD_DISC, as fio does.
+            nbd.NBD().connect_uri(cluster.get_uri(f"disk+reader{index}"))
+        has_written = guest.write(0xaa)
+        with check_known_bug():
+            assert not has_written

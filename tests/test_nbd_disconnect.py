@@ -1,0 +1,42 @@
+"""A client sends NBD_CMD_DISC while it has outstanding requests."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from harness import KIB, MIB, SECTOR
+from known_bugs import check_known_bug, known_bug
+
+WRITE_COUNT = 200
+
+
+@pytest.mark.parametrize("has_other_write", [
+    False, pytest.param(True, marks=known_bug("another write closes the draining connection"))])
+def test_writes_before_a_disconnect_succeed_on_a_limited_volume(create_cluster, has_other_write):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk", "64M", "--iops", 40)
+    error_numbers = []
+
+    def record_completion(error):
+        error_numbers.append(error.value)
+        return 1
+
+    with cluster.connect("disk") as other:
+        handle = nbd.NBD()
+        handle.connect_uri(cluster.get_uri("disk"))
+        handle.pwrite(SECTOR, 0)
+        data = nbd.Buffer.from_bytearray(bytearray(SECTOR))
+        for index in range(WRITE_COUNT):
+            handle.aio_pwrite(data, index * 4 * KIB, completion=record_completion)
+        # libnbd shuts down its sending side after NBD_CMD_DISC, and still reads the replies.
+        handle.aio_disconnect()
+        while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+            handle.poll(-1)
+        if has_other_write:
+            other.pwrite(SECTOR, 32 * MIB)
+        with contextlib.suppress(nbd.Error):
+            while handle.aio_in_flight() > 0:
+                handle.poll(-1)
+    with check_known_bug():
+        assert error_numbers == [0] * WRITE_COUNT
