@@ -50,7 +50,6 @@ def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_
         assert read.exception() is not None or read.result() == NEW_SECTOR
 
 
-@known_bug("a relative resize of an unconfirmed volume adds to the backup's size")
 def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_cluster):
     cluster = create_cluster("--servers", 3)
     members = get_members(cluster.create_volume("disk", "4M"))
@@ -66,5 +65,4 @@ def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_clust
     confirm_restore(cluster)
     with cluster.connect("disk") as handle:
         size_bytes = handle.get_size()
-    with check_known_bug():
-        assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
+    assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
