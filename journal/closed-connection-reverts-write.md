@@ -7,10 +7,12 @@ more write. It resent that write on its other connection and then overwrote the 
 discarded such input.
 
 **Fix.** Before a connection submits newly received writes, it asks the volume's other writable sockets whether
-their peer has closed, and waits until those have been read to their end. After 1 s it closes them. This costs one
+their peer has closed, and waits until those have been read to their end. After 1 s it closes those that read no replies. This costs one
 `poll` per other writable connection and batch of input.
 
 **Attempts and wrong guesses.** Dropping a connection's input as soon as its peer has closed is simpler, but libnbd
 shuts down its sending side after `NBD_CMD_DISC`, and still expects its earlier writes to be executed.
+The first fix closed every such connection after 1 s, which failed valid writes before a `DISC` on a volume with
+limits. The model that tested the gateway found that (`tests/test_nbd_disconnect.py`).
 
 **Test.** `tests/test_nbd_order.py::test_write_of_a_closed_connection_does_not_revert_a_newer_one`.

@@ -6,13 +6,11 @@ import nbd
 import pytest
 
 from harness import KIB, MIB, SECTOR
-from known_bugs import check_known_bug, known_bug
 
 WRITE_COUNT = 200
 
 
-@pytest.mark.parametrize("has_other_write", [
-    False, pytest.param(True, marks=known_bug("another write closes the draining connection"))])
+@pytest.mark.parametrize("has_other_write", [False, True])
 def test_writes_before_a_disconnect_succeed_on_a_limited_volume(create_cluster, has_other_write):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk", "64M", "--iops", 40)
@@ -38,5 +36,4 @@ def test_writes_before_a_disconnect_succeed_on_a_limited_volume(create_cluster, 
         with contextlib.suppress(nbd.Error):
             while handle.aio_in_flight() > 0:
                 handle.poll(-1)
-    with check_known_bug():
-        assert error_numbers == [0] * WRITE_COUNT
+    assert error_numbers == [0] * WRITE_COUNT

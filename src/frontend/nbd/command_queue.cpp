@@ -35,7 +35,10 @@ CommandQueue::CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolum
       wake_timer_(runtime.create_timer([this] { socket_.resume_input(); })),
       abandonment_timer_(runtime.create_timer([this] {
         for (NbdSocket* abandoned : list_abandoned_sockets()) {
-          abandoned->close_with_error("the client has closed, and writes on another connection");
+          // Otherwise it waits only for the volume, and its client may await every reply.
+          if (abandoned->get_unsent_bytes() == 0) continue;
+          abandoned->close_with_error(
+              "the client reads no replies, and writes on another connection");
         }
         socket_.resume_input();
       })) {
