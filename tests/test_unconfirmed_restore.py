@@ -2,6 +2,8 @@
 
 import concurrent.futures
 
+import nbd
+
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from harness import MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
@@ -18,6 +20,14 @@ def back_up_control_plane(cluster):
     cluster.run("settings", "set", "is_rebalance_enabled=false")
     cluster.run("control", "backup", backup)
     return backup
+
+
+def try_read_sector(cluster, export):
+    """Returns None if the opening or the read fails."""
+    try:
+        return cluster.read_volume(export, len(SECTOR))
+    except nbd.Error:
+        return None
 
 
 @known_bug("before `control confirm`, a name opens the deleted volume that had it in the backup")
@@ -41,13 +51,13 @@ def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_
                "both members of the deleted volume have reported")
     cluster.run("vouch")  # No disk is an old copy.
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        read = pool.submit(cluster.read_volume, "disk", len(NEW_SECTOR))
+        read = pool.submit(try_read_sector, cluster, "disk")
         concurrent.futures.wait([read], timeout=5)
         cluster.start(*new_members)
         confirm_restore(cluster)
     # The opening may wait or fail.
     with check_known_bug():
-        assert read.exception() is not None or read.result() == NEW_SECTOR
+        assert read.result() in (None, NEW_SECTOR)
 
 
 def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_cluster):
@@ -66,3 +76,37 @@ def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_clust
     with cluster.connect("disk") as handle:
         size_bytes = handle.get_size()
     assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
+
+
+@known_bug("a withdrawn forced confirmation keeps its outdated list of snapshots")
+def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    backup = back_up_control_plane(cluster)
+    cluster.run("server-admin", "drain", "server-2")
+    cluster.up("--servers", 3)
+    wait_until(lambda: "server-3" in cluster.get_servers(), "the added server has registered")
+    assert set(get_members(cluster.create_volume("disk", "4M"))) == {"server-1", "server-3"}
+    cluster.write_volume("disk", SECTOR)
+    cluster.run("snapshot", "create", "disk@daily")
+    cluster.run("server-admin", "activate", "server-2")
+    cluster.kill("server-1")
+    cluster.write_volume("disk", NEW_SECTOR)
+    cluster.run("server-admin", "remove", "server-1")
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy", "the pair is rebuilt")
+    cluster.run("snapshot", "delete", "disk@daily")
+    cluster.run("snapshot", "create", "disk@daily")
+
+    destroy_control_plane(cluster)
+    cluster.kill("server-2", "server-3")
+    cluster.start("server-1")
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: cluster.run_json("volume", "list"), "the volume is listed")
+    cluster.run("volume", "confirm", "disk", "--force")
+    # No server can replace server-3, so its return withdraws the confirmation.
+    cluster.start("server-3")
+    wait_until(lambda: "server-3" in cluster.get_servers(), "the added server has returned")
+    cluster.start("server-2")
+    confirm_restore(cluster)
+    assert cluster.read_volume("disk", len(NEW_SECTOR)) == NEW_SECTOR
+    with check_known_bug():
+        assert try_read_sector(cluster, "disk@daily") == NEW_SECTOR
