@@ -1,0 +1,48 @@
+"""A proxy that has inherited its listening socket, as under systemd's socket activation."""
+
+import copy
+import os
+import socket
+import sys
+
+import pytest
+
+from gateways import Gateway
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import start_qemu, start_tool, try_write
+
+# Its arguments are the listener's descriptor and the gateway's socket.
+PROXY_SOURCE = """
+import select, socket, sys
+listener, peers = socket.socket(fileno=int(sys.argv[1])), {}
+while True:
+    source = select.select([listener, *peers], [], [])[0][0]
+    if source is listener:
+        downstream, upstream = listener.accept()[0], socket.socket(socket.AF_UNIX)
+        upstream.connect(sys.argv[2])
+        peers.update({downstream: upstream, upstream: downstream})
+    elif data := source.recv(1 << 20):
+        peers[source].sendall(data)
+    else:
+        peers.pop(peers.pop(source))
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+@pytest.mark.parametrize("prefix", [
+    pytest.param([], id="shared_network"),
+    pytest.param(["unshare", "--net"], id="private_network",
+                 marks=known_bug("sockets of another network namespace are not found"))])
+def test_guests_behind_the_proxy_have_one_writer(create_cluster, prefix):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk")
+    with Gateway(cluster) as gateway, socket.create_server(("127.0.0.1", 0)) as listener:
+        proxy = copy.copy(gateway)
+        proxy.family, proxy.address = socket.AF_INET, listener.getsockname()
+        with (start_tool(*prefix, sys.executable, "-c", PROXY_SOURCE, listener.fileno(),
+                         gateway.address, pass_fds=[listener.fileno()]),
+              start_qemu(proxy) as first):
+            assert first.write(0x11)
+            results = try_write(proxy.get_uri("disk"), 0xaa), first.write(0x12)
+            with check_known_bug():
+                assert results == (False, True)

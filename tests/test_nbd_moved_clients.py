@@ -1,0 +1,72 @@
+"""A client's rights when it changes its gateway, or cannot be told from another client."""
+
+import pytest
+
+from gateways import Gateway
+from harness import connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
+from nbd_tools import start_qemu, try_write
+from proxies import start_single_process_proxy
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    started = create_cluster("--servers", 3)
+    started.create_volume("disk")
+    return started
+
+
+@pytest.mark.parametrize("destination_name", [
+    "disk+destination",
+    pytest.param("disk", marks=known_bug("an anonymous client gets an ended standby's claim"))])
+def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination_name):
+    def is_read_only(uri):
+        with connect_uri(uri) as handle:
+            return handle.is_read_only()
+
+    # With this policy, an untagged client is anonymous, as one on another host is.
+    with (Gateway(cluster) as gateway, start_qemu(gateway) as holder,
+          Gateway(cluster, name="third", multi_connection="never") as remote):
+        assert holder.write(0x11)
+        cluster.run("volume", "allow-handover", "disk", "--timeout", "10s")
+        with start_qemu(remote, export_name=destination_name) as killed_destination:
+            assert "read 4096/4096" in killed_destination.run("read 0 4k")
+        wait_until(lambda: is_read_only(remote.get_uri("disk+probe")), "the permit has expired")
+        assert holder.write(0x12)
+        results = try_write(remote.get_uri("disk"), 0xaa), holder.write(0x13)
+        with check_known_bug():
+            assert results == (False, True)
+
+
+@pytest.mark.parametrize("changes_gateway", [
+    False, pytest.param(True, marks=known_bug("the moved holder uses up the permit"))])
+def test_standby_survives_a_move_of_the_holder(cluster, changes_gateway):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, reconnect_seconds=30, export_name="disk+source") as source):
+        assert source.write(0x11)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(second, export_name="disk+destination") as destination:
+            first.kill()
+            if not changes_gateway:
+                first.start()
+            assert source.write(0x12)
+            has_written = destination.write(0x22)
+            with check_known_bug():
+                assert has_written
+
+
+@pytest.mark.parametrize("writes_through_second", [
+    False, pytest.param(True, marks=known_bug("a tag's own write fences its earlier session"))])
+def test_tagged_guest_returns_to_its_first_gateway(cluster, writes_through_second):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, reconnect_seconds=10, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        first.kill()
+        assert "4096/4096" in guest.run("write 0 4k" if writes_through_second else "read 0 4k")
+        first.start()
+        second.kill()
+        has_written = guest.write(0x13)
+        with check_known_bug():
+            assert has_written
