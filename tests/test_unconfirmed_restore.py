@@ -78,7 +78,6 @@ def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_clust
     assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
 
 
-@known_bug("a withdrawn forced confirmation keeps its outdated list of snapshots")
 def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(create_cluster):
     cluster = create_cluster("--servers", 2)
     backup = back_up_control_plane(cluster)
@@ -108,5 +107,4 @@ def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(c
     cluster.start("server-2")
     confirm_restore(cluster)
     assert cluster.read_volume("disk", len(NEW_SECTOR)) == NEW_SECTOR
-    with check_known_bug():
-        assert try_read_sector(cluster, "disk@daily") == NEW_SECTOR
+    assert try_read_sector(cluster, "disk@daily") == NEW_SECTOR

@@ -8,6 +8,15 @@
 #include "rpc/range_codec.h"
 
 namespace buddy {
+namespace {
+
+bool has_skipped_epoch(const proto::Lineage& lineage, Epoch committed_epoch) {
+  return std::ranges::any_of(lineage.restore_points(), [&](const auto& point) {
+    return RestorePoint::decode(point).has_skipped(committed_epoch);
+  });
+}
+
+}  // namespace
 
 const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
                                                    const proto::Lineage& recorded) {
@@ -23,9 +32,7 @@ const proto::VolumeSnapshot* find_dropped_snapshot(const proto::Lineage& stored,
 bool has_skipped_epoch(const ClusterState& state, const Volume& volume, Epoch committed_epoch) {
   // The confirmations of release 0.2.0 left nothing in the lineage.
   return RestorePoint{volume.confirmed_epoch, state.restored_term}.has_skipped(committed_epoch) ||
-         std::ranges::any_of(volume.get_lineage().restore_points(), [&](const auto& point) {
-           return RestorePoint::decode(point).has_skipped(committed_epoch);
-         });
+         has_skipped_epoch(volume.get_lineage(), committed_epoch);
 }
 
 bool has_restarted_since_log_loss(const ClusterState& state, const Disk& disk) {
@@ -74,14 +81,21 @@ Volume ReportedVolume::merge_views(Volume volume) const {
     if (!report.view) continue;
     const Volume& view = *report.view;
     volume.size_bytes = std::max(volume.size_bytes, view.size_bytes);
-    if (view.get_lineage().revision() > volume.get_lineage().revision())
-      volume.lineage = view.lineage;
     if (view.epoch <= volume.epoch) continue;
     volume.epoch = view.epoch;
     volume.primary = view.primary;
     volume.buddy = view.buddy;
     volume.start_sequence = view.start_sequence;
     volume.copies.clear();
+  }
+  // A forced confirmation that has skipped this epoch has a later revision of an earlier lineage.
+  const auto rank_lineage = [&](const Volume& source) {
+    return std::pair(!has_skipped_epoch(source.get_lineage(), volume.epoch),
+                     source.get_lineage().revision());
+  };
+  for (const auto& [reporter, report] : reports_) {
+    if (report.view && rank_lineage(*report.view) > rank_lineage(volume))
+      volume.lineage = report.view->lineage;
   }
   for (const auto& [reporter, report] : reports_) {
     if (!report.view || report.view->epoch != volume.epoch || !volume.has_started()) continue;
