@@ -7,7 +7,6 @@ import pytest
 
 from control_plane import destroy_control_plane, restore_control_plane
 from harness import BUDDY, MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_status import get_findings
 
 
@@ -61,19 +60,63 @@ def test_divergence_is_reported_until_confirmed(create_cluster, scratch_director
     wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
 
 
-@known_bug("drain and an unforced remove succeed for a server that keeps a diverged copy")
+def expect_waiting_drain(cluster, server, reason):
+    command = [BUDDY, "server-admin", "drain", server, "--config", cluster.config]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as drain:
+        try:
+            assert any(reason in line for line in drain.stderr), "the drain has ended"
+        finally:
+            drain.kill()
+
+
 def test_server_with_a_diverged_copy_is_not_retired(create_cluster, scratch_directory):
     cluster = create_cluster("--servers", 3)
     server = continue_from_old_store(cluster, scratch_directory / "control.backup")
     cluster.start(server)
     wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
     cluster.wait_until_healthy()
-    drain = subprocess.run(
-        ["timeout", "5", BUDDY, "server-admin", "drain", server, "--config", cluster.config])
+    expect_waiting_drain(cluster, server, "diverged copy")
     cluster.stop(server)
-    removal = cluster.run("server-admin", "remove", server, check=False)
-    with check_known_bug():
-        assert drain.returncode != 0 and removal.returncode != 0
+    assert "diverged copy" in cluster.run_failing("server-admin", "remove", server)
+
+
+def test_only_force_deletes_a_diverged_copy(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 3)
+    server = continue_from_old_store(cluster, scratch_directory / "control.backup")
+    cluster.start(server)
+    wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
+    cluster.wait_until_healthy()
+    assert server in cluster.run_failing("volume", "confirm", "disk")
+    assert is_divergence_reported(cluster)
+    assert server in cluster.run("volume", "confirm", "disk", "--force").stderr
+    assert not is_divergence_reported(cluster)
+    cluster.run("server-admin", "drain", server)
+    cluster.run("server-admin", "remove", server)
+
+
+def test_server_with_an_unconfirmed_copy_is_not_retired(create_cluster, scratch_directory):
+    cluster = create_cluster("--servers", 2)
+    backup = scratch_directory / "control.backup"
+    cluster.run("settings", "set", "hold_down_seconds=1")
+    cluster.run("control", "backup", backup)
+    cluster.up("--servers", 3)
+    cluster.run("server-admin", "maintenance", "server-1")
+    wait_until(lambda: cluster.run("volume", "create", "disk", "--size", "1M",
+                                   check=False).returncode == 0, "the added server accepts copies")
+    cluster.write_volume("disk", SECTOR)
+    destroy_control_plane(cluster)
+    cluster.destroy("server-3")
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: "disk" in cluster.run("volume", "list").stdout, "the volume is listed")
+    expect_waiting_drain(cluster, "server-2", "unconfirmed")
+    cluster.stop("server-2")
+    assert ": disk;" in cluster.run_failing("server-admin", "remove", "server-2")
+    # A new leader has no report of the stopped server.
+    controllers = list(cluster.get_processes("controller"))
+    cluster.kill(*controllers)
+    cluster.start(*controllers)
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0, "a leader")
+    assert ": disk;" in cluster.run_failing("server-admin", "remove", "server-2")
 
 
 @pytest.mark.parametrize("is_server_in_backup", [True, False])

@@ -60,7 +60,9 @@ def test_primary_destroyed_during_a_gap_loses_nothing(cluster):
     original, expected = create_gap(cluster, 4 * MIB)
     cluster.destroy(original["primary"])
     assert_serves_nothing(cluster)
-    cluster.run("server-admin", "remove", original["primary"])
+    # The retained copy is absent, so nothing shows that it is intact.
+    assert "disk" in cluster.run_failing("server-admin", "remove", original["primary"])
+    cluster.run("server-admin", "remove", original["primary"], "--force")
     assert "disk" in cluster.run_failing("server-admin", "remove", original["buddy"])
 
     cluster.start(original["buddy"])

@@ -94,7 +94,8 @@ def test_deleted_volume_with_snapshots_can_be_deleted_again(cluster, scratch_dir
 
     assert cluster.get_volume("disk")["state"] == "unavailable"
     assert "control confirm" in cluster.run_failing("volume", "delete", "disk", "--force")
-    cluster.run("server-admin", "remove", volume["buddy"])
+    assert ": disk;" in cluster.run_failing("server-admin", "remove", volume["buddy"])
+    cluster.run("server-admin", "remove", volume["buddy"], "--force")
     cluster.run("control", "confirm")
     assert "--force" in cluster.run_failing("volume", "delete", "disk")
     cluster.run("volume", "delete", "disk", "--force")

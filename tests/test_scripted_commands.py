@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from harness import BUDDY, MIB, SECTOR, run_buddy, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def start_command(cluster, *arguments, **options):
@@ -50,7 +49,6 @@ def test_daemon_file_works_as_config(create_cluster, name):
     assert result.returncode == 0, result.stderr
 
 
-@known_bug("drain succeeds if the server's disk is lost before its copies have moved")
 def test_drain_does_not_succeed_before_the_copies_are_rebuilt(create_cluster):
     cluster = create_cluster("--servers", 4)
     server = cluster.create_volume("disk", "4M")["primary"]
@@ -70,8 +68,11 @@ def test_drain_does_not_succeed_before_the_copies_are_rebuilt(create_cluster):
         finally:
             drain.kill()
     assert sum(copy["is_complete"] for copy in cluster.get_volume("disk")["copies"]) == 1
-    with check_known_bug():
-        assert exit_status != 0
+    assert exit_status != 0
+    cluster.run("budget", "set", "--server", "100MiB/s")
+    cluster.run("settings", "set", "server_wait_seconds=0")
+    cluster.run("server-admin", "drain", server)
+    assert sum(copy["is_complete"] for copy in cluster.get_volume("disk")["copies"]) == 2
 
 
 @pytest.mark.parametrize("redirection", ["2>/dev/null", "2>&-"])

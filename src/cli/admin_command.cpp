@@ -14,6 +14,17 @@ Result<> AdminCommand::run(const GlobalOptions& global) {
   return execute();
 }
 
+Result<proto::AdminReply> AdminCommand::call_with_force(
+    const proto::AdminRequest& request, const std::optional<proto::AdminRequest>& forced_request) {
+  auto reply = call(request);
+  if (reply || !forced_request || reply.error().code != ErrorCode::kFailedPrecondition)
+    return reply;
+  const std::string refusal = reply.error().message;
+  reply = call(*forced_request);
+  if (reply) fmt::print(stderr, "warning: --force has overridden this refusal: {}\n", refusal);
+  return reply;
+}
+
 bool AdminCommand::print_if_json(const google::protobuf::Message& message) const {
   if (is_json_) print_json(convert_to_json(message));
   return is_json_;

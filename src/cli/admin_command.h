@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "admin/admin_client.h"
@@ -17,6 +18,10 @@ class AdminCommand : public Command {
   Result<proto::AdminReply> call(const proto::AdminRequest& request) {
     return client_->call(request);
   }
+  // Sends `request`. If that is refused and `forced_request` is set, sends that instead, and prints
+  // the refusal, which names the data that is given up, on standard error.
+  Result<proto::AdminReply> call_with_force(
+      const proto::AdminRequest& request, const std::optional<proto::AdminRequest>& forced_request);
   AdminClient& get_client() { return *client_; }
   bool is_json() const { return is_json_; }
 

@@ -51,7 +51,7 @@ class ModeCommand : public AdminCommand {
     }
     if (mode_ == proto::MODE_REMOVED) {
       options.add_flag("--force", is_forced_,
-                       "Even if it holds the last copy of acknowledged data");
+                       "Even if it may hold the last copy of acknowledged data");
     }
   }
 
@@ -59,8 +59,9 @@ class ModeCommand : public AdminCommand {
     proto::AdminRequest request;
     request.mutable_set_server_mode()->set_name(name_);
     request.mutable_set_server_mode()->set_mode(mode_);
-    request.mutable_set_server_mode()->set_is_forced(is_forced_);
-    auto reply = call(request);
+    std::optional<proto::AdminRequest> forced_request;
+    if (is_forced_) forced_request.emplace(request).mutable_set_server_mode()->set_is_forced(true);
+    auto reply = call_with_force(request, forced_request);
     if (reply && mode_ == proto::MODE_DRAINING && !is_wait_skipped_) reply = wait_until_drained();
     RETURN_IF_ERROR(reply);
     const proto::ServerList& list = reply->server_list();
@@ -78,11 +79,17 @@ class ModeCommand : public AdminCommand {
       auto reply = call(request);
       if (!reply || reply->server_list().servers().empty()) return reply;
       const proto::ServerSummary& server = reply->server_list().servers(0);
-      if (server.copy_count() == 0) return reply;
+      const std::string& wait_reason = reply->server_list().drain_wait_reason();
+      const bool is_drained = server.copy_count() == 0 && wait_reason.empty();
+      if (is_drained && server.mode() != proto::MODE_ACTIVE) return reply;
       if (server.mode() != proto::MODE_DRAINING) {
         return make_error(ErrorCode::kCancelled,
-                          "the drain of {} was cancelled with {} copies left", name_,
-                          server.copy_count());
+                          "the drain of {} was cancelled with {} copies left{}{}", name_,
+                          server.copy_count(), wait_reason.empty() ? "" : ": ", wait_reason);
+      }
+      if (!wait_reason.empty()) {
+        report_progress(fmt::format("draining {} ({}): {}", name_, server.state(), wait_reason));
+        continue;
       }
       if (std::exchange(copy_count, server.copy_count()) != server.copy_count()) {
         unchanged_poll_count = 0;

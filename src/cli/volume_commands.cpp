@@ -397,14 +397,15 @@ class ConfirmCommand : public VolumeCommand {
     options.add_flag(
         "--force", is_forced_,
         "After a restore, accept the latest reported configuration, and discard the "
-        "writes of any later one. Delete a diverged copy even if only one member is complete");
+        "writes of any later one. Delete a diverged copy, with the lost writes that it holds");
   }
 
   Result<> execute() override {
     proto::AdminRequest request;
     request.mutable_confirm_volume()->set_name(name_);
-    request.mutable_confirm_volume()->set_is_forced(is_forced_);
-    RETURN_IF_ERROR(call(request));
+    std::optional<proto::AdminRequest> forced_request;
+    if (is_forced_) forced_request.emplace(request).mutable_confirm_volume()->set_is_forced(true);
+    RETURN_IF_ERROR(call_with_force(request, forced_request));
     is_json() ? print_json({{"confirmed", name_}}) : fmt::print("{} is confirmed.\n", name_);
     return {};
   }

@@ -39,6 +39,14 @@ class LeaderContext {
   bool has_pending_change(const Disk& disk) const {
     return disk.index < disk_log_indexes_.size() && disk_log_indexes_[disk.index] > state.log_index;
   }
+  // A damage report of `disk` is queued at `log_index`.
+  void set_pending_damage(const Disk& disk, uint64_t log_index) {
+    damage_log_indexes_[disk.id] = log_index;
+  }
+  bool has_pending_damage(const Disk& disk) const {
+    const auto entry = damage_log_indexes_.find(disk.id);
+    return entry != damage_log_indexes_.end() && entry->second > state.log_index;
+  }
   // Records that `disk` has reached a durable store position.
   void add_position(const Disk& disk, uint64_t position);
 
@@ -57,6 +65,7 @@ class LeaderContext {
   // Of the last queued change.
   boost::unordered_flat_map<VolumeId, uint64_t> volume_log_indexes_;
   std::vector<uint64_t> disk_log_indexes_;  // By Disk::index.
+  boost::unordered_flat_map<DiskId, uint64_t> damage_log_indexes_;
 };
 
 }  // namespace buddy

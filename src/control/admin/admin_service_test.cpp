@@ -178,10 +178,23 @@ TEST_F(AdminTest, RefusesToRemoveLastCopyUnlessForced) {
   EXPECT_THAT(call(kRemove, primary.host.get_name(), false).error_message(), HasSubstr(": v0;"));
   primary.stop();
   world.run_for(10ms);
+  EXPECT_THAT(call(kRemove, primary.host.get_name(), false).error_message(), HasSubstr(": v0;"));
+  buddy.start();
+  world.run_for(100ms);
   EXPECT_EQ(call(kRemove, primary.host.get_name(), false).error_message(), "");
   EXPECT_THAT(call(kRemove, buddy.host.get_name(), false).error_message(), HasSubstr(": v0;"));
   EXPECT_EQ(call(kRemove, buddy.host.get_name(), true).error_message(), "");
   EXPECT_THAT(call("show_volume <name: 'v0'>").volume().reason(), HasSubstr("data lost"));
+}
+
+TEST_F(AdminTest, RefusesRemovalWhileDamageOfTheOtherCopyIsBeingRecorded) {
+  log.set_conditions({.minimum_latency = 100ms, .maximum_latency = 100ms});
+  send(buddy, "damage_report <copies <volume: 1 block_count: 1>>");
+  ASSERT_TRUE(get_state().disks.find(buddy.get_disk())->damage.copies().empty());
+  EXPECT_THAT(call("set_server_mode <name: '{}' mode: MODE_REMOVED> ticket <number: {}>",
+                   primary.host.get_name(), make_epoch(get_state().term, 1000))
+                  .error_message(),
+              HasSubstr(": v0;"));
 }
 
 TEST_F(AdminTest, ListsVolumesInPagesWithFilters) {

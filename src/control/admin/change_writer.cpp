@@ -4,9 +4,9 @@
 #include "common/quantities.h"
 #include "control/admin/query_service.h"
 #include "control/admin/request_ticket.h"
+#include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
-#include "control/membership/last_copy_check.h"
 #include "control/state/settings.h"
 #include "rpc/validation.h"
 
@@ -141,15 +141,27 @@ Result<> ChangeWriter::confirm_volume(const Request& request) {
                       "a copy of volume '{}' was found diverged after the request began",
                       volume.name);
   }
-  // The server of the diverged copy may be the only one that can restore the pair.
-  const bool has_complete_member =
-      volume.is_complete(volume.primary) || volume.is_complete(volume.buddy);
-  if (!context_.state.has_intact_pair(volume) &&
-      !(has_complete_member && request.confirm_volume().is_forced())) {
+  // One suffices, because the diverged copy's server may be the only one that can restore the pair.
+  const auto is_complete_and_alive = [&](DiskId disk) {
+    return volume.is_complete(disk) && context_.monitor.is_alive(context_.get_disk(disk));
+  };
+  if (!is_complete_and_alive(volume.primary) && !is_complete_and_alive(volume.buddy)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{}' keeps its diverged copy until both members are complete, or "
-                      "with --force until one is",
+                      "volume '{}' keeps its diverged copy until a complete member is reachable",
                       volume.name);
+  }
+  if (!request.confirm_volume().is_forced()) {
+    std::vector<std::string> server_names;
+    for (const Disk* disk : context_.state.disks_by_index) {
+      if (!disk->is_lost && disk->has_diverged_copy(volume.id))
+        server_names.push_back(disk->server->name);
+    }
+    if (!server_names.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the diverged copy of volume '{}' on {} is the last copy of its lost "
+                        "writes; --force deletes it, so first save that store if they are needed",
+                        volume.name, fmt::join(server_names, ", "));
+    }
   }
   proto::LogEntry entry = make_entry(request);
   entry.set_clear_divergence(to_integer(volume.id));
@@ -192,9 +204,7 @@ Result<> ChangeWriter::set_server_mode(const Request& request) {
     return make_error(ErrorCode::kFailedPrecondition, "server {} has been removed", server.name);
   }
   if (change.mode() == proto::MODE_REMOVED && !change.is_forced()) {
-    RETURN_IF_ERROR(check_no_last_copy(
-        context_, server, server.disks,
-        "drain it or wait for their other copies, or force the removal to discard them"));
+    RETURN_IF_ERROR(check_removal(context_, confirmer_, server));
   }
   log_event(LogLevel::kInfo, "server_mode_changed", "server={} mode={} is_forced={}", server.name,
             proto::ServerMode_Name(change.mode()), change.is_forced());

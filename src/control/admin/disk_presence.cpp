@@ -49,6 +49,11 @@ bool DiskPresence::is_running(const Disk& disk) const {
   return monitor_.is_alive(disk) || get_presence(disk) == Presence::kDisconnected;
 }
 
+bool DiskPresence::is_hung(const Disk& disk) const {
+  const DiskStatus& status = monitor_.get_status(disk);
+  return status.is_reachable && status.condition == proto::CONDITION_HUNG_DISK;
+}
+
 bool DiskPresence::is_starting() const {
   return refresh_time_ - start_time_ < kStartupDuration;
 }

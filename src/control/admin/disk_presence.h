@@ -31,6 +31,9 @@ class DiskPresence {
   Presence get_presence(const Disk& disk) const;
   // Whether the disk runs and can hold a role, whoever it reaches.
   bool is_running(const Disk& disk) const;
+  // Its pairs serve no write until an overdue operation has finished.
+  bool is_hung(const Disk& disk) const;
+  IntactCopies get_intact_copies() const { return monitor_.get_intact_copies(); }
   // Processes that run may not have connected yet.
   bool is_starting() const;
 

@@ -144,8 +144,8 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
     add_finding(status, severity, code, fmt::format(format, format_names(names, kMaxWarningCount)));
   };
   report_volumes(state.diverged_volumes, proto::VERDICT_CRITICAL, "volumes_diverged",
-                 "volumes continued from an old disk and lost writes: {}; check each one's data, "
-                 "then run `buddy volume confirm`");
+                 "volumes continued from an old disk and lost writes: {}; check each one's data; "
+                 "`buddy volume confirm` names the copy that has those writes");
   report_volumes(state.volumes_with_saved_tail, proto::VERDICT_WARNING, "writes_possibly_lost",
                  "volumes continued without their last writes, which were acknowledged only if a "
                  "vouched disk was old: {}; check that, then run `buddy vouch --clear-report`");

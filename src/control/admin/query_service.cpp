@@ -2,6 +2,7 @@
 
 #include "common/suggestion.h"
 #include "control/admin/disk_warnings.h"
+#include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
 #include "control/placement/placement.h"
@@ -305,6 +306,12 @@ Result<> QueryService::list_servers(const proto::ListServers& request,
   if (!request.name().empty()) {
     return find_server(state_, request.name()).map([&](const ServerRecord* server) {
       *list.add_servers() = describe_server(*server);
+      if (leader_ == nullptr || server->mode == proto::MODE_ACTIVE ||
+          list.servers(0).copy_count() != 0) {
+        return;
+      }
+      const Result<> result = check_drained(leader_->context, leader_->confirmer, *server);
+      if (!result) list.set_drain_wait_reason(result.error().message);
     });
   }
   for (const auto& [name, server] : state_.servers) *list.add_servers() = describe_server(server);

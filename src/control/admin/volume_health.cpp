@@ -41,10 +41,14 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
     }
     if (state.diverged_volumes.contains(volume.id)) {
       return make_unavailable("data lost: only a diverged copy may hold part of the history",
-                              "deletion of the volume, which also deletes that copy");
+                              "the return of a lost disk; no command can serve the diverged copy");
     }
     return make_unavailable("data lost: no remaining copy covers part of the history",
                             "deletion of the volume");
+  }
+  if (!disks.get_intact_copies().is_history_covered(volume)) {
+    return make_unavailable("part of the history is only on a failed disk",
+                            "the repair of that disk, and the restart of its server");
   }
   const Disk& primary = *state.disks.find(volume.primary);
   const Disk& buddy = *state.disks.find(volume.buddy);
@@ -112,6 +116,12 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
     return explain_unavailability(state, disks, volume, lacks_candidate);
   }
 
+  // A hung disk with a complete partner is replaced within the stall bound.
+  if (disks.is_hung(primary) && !volume.is_complete(volume.buddy)) {
+    return make_unavailable("the disk of the only complete member hangs",
+                            "that disk, or a fill from a retained copy");
+  }
+
   if (has_member(Presence::kDisconnected)) {
     return make_degraded("a member reaches its peers but not the leader",
                          "that member's connection to the leader");
@@ -124,7 +134,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
     if (volume.copies.size() == 2) return {};
     return make_degraded(kThirdCopyReason, "the release of the third copy");
   }
-  if (!is_history_covered(volume, [&](const Copy& copy) { return copy.disk != volume.primary; })) {
+  if (!disks.get_intact_copies().get_redundant_coverage(volume).is_complete()) {
     return make_degraded("part of the data has one copy", "a fill");
   }
   const bool has_absent_copy = std::ranges::any_of(volume.copies, [&](const Copy& copy) {

@@ -43,21 +43,26 @@ proto::LogEntry make_limit_entry(VolumeId volume, const Disk& disk, std::optiona
 // log may lack that write too. Such a copy is redundant, so it is deleted with its fill progress.
 bool CopyVerifier::prepare_replacement(const Volume& volume, const Disk& proposer,
                                        Sequence last_sequence) {
+  // Such a copy must not outlive the replacement, even if the partner's disk has failed.
+  const DiskId partner = volume.get_other_member(proposer.id);
+  const IntactCopies intact_copies(context_.state, [&](DiskId id) {
+    return id != partner && context_.monitor.get_status(context_.get_disk(id)).has_failed();
+  });
   for (const Copy& copy : std::views::reverse(volume.copies)) {
     const Disk& disk = context_.get_disk(copy.disk);
-    if (!context_.state.is_releasable(volume, disk.id) ||
+    if (!intact_copies.is_releasable(volume, disk.id) ||
         !volume.find_copy(proposer.id)->coverage.contains(copy.coverage) ||
         is_bug_seeded("restarted_member_keeps_pre_copy")) {
       continue;
     }
     if (!disk.is_unverified(volume)) set_limit(volume.id, disk, kMaxSequence);
     context_.grants.revoke_grant(volume.id);
-    copies_.release_copy(volume.id, disk.id);
+    copies_.release_redundant_copy(volume.id, disk.id, intact_copies);
     context_.grants.record_interruption(volume.id);
     check_copy_when_applied(disk, volume.id);
     return false;
   }
-  set_limit(volume.id, context_.get_disk(volume.get_other_member(proposer.id)), last_sequence);
+  set_limit(volume.id, context_.get_disk(partner), last_sequence);
   return true;
 }
 
@@ -184,13 +189,13 @@ void CopyVerifier::handle_result(const Disk& disk, const proto::CopyCheck& resul
   const bool has_diverged = result.has_diverged() &&
                             (record == nullptr || record->keep_through <= result.limit()) &&
                             !is_bug_seeded("diverged_copy_is_used");
-  if (result.has_saved_tail() && volume != nullptr &&
-      !context_.state.volumes_with_saved_tail.contains(id)) {
+  if (result.has_saved_tail() && volume != nullptr && !disk.saved_tail_volumes.contains(id)) {
     log_event(LogLevel::kWarning, "writes_possibly_lost",
               "volume={} volume_id={} server={} limit={}", volume->name, id, disk.server->name,
               result.limit());
     proto::LogEntry entry;
-    entry.set_record_saved_tail(to_integer(id));
+    entry.mutable_record_saved_tail_file()->set_volume(to_integer(id));
+    entry.mutable_record_saved_tail_file()->set_disk(disk.index);
     context_.add_volume_entry(id, std::move(entry));
     return check_copy_when_applied(disk, id);
   }

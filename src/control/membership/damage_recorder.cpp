@@ -16,12 +16,10 @@ void DamageRecorder::handle_message(const Disk& sender, const proto::ServerMessa
 }
 
 void DamageRecorder::record_report(const Disk& sender, const proto::DamageReport& report) {
-  const auto pending = pending_indexes_.find(sender.id);
-  const bool is_pending =
-      pending != pending_indexes_.end() && pending->second > context_.state.log_index;
+  const bool is_pending = context_.has_pending_damage(sender);
   if (!is_pending && report.SerializeAsString() == sender.damage.SerializeAsString()) return;
   for (proto::LogEntry& entry : encode_damage_entries(sender.index, report)) {
-    pending_indexes_[sender.id] = context_.queue.add_entry(std::move(entry));
+    context_.set_pending_damage(sender, context_.queue.add_entry(std::move(entry)));
   }
 }
 

@@ -22,8 +22,6 @@ class DamageRecorder {
 
   LeaderContext& context_;
   ServerSessions& sessions_;
-  // The log index of each disk's last queued report.
-  std::map<DiskId, uint64_t> pending_indexes_;
 };
 
 }  // namespace buddy

@@ -25,6 +25,9 @@ struct DiskStatus {
   uint64_t rate_lease_number = 0;
   // Heartbeat::sent_time, on the server's own clock.
   int64_t heartbeat_sent_time = 0;
+
+  // It stays true while the disk is absent.
+  bool has_failed() const { return condition == proto::CONDITION_FAILED_DISK; }
 };
 
 }  // namespace buddy

@@ -133,7 +133,7 @@ bool HeartbeatMonitor::has_silent_zone() const {
 
 bool HeartbeatMonitor::is_alive(const Disk& disk) const {
   const DiskStatus& status = get_status(disk);
-  return status.is_reachable && status.condition != proto::CONDITION_FAILED_DISK;
+  return status.is_reachable && !status.has_failed();
 }
 
 Duration HeartbeatMonitor::get_remaining_heartbeat_time(const Disk& disk) const {

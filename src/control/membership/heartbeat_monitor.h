@@ -8,6 +8,7 @@
 
 #include "control/connection_table.h"
 #include "control/membership/disk_status.h"
+#include "control/membership/intact_copies.h"
 #include "control/state/state_machine.h"
 #include "health/health_estimator.h"
 #include "rpc/timing.h"
@@ -56,6 +57,9 @@ class HeartbeatMonitor {
   // Whether a zone has fallen silent so recently that its disks still count as reachable.
   bool has_silent_zone() const;
 
+  IntactCopies get_intact_copies() const {
+    return {state_, [this](DiskId id) { return get_status(*state_.disks.find(id)).has_failed(); }};
+  }
   // Reachable, and able to hold a role.
   bool is_alive(const Disk& disk) const;
   // The time until the disk's next heartbeat is overdue, or 0 if it is. That alone is too weak to

@@ -11,6 +11,7 @@ namespace {
 
 // A refused server registers again every second.
 constexpr Duration kRefusalLifetime = 3s;
+constexpr Duration kSurplusCheckInterval = 1s;
 
 // The registration stays pending without a reply, and is reconsidered at the next heartbeat.
 auto make_deferral() {
@@ -56,7 +57,10 @@ bool may_have_unconfirmed_copies(const ClusterState& state, const Disk& disk) {
 
 Registrar::Registrar(LeaderContext& context, ServerSessions& sessions,
                      std::function<void(const Disk&)> on_session_changed)
-    : context_(context), sessions_(sessions), on_session_changed_(std::move(on_session_changed)) {}
+    : context_(context),
+      sessions_(sessions),
+      on_session_changed_(std::move(on_session_changed)),
+      surplus_timer_(context.runtime.create_timer([this] { retire_surplus_disks(); })) {}
 
 void Registrar::handle_registration(ConnectionId connection, const proto::ServerMessage& message) {
   WaitingRegistration& waiting = waiting_registrations_[connection];
@@ -245,8 +249,9 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
                           quote_text(description.mount_point()), quote_text(old_disk.mount_point));
       }
       RETURN_IF_ERROR(check_no_last_copy(
-          context_, server->second, {&id, 1},
-          "start it with its previous disk, or force its removal to discard them"));
+          context_, server->second, {&id, 1}, /*is_replacement=*/true,
+          "start it with its previous disk or wait for their other copies; a forced removal "
+          "discards its copies"));
       retire_disk(old_disk, {}, "another disk has registered under its name");
     }
     if (server->second.mode == proto::MODE_REMOVED) {
@@ -341,11 +346,33 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
                                bool is_first) {
   const Disk& disk = context_.get_disk(DiskId{heartbeat.disk()});
   context_.monitor.handle_heartbeat(connection, heartbeat);
+  loop_counts_[disk.server->name] =
+      waiting_registrations_.at(connection).message.registration().description().loop_count();
+  if (!surplus_timer_->is_started()) surplus_timer_->start(kSurplusCheckInterval);
   // This also ends the session of another disk that used the same connection.
   handle_closed_connection(connection);
   refusals_.erase(disk.server->name);
   sessions_.open_session(disk, connection, is_first);
   on_session_changed_(disk);
+}
+
+void Registrar::retire_surplus_disks() {
+  std::erase_if(loop_counts_, [this](const auto& entry) {
+    const auto& [name, loop_count] = entry;
+    const ServerRecord& server = context_.state.servers.at(name);
+    bool has_surplus_disk = false;
+    for (const DiskId id : server.disks) {
+      const Disk& disk = context_.get_disk(id);
+      if (loop_count == 0 || disk.loop_index < loop_count) continue;
+      has_surplus_disk = true;
+      if (!context_.monitor.get_status(disk).is_reachable && !context_.has_pending_change(disk) &&
+          check_no_last_copy(context_, server, {&id, 1}, /*is_replacement=*/false, "")) {
+        retire_disk(disk, {}, fmt::format("its server now has {} loop(s)", loop_count));
+      }
+    }
+    return !has_surplus_disk;
+  });
+  if (!loop_counts_.empty()) surplus_timer_->start(kSurplusCheckInterval);
 }
 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {
@@ -377,10 +404,13 @@ void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mo
                                 proto::LogEntry entry) {
   entry.mutable_set_server_mode()->set_name(server.name);
   entry.mutable_set_server_mode()->set_mode(mode);
+  const auto is_reachable = [this](DiskId id) {
+    return context_.monitor.get_status(context_.get_disk(id)).is_reachable;
+  };
+  // A removed server has no disks, so a repeated removal cannot tell whether it runs.
   entry.mutable_set_server_mode()->set_is_replaceable(
-      std::ranges::none_of(server.disks, [this](DiskId id) {
-        return context_.monitor.get_status(context_.get_disk(id)).is_reachable;
-      }));
+      server.mode == proto::MODE_REMOVED ? server.is_replaceable
+                                         : std::ranges::none_of(server.disks, is_reachable));
   const uint64_t log_index = context_.queue.add_entry(std::move(entry));
   hold_server(server.name);
   if (mode != proto::MODE_REMOVED) return;

@@ -65,6 +65,9 @@ class Registrar {
   Result<> check_server(const proto::ServerDescription& description, bool is_replacement);
   void record_process(ConnectionId connection, const proto::ServerMessage& message);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
+  // Records as lost the disks of event loops that their server no longer has. One that may hold a
+  // last copy stays absent, and is checked again.
+  void retire_surplus_disks();
   // Voids the disk's grants and ends its session, until the change at `log_index` is applied.
   // The session's process, which may only have been cut off, is then told to reopen its store.
   void fence_disk(const Disk& disk, uint64_t log_index, const std::string& reason);
@@ -88,6 +91,9 @@ class Registrar {
   // The (name, loop_index) pairs whose new process is in the log queue.
   std::set<std::pair<std::string, uint32_t>> queued_loops_;
   std::set<DiskId> queued_placeholders_;
+  // Of each server's last accepted process, until it has no disk with a higher loop_index.
+  std::map<std::string, uint32_t> loop_counts_;
+  std::unique_ptr<Timer> surplus_timer_;
 };
 
 }  // namespace buddy

@@ -94,9 +94,7 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
   view.set_is_partner_lost(volume->is_member(recipient.id) &&
                            volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
   encode_restore_fields(*volume, view);
-  const auto limit = recipient.watermark_limits.find(id);
-  view.set_has_diverged(limit != recipient.watermark_limits.end() && limit->second == 0 &&
-                        volume->find_copy(recipient.id) == nullptr);
+  view.set_has_diverged(recipient.has_diverged_copy(id));
   add_address(recipient, volume->primary);
   add_address(recipient, volume->buddy);
   for (const Copy& copy : volume->copies) {

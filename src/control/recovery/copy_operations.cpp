@@ -138,13 +138,18 @@ bool CopyOperations::reserve_copy(VolumeId id, DiskId disk_id) {
   return true;
 }
 
-bool CopyOperations::release_copy(VolumeId id, DiskId disk_id) {
+bool CopyOperations::release_copy(VolumeId volume, DiskId disk) {
+  return release_redundant_copy(volume, disk, get_intact_copies());
+}
+
+bool CopyOperations::release_redundant_copy(VolumeId id, DiskId disk_id,
+                                            const IntactCopies& intact_copies) {
   if (is_volume_busy(id)) return false;
   const Volume& volume = *context_.state.volumes.find(id);
   const auto is_changing = [this](const Copy& copy) {
     return context_.has_pending_change(context_.get_disk(copy.disk));
   };
-  if (!context_.state.is_releasable(volume, disk_id) ||
+  if (!intact_copies.is_releasable(volume, disk_id) ||
       std::ranges::any_of(volume.copies, is_changing)) {
     return false;
   }
@@ -402,9 +407,10 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   if (disk.volumes.contains(id) || disk.watermark_limits.contains(id)) return;
   if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
   // It may hold what the recorded copies lack.
-  if (volume != nullptr && !is_history_covered(*volume, [](const Copy&) { return true; })) return;
+  if (volume != nullptr && !get_intact_copies().is_history_covered(*volume)) return;
   // After a restore, an unrecorded copy may be the second copy of a member's gap.
-  if (volume != nullptr && state.restored_term != 0 && !state.has_intact_pair(*volume)) {
+  if (volume != nullptr && state.restored_term != 0 &&
+      !get_intact_copies().has_intact_pair(*volume)) {
     return;
   }
   // The release voids the grant, whose commit may be late on an overloaded leader.

@@ -47,6 +47,8 @@ class CopyOperations final : public RecoveryContext {
   DiskId choose_copy_target(const Volume& volume, DiskId remaining_member) override;
   bool reserve_copy(VolumeId volume, DiskId disk) override;
   bool release_copy(VolumeId volume, DiskId disk) override;
+  // Like release_copy, with the caller's choice of the other copies that count.
+  bool release_redundant_copy(VolumeId volume, DiskId disk, const IntactCopies& intact_copies);
   Epoch start_fill(const FillPlan& plan) override;
   size_t count_parent_copies(const Volume& clone) const override;
   void cancel_fill(VolumeId volume, Epoch number) override;

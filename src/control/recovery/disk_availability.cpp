@@ -109,7 +109,7 @@ void AvailabilityTracker::classify_disk(const Disk& disk, MonotonicTime now) {
   Entry& entry = entries_[disk.index];
   const DiskAvailability previous = entry.availability;
   entry.loss_time = disk.is_lost ? std::optional(entry.loss_time.value_or(now)) : std::nullopt;
-  const bool is_failed = disk.is_lost || status.condition == proto::CONDITION_FAILED_DISK;
+  const bool is_failed = disk.is_lost || status.has_failed();
   const bool is_healthy = status.condition == proto::CONDITION_HEALTHY;
   if (status.is_reachable && !is_healthy) entry.bad_condition_time = now;
   if (previous.availability == Availability::kStable) {

@@ -112,6 +112,17 @@ TEST_F(PlannerTest, ReturnedBuddyGetsOnlyTheReplayAfterTheHoldDown) {
   EXPECT_TRUE(is_at_rest());
 }
 
+TEST_F(PlannerTest, CopyOnFailedDiskAllowsNoRelease) {
+  replace_buddy();
+  reconfigure(volume_, kA, kD, 1000);
+  statuses[kB].condition = proto::CONDITION_FAILED_DISK;
+  statuses[kC].condition = proto::CONDITION_FAILED_DISK;
+  std::ranges::find(volume_.copies, kC, &Copy::disk)->coverage.add({0, 900});
+  EXPECT_FALSE(get_intact_copies().is_releasable(volume_, kB));
+  statuses[kC].condition = proto::CONDITION_HEALTHY;
+  EXPECT_TRUE(get_intact_copies().is_releasable(volume_, kB));
+}
+
 TEST_F(PlannerTest, HoldDownDoublesWithEachLoss) {
   replace_buddy();
   for (int count = 0; count < 2; ++count) {

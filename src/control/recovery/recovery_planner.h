@@ -18,6 +18,7 @@
 #include "common/metrics.h"
 #include "control/log/takeover_policy.h"
 #include "control/membership/disk_status.h"
+#include "control/membership/intact_copies.h"
 #include "control/state/cluster_state.h"
 #include "rpc/admin.pb.h"
 #include "rpc/control.pb.h"
@@ -57,6 +58,9 @@ class RecoveryContext {
   virtual const ClusterState& get_state() const = 0;
   // Any disk of the state.
   virtual const DiskStatus& get_disk_status(DiskId disk) const = 0;
+  IntactCopies get_intact_copies() const {
+    return {get_state(), [this](DiskId disk) { return get_disk_status(disk).has_failed(); }};
+  }
   // See WorkQueue::is_mass_failover.
   virtual bool is_mass_failover() const = 0;
   // Registered with this leader. Fill orders, directives and leases need that.
@@ -85,7 +89,7 @@ class RecoveryContext {
   // The space counts at once, and on_volume_changed follows. False if busy or out of space.
   virtual bool reserve_copy(VolumeId volume, DiskId disk) = 0;
   // Durably clears the copy's record, voids the fills and the grant that name it, then sends the
-  // Release. False if busy or not ClusterState::is_releasable. The disk need not be reachable: the
+  // Release. False if busy or not IntactCopies::is_releasable. The disk need not be reachable: the
   // core releases every reported copy that has no record.
   virtual bool release_copy(VolumeId volume, DiskId disk) = 0;
 

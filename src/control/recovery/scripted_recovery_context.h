@@ -155,7 +155,7 @@ class ScriptedRecoveryContext : public RecoveryContext {
   }
 
   bool release_copy(VolumeId volume, DiskId disk) override {
-    if (!state.is_releasable(state.volumes[volume], disk)) return false;
+    if (!get_intact_copies().is_releasable(state.volumes[volume], disk)) return false;
     erase_copy(volume, disk);
     return true;
   }

@@ -100,7 +100,7 @@ class VolumePlanner {
   }
 
   SequenceRanges get_single_copy_ranges(DiskId target) const {
-    return get_gap(target).subtract(context_.get_state().get_redundant_coverage(volume_));
+    return get_gap(target).subtract(context_.get_intact_copies().get_redundant_coverage(volume_));
   }
 
   // The complete, reachable member that is best placed to stay, or 0.
@@ -378,7 +378,7 @@ class VolumePlanner {
   DiskId choose_release(const VolumePlan& plan, bool is_pair_complete) const {
     for (const Copy& copy : volume_.copies) {
       if (volume_.is_member(copy.disk) || copy.disk == plan.target) continue;
-      if (!context_.get_state().is_releasable(volume_, copy.disk)) continue;
+      if (!context_.get_intact_copies().is_releasable(volume_, copy.disk)) continue;
       if (is_pair_complete || has_too_many_copies()) return copy.disk;
       const auto is_other_reachable_copy = [&](const Copy& other) {
         return other.disk != copy.disk && get_disk(other.disk).is_readable;

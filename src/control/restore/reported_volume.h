@@ -35,6 +35,7 @@ class ReportedVolume {
   // Ignores a report whose view does not decode.
   void add_report(DiskId disk, const proto::CopyReport& report);
   bool has_report(DiskId disk) const { return reports_.contains(disk); }
+  bool has_copy(DiskId disk) const { return has_report(disk) && !reports_.at(disk).is_missing; }
   // There is a report.
   DiskId get_first_reporter() const { return reports_.begin()->first; }
 

@@ -28,6 +28,19 @@ class VolumeConfirmer {
   // The disks that may be old, and so keep the unconfirmed `volume` waiting unless they are vouched
   // for.
   std::vector<const Disk*> list_restarted_proposers(const Volume& volume) const;
+  // Whether `disk` has listed all its copies to this leader.
+  bool has_all_reports(DiskId disk) const { return reported_disks_.contains(disk); }
+  // Calls `visit` with the latest known configuration and the reports of each unconfirmed volume,
+  // recorded or not.
+  template <typename Visitor>
+  void visit_unconfirmed_volumes(Visitor visit) const {
+    for (const auto& [id, reports] : reports_) {
+      if (needs_confirmation(id)) visit(get_latest_volume(id), reports);
+    }
+    context_.state.volumes.visit_values([&](const Volume& volume) {
+      if (volume.is_unconfirmed && !reports_.contains(volume.id)) visit(volume, ReportedVolume());
+    });
+  }
 
  private:
   bool needs_confirmation(VolumeId id) const;

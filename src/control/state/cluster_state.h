@@ -139,6 +139,9 @@ struct Disk {
   // The copies here that may not be used, with the highest watermark that agrees with the volume's
   // log. See CopyVerifier.
   std::map<VolumeId, Sequence> watermark_limits;
+  // Those of ClusterState::volumes_with_saved_tail whose file is beside this disk's store. It may
+  // also name deleted volumes.
+  std::set<VolumeId> saved_tail_volumes;
 
   // Derived from the volumes.
   absl::btree_set<VolumeId> volumes;  // Those with a copy here.
@@ -149,6 +152,12 @@ struct Disk {
 
   bool is_unverified(const Volume& volume) const {
     return watermark_limits.contains(volume.id) && !volume.is_member(id);
+  }
+
+  // Such a copy has no record, and the watermark limit 0.
+  bool has_diverged_copy(VolumeId volume) const {
+    const auto limit = watermark_limits.find(volume);
+    return limit != watermark_limits.end() && limit->second == 0 && !volumes.contains(volume);
   }
 
   const proto::CopyDamage* find_damage(VolumeId volume) const {
@@ -221,15 +230,10 @@ struct ClusterState {
            std::ranges::count(damage->exhausted_sources(), to_integer(source)) == 0;
   }
 
-  // The sequences that two servers cover. With `ignored_disk`, that excludes its copy, the copies
-  // that await a repair from it, and unverified ones. The event loops of one server share a device,
-  // so they count as one.
-  SequenceRanges get_redundant_coverage(const Volume& volume, DiskId ignored_disk = {}) const {
-    const auto is_counted = [&](const Copy& copy) {
-      return ignored_disk == DiskId{} ||
-             (copy.disk != ignored_disk && !awaits_repair(volume, copy.disk, ignored_disk) &&
-              !disks.find(copy.disk)->is_unverified(volume));
-    };
+  // The sequences that two servers cover with copies that `is_counted` accepts. The event loops of
+  // one server share a device, so they count as one.
+  template <typename Predicate>
+  SequenceRanges get_redundant_coverage(const Volume& volume, Predicate is_counted) const {
     SequenceRanges covered_twice;
     for (const Copy& first : volume.copies) {
       for (const Copy& second : volume.copies) {
@@ -242,6 +246,11 @@ struct ClusterState {
     return covered_twice;
   }
 
+  // By the records alone. Decisions use IntactCopies, which omits failed disks.
+  SequenceRanges get_redundant_coverage(const Volume& volume) const {
+    return get_redundant_coverage(volume, [](const Copy&) { return true; });
+  }
+
   bool has_damaged_member(const Volume& volume) const {
     return std::ranges::any_of(volume.copies, [&](const Copy& copy) {
       return volume.is_member(copy.disk) && disks.find(copy.disk)->find_damage(volume.id);
@@ -251,13 +260,6 @@ struct ClusterState {
   bool has_intact_pair(const Volume& volume) const {
     return volume.is_complete(volume.primary) && volume.is_complete(volume.buddy) &&
            !has_damaged_member(volume);
-  }
-
-  // Whether `disk` is a non-member whose every covered sequence stays on two servers without it.
-  bool is_releasable(const Volume& volume, DiskId disk) const {
-    const Copy* copy = volume.find_copy(disk);
-    return !volume.is_member(disk) &&
-           (copy == nullptr || get_redundant_coverage(volume, disk).contains(copy->coverage));
   }
 
   // False also for an identifier that this history has not assigned.

@@ -117,6 +117,12 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
       entry.set_disk(disk->index);
       entry.set_limit(limit);
     }
+    for (const VolumeId volume : disk->saved_tail_volumes) {
+      if (!state.volumes_with_saved_tail.contains(volume)) continue;
+      proto::CopyChange& change = *entries.emplace_back().mutable_record_saved_tail_file();
+      change.set_volume(to_integer(volume));
+      change.set_disk(disk->index);
+    }
     if (disk->damage.copies().empty()) continue;
     std::ranges::move(encode_damage_entries(disk->index, disk->damage),
                       std::back_inserter(entries));

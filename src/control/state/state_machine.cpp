@@ -155,8 +155,17 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
     case Entry::kRecordSavedTail:
       state_.volumes_with_saved_tail.insert(VolumeId{entry.record_saved_tail()});
       break;
+    case Entry::kRecordSavedTailFile: {
+      const proto::CopyChange& change = entry.record_saved_tail_file();
+      Disk* disk = find_disk(change.disk());
+      if (disk == nullptr) return make_disk_index_error(change.volume());
+      disk->saved_tail_volumes.insert(VolumeId{change.volume()});
+      state_.volumes_with_saved_tail.insert(VolumeId{change.volume()});
+      break;
+    }
     case Entry::kClearSavedTails:
       state_.volumes_with_saved_tail.clear();
+      for (auto& [id, disk] : state_.disks) disk.saved_tail_volumes.clear();
       break;
     case Entry::kConfirmRestore:
       state_.is_restore_unconfirmed = false;
@@ -490,7 +499,7 @@ void StateMachine::restore_cluster(const proto::ClusterEntry& entry) {
     changes_.disks.push_back(id);
   }
   for (const auto& [id, volume] : state_.volumes) begin_change(id, false)->is_unconfirmed = true;
-  // A restore drops pending snapshots and rollbacks, so a duplicate must not report their success.
+  // A restore drops pending snapshots, so a duplicate request must not report their success.
   std::erase_if(state_.recent_requests,
                 [](const proto::RecordedRequest& request) { return request.ticket_number() != 0; });
 }
@@ -506,17 +515,11 @@ void StateMachine::put_history(const proto::HistoryEntry& entry) {
   state_.expired_ticket_number = entry.expired_ticket_number();
 }
 
-// CopyVerifier gives each diverged copy the limit 0.
 void StateMachine::clear_divergence(VolumeId id) {
   state_.diverged_volumes.erase(id);
-  const Volume* volume = begin_change(id, false);
-  if (volume == nullptr) return;
+  if (begin_change(id, false) == nullptr) return;
   for (auto& [disk_id, disk] : state_.disks) {
-    const auto limit = disk.watermark_limits.find(id);
-    if (limit != disk.watermark_limits.end() && limit->second == 0 &&
-        volume->find_copy(disk_id) == nullptr) {
-      limit->second = kMaxSequence;
-    }
+    if (disk.has_diverged_copy(id)) disk.watermark_limits[id] = kMaxSequence;
   }
 }
 

@@ -164,7 +164,7 @@ TEST_F(DamageTest, MarkerIsRepairedAfterItsSourceIsRemoved) {
   rebuild_around_damage();
   cluster->crash_server(*old_primary);
   cluster->run_for(3s);
-  ASSERT_TRUE(set_mode(*old_primary, proto::MODE_REMOVED));
+  ASSERT_TRUE(remove_by_force(*old_primary));
   old_primary->destroy_host();
   cluster->run_for(30s);
   expect_convergence();

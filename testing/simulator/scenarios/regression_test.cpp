@@ -1,5 +1,6 @@
 // Regressions in administration, routing, storage and re-copy.
 
+#include "control/membership/intact_copies.h"
 #include "simulator/scenarios/regression_fixture.h"
 
 namespace buddy {
@@ -33,7 +34,7 @@ TEST_F(RegressionTest, CopiesOnTwoLoopsOfOneServerCountAsOne) {
     if (disk != record.primary) record.copies.push_back({disk, SequenceRanges::make_complete()});
   }
   const DiskId retained = std::exchange(record.buddy, record.copies.back().disk);
-  EXPECT_FALSE(state.is_releasable(record, retained));
+  EXPECT_FALSE(IntactCopies(state, [](DiskId) { return false; }).is_releasable(record, retained));
 }
 
 TEST_F(RegressionTest, DeposedLeaderDoesNotDenyNewVolume) {

@@ -247,7 +247,9 @@ TEST_F(RestartedMemberTest, DivergedCopyIsReportedAndKeptUntilTheVolumeIsConfirm
   cluster->run_for(2min);
   EXPECT_GE(get_stored_bytes(*old_primary), kPrefilledBytes);
   EXPECT_NE(get_finding("volumes_diverged"), "");
-  EXPECT_TRUE(confirm_volume());
+  EXPECT_FALSE(confirm_volume());
+  EXPECT_FALSE(set_mode(*old_primary, proto::MODE_REMOVED));
+  EXPECT_TRUE(confirm_volume(/*is_forced=*/true));
   expect_convergence();
   EXPECT_EQ(get_finding("volumes_diverged"), "");
 }
@@ -256,6 +258,7 @@ TEST_F(RestartedMemberTest, DelayedConfirmationKeepsACopyThatDivergedLater) {
   vouch_for_old_disk();
   proto::AdminRequest delayed;
   delayed.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
+  delayed.mutable_confirm_volume()->set_is_forced(true);
   // A valid ticket from before the divergence is known.
   delayed.mutable_ticket()->set_number(to_integer(make_epoch(cluster->get_state().term, 1000)));
   delayed.mutable_ticket()->set_last_volume_id(to_integer(volume));
@@ -326,8 +329,11 @@ TEST_F(RestartedMemberTest, LostWriteThatIsOnlyInTheTailIsReportedAndSaved) {
 
   proto::AdminRequest request;
   request.mutable_clear_saved_tails();
+  cluster->run_for(5s);
+  EXPECT_FALSE(set_mode(*old_primary, proto::MODE_REMOVED));
   ASSERT_TRUE(cluster->execute_request(request));
   EXPECT_EQ(get_finding("writes_possibly_lost"), "");
+  EXPECT_TRUE(set_mode(*old_primary, proto::MODE_REMOVED));
 }
 
 TEST_F(RestartedMemberTest, CopyOnAFullDiskIsUnusedUntilItsTailIsSaved) {
@@ -357,7 +363,7 @@ TEST_F(RestartedMemberTest, DivergedCopyIsReportedAfterTheVolumeWasRebuilt) {
   old_primary->start();
   cluster->run_for(10s);
   EXPECT_NE(get_finding("volumes_diverged"), "");
-  EXPECT_TRUE(confirm_volume());
+  EXPECT_TRUE(confirm_volume(/*is_forced=*/true));
   expect_convergence();
 }
 
@@ -398,7 +404,7 @@ TEST_F(RestartedMemberTest, RestoredControlPlaneChecksTheReplacedCopy) {
     cluster->run_for(6s);
     ASSERT_TRUE(wait_until_synchronized());
     EXPECT_NE(get_finding("volumes_diverged").empty(), is_disk_old);
-    EXPECT_TRUE(!is_disk_old || confirm_volume());
+    EXPECT_TRUE(!is_disk_old || confirm_volume(/*is_forced=*/true));
     expect_convergence();
     EXPECT_EQ(cluster->get_fill_bytes() > kPrefilledBytes / 2, is_disk_old);
   }
@@ -423,7 +429,7 @@ TEST_F(RestartedMemberTest, DivergedCopyStaysUnusableUntilItsDeletionIsDurable) 
   ASSERT_TRUE(wait_until_synchronized());
   const DiskId disk = old_primary->list_stores().front()->get_disk_id();
   set_disk_conditions(*old_primary, {.minimum_latency = 300ms, .maximum_latency = 300ms});
-  ASSERT_TRUE(confirm_volume());
+  ASSERT_TRUE(confirm_volume(/*is_forced=*/true));
   ASSERT_TRUE(cluster->run_until([&] { return get_stored_bytes(*old_primary) == 0; }));
   cluster->run_for(200ms);
   EXPECT_TRUE(cluster->get_state().disks.find(disk)->is_unverified(cluster->get_volume(volume)));

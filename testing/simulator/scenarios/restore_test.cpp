@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/snapshot_requests.h"
+#include "control/membership/intact_copies.h"
 #include "simulator/scenarios/scenario_fixture.h"
 #include "simulator/schedule/workload.h"
 
@@ -379,7 +380,7 @@ class SkippedConfigurationTest : public RestoreScenarioTest {
               has_view);
     // The server takes no new copy until the operator has given up the diverged one.
     if (has_view) {
-      confirm_volume(false);
+      EXPECT_EQ(confirm_volume(true), "");
       cluster->run_for(16s);
     }
     EXPECT_TRUE(is_member(skipped));
@@ -494,7 +495,8 @@ TEST_F(RestoreScenarioTest, RemovalOfRunningServerCanBeUndoneUntilTheConfirmatio
   cluster->mark_disks_damaged(*old_primary);
   old_primary->destroy_host();
   restore_backup();
-  ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  remove_server(*old_buddy);
   cluster->run_for(3s);
   ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
   remove_server(*old_primary);
@@ -688,7 +690,7 @@ TEST_F(RestoreScenarioTest, UnverifiedCopyPermitsNoReleaseOfAnotherCopy) {
       state.disks_by_index, [&](const Disk* disk) { return !record.find_copy(disk->id); });
   ASSERT_NE(find_copy(*old_buddy), nullptr);
   record.copies.push_back({spare->id, find_copy(*old_buddy)->coverage});
-  EXPECT_FALSE(state.is_releasable(record, spare->id));
+  EXPECT_FALSE(IntactCopies(state, [](DiskId) { return false; }).is_releasable(record, spare->id));
 }
 
 // No member has stored a view of the backup's configuration.

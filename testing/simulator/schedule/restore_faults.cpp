@@ -195,8 +195,8 @@ class ControlPlaneRestore {
   Result<> correct_server_modes() {
     for (const SimulatedServer& server : cluster_.get_servers()) {
       if (!cluster_.get_state().servers.contains(server.get_name())) continue;
-      RETURN_IF_ERROR(cluster_.execute_request(make_mode_request(
-          server.get_name(), server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE)));
+      RETURN_IF_ERROR(set_server_mode(
+          cluster_, server, server.is_destroyed() ? proto::MODE_REMOVED : proto::MODE_ACTIVE));
     }
     cluster_.run_for(kReportDelay);
     return {};

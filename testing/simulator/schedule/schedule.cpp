@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kConvergenceBudget = kMiB;
 constexpr Duration kRemovalTimeout = 30s;
 constexpr Duration kRequestTimeout = 60s;
+constexpr std::string_view kVouchAdvice = "run `buddy vouch` if";
 constexpr double kRestoreProbability = 0.15;
 
 template <typename Value>
@@ -90,16 +91,17 @@ Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
   return {};
 }
 
-// A removal is refused until the servers with the other copies have returned.
-Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& server,
-                         proto::ServerMode mode) {
-  const Duration deadline = cluster.get_world().get_time() + kRemovalTimeout;
-  while (true) {
-    const auto reply = cluster.execute_request(make_mode_request(server.get_name(), mode));
-    if (reply) return {};
-    if (!cluster.get_verdict() || cluster.get_world().get_time() > deadline)
-      return tl::unexpected(reply.error());
-    cluster.run_for(1s);
+// An empty disk is refused while a restarted partner of its predecessor may be old. The operator
+// vouches only on that advice, so that every other wait must end by itself.
+void admit_empty_disks(SimulatedCluster& cluster) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const auto reply = cluster.execute_request(request);
+  if (!reply) return;
+  for (const proto::Finding& finding : reply->status().findings()) {
+    if (finding.code() == "server_refused" &&
+        finding.message().find(kVouchAdvice) != std::string::npos)
+      return vouch_for_intact_disks(cluster);
   }
 }
 
@@ -145,6 +147,7 @@ Result<> run_phases(SimulatedCluster& cluster, bool holds_faults,
   RETURN_IF_ERROR(restore_service(cluster));
   // The load continues for longer than the stall bound.
   cluster.run_for(StallChecker::kStallBound + 1s);
+  admit_empty_disks(cluster);
   workload.stop();
   if (lineage) RETURN_IF_ERROR(lineage->finish());
   return cluster.verify_convergence();
@@ -170,6 +173,32 @@ bool finish_pending_requests(SimulatedCluster& cluster) {
       cluster.get_administrator().submit_request(make_mode_request(name, proto::MODE_ACTIVE));
   }
   return cluster.run_until(is_idle, kRequestTimeout / 2);
+}
+
+Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& server,
+                         proto::ServerMode mode) {
+  const Duration deadline = cluster.get_world().get_time() + kRemovalTimeout;
+  proto::AdminRequest request = make_mode_request(server.get_name(), mode);
+  while (true) {
+    const auto reply = cluster.execute_request(request);
+    if (reply) return {};
+    if (!cluster.get_verdict() || cluster.get_world().get_time() > deadline)
+      return tl::unexpected(reply.error());
+    const auto has_message = [&](std::string_view text) {
+      return reply.error().message.find(text) != std::string::npos;
+    };
+    if (has_message(kVouchAdvice)) {
+      vouch_for_intact_disks(cluster);
+    } else if (has_message("--clear-report")) {
+      proto::AdminRequest clearing;
+      clearing.mutable_clear_saved_tails();
+      RETURN_IF_ERROR(cluster.execute_request(clearing));
+    } else if (has_message("unconfirmed after a restore")) {
+      // No other server reports a volume that was deleted after the backup.
+      request.mutable_set_server_mode()->set_is_forced(true);
+    }
+    cluster.run_for(1s);
+  }
 }
 
 Result<> restore_service(SimulatedCluster& cluster) {

@@ -6,10 +6,12 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "rpc/admin.pb.h"
 
 namespace buddy {
 
 class SimulatedCluster;
+class SimulatedServer;
 
 struct ScheduleResult {
   Result<> verdict;
@@ -32,6 +34,11 @@ struct ScheduleOptions {
 
 // Returns false unless every administrative request is answered within 60 s.
 [[nodiscard]] bool finish_pending_requests(SimulatedCluster& cluster);
+
+// Repeats a refused removal, and follows the refusal's advice. Without any, it waits for the
+// servers with the other copies.
+Result<> set_server_mode(SimulatedCluster& cluster, const SimulatedServer& server,
+                         proto::ServerMode mode);
 
 // What an operator does after an incident: finishes the pending commands, makes sure that re-copy
 // is not paused and has space, removes the destroyed servers, and returns the others to service.
