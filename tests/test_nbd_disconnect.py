@@ -5,7 +5,9 @@ import contextlib
 import nbd
 import pytest
 
-from harness import KIB, MIB, SECTOR
+from gateways import get_gateway_name
+from harness import KIB, MIB, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 
 WRITE_COUNT = 200
 
@@ -37,3 +39,31 @@ def test_writes_before_a_disconnect_succeed_on_a_limited_volume(create_cluster, 
             while handle.aio_in_flight() > 0:
                 handle.poll(-1)
     assert error_numbers == [0] * WRITE_COUNT
+
+
+@pytest.mark.parametrize("connection_count", [
+    1, pytest.param(2, marks=known_bug("disconnecting connections wait for each other"))])
+def test_connections_that_disconnect_together_finish(create_cluster, connection_count):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk")
+    handles = [nbd.NBD() for _ in range(connection_count)]
+    for handle in handles:
+        handle.connect_uri(cluster.get_uri("disk"))
+    data = nbd.Buffer.from_bytearray(bytearray(SECTOR))
+    # The pause only ensures that the gateway finds the commands together.
+    cluster.pause(get_gateway_name(cluster))
+    for index, handle in enumerate(handles):
+        handle.aio_pwrite(data, index * MIB)
+        handle.aio_disconnect()
+    cluster.resume(get_gateway_name(cluster))
+
+    def are_closed():
+        for handle in handles:
+            with contextlib.suppress(nbd.Error):
+                handle.poll(0)
+        return all(handle.aio_is_closed() for handle in handles)
+
+    with check_known_bug():
+        wait_until(are_closed, "the gateway has closed every connection", timeout_seconds=20)
+    for index in range(connection_count):
+        assert cluster.read_volume("disk", len(SECTOR), index * MIB) == SECTOR
