@@ -4,7 +4,8 @@ import concurrent.futures
 
 import nbd
 
-from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
+from control_plane import (confirm_restore, destroy_control_plane, has_finding,
+                           restore_control_plane)
 from harness import MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
 
@@ -78,7 +79,8 @@ def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_clust
     assert size_bytes == (10 if resize.returncode == 0 else 8) * MIB
 
 
-def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(create_cluster):
+def force_outdated_configuration(create_cluster):
+    """Returns a cluster whose absent server-2 and server-3 have a later configuration."""
     cluster = create_cluster("--servers", 2)
     backup = back_up_control_plane(cluster)
     cluster.run("server-admin", "drain", "server-2")
@@ -101,6 +103,11 @@ def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(c
     restore_control_plane(cluster, backup)
     wait_until(lambda: cluster.run_json("volume", "list"), "the volume is listed")
     cluster.run("volume", "confirm", "disk", "--force")
+    return cluster
+
+
+def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(create_cluster):
+    cluster = force_outdated_configuration(create_cluster)
     # No server can replace server-3, so its return withdraws the confirmation.
     cluster.start("server-3")
     wait_until(lambda: "server-3" in cluster.get_servers(), "the added server has returned")
@@ -108,3 +115,16 @@ def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(c
     confirm_restore(cluster)
     assert cluster.read_volume("disk", len(NEW_SECTOR)) == NEW_SECTOR
     assert try_read_sector(cluster, "disk@daily") == NEW_SECTOR
+
+
+@known_bug("`volumes_diverged` stays although the volume has continued from the diverged copy")
+def test_withdrawn_confirmation_reports_no_lost_writes(create_cluster):
+    cluster = force_outdated_configuration(create_cluster)
+    cluster.start("server-2")
+    wait_until(lambda: has_finding(cluster, "volumes_diverged"), "the skipped copy is reported")
+    cluster.start("server-3")
+    confirm_restore(cluster)
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy", "the volume is healthy")
+    assert cluster.read_volume("disk", len(NEW_SECTOR)) == NEW_SECTOR
+    with check_known_bug():
+        wait_until(lambda: not has_finding(cluster, "volumes_diverged"), "the report has ended", 3)
