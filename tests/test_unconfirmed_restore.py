@@ -1,6 +1,7 @@
 """Requests that arrive between a restore and `buddy control confirm`."""
 
 import concurrent.futures
+import time
 
 import nbd
 
@@ -8,6 +9,8 @@ from control_plane import (confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
 from harness import MIB, SECTOR, wait_until
 from known_bugs import check_known_bug, known_bug
+from namespaces import in_private_namespaces
+from partitions import get_hosts, start_partitionable_cluster
 
 NEW_SECTOR = b"new!" * 128
 
@@ -57,6 +60,34 @@ def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_
         cluster.start(*new_members)
         confirm_restore(cluster)
     # The opening may wait or fail.
+    with check_known_bug():
+        assert read.result() in (None, NEW_SECTOR)
+
+
+@known_bug("before `control confirm`, a name opens the deleted volume that had it in the backup",
+           is_intermittent=True)
+@in_private_namespaces
+def test_name_never_opens_a_volume_that_was_deleted_during_a_partition(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 4)
+    old_members = get_members(cluster.create_volume("disk", "4M"))
+    cluster.write_volume("disk", SECTOR)
+    backup = back_up_control_plane(cluster)
+    old_hosts = {cluster.get_processes()[name]["host"] for name in old_members}
+    with network.drop_packets(old_hosts, get_hosts(cluster) - old_hosts):
+        wait_until(lambda: all(cluster.get_servers()[name]["state"] != "up"
+                               for name in old_members), "both members are down")
+        cluster.run("volume", "delete", "disk", "--force")
+        new_members = get_members(cluster.create_volume("disk", "4M"))
+        cluster.write_volume("disk", NEW_SECTOR)
+        destroy_control_plane(cluster)
+        cluster.kill(*new_members)
+        time.sleep(4)  # The connections time out, so that they cannot deliver the deletion.
+    restore_control_plane(cluster, backup)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        read = pool.submit(try_read_sector, cluster, "disk")
+        concurrent.futures.wait([read], timeout=10)
+        cluster.start(*new_members)
+        confirm_restore(cluster)
     with check_known_bug():
         assert read.result() in (None, NEW_SECTOR)
 
