@@ -17,7 +17,8 @@ gateway restricts the new claim by them. A session is stored in the file first a
 leaves no record without a gateway that will remove it.
 
 Each writable open and its end now cost a commit. A fenced anonymous writer, which used to make one gateway ask for tags
-until its file was deleted, now makes every gateway do so for good.
+until its file was deleted, now makes every gateway do so,
+until `buddy volume forget-clients`.
 
 Two cases remain. A volume keeps 256 records, and its records end with it, so after a forced deletion only the client's
 own gateway refuses it on a new volume of that name.
@@ -35,8 +36,12 @@ The new session of the last writer at first counted as one that had never writte
 client's write. It is now fenced like the earlier one
 (`ExportOpenerTest.WriterInANewSessionNeverReadsItsSuccessorsWrites`).
 
+Letting the simulator's tagged guests change gateways failed 69 of 3,000 schedules, and was not kept. At least 58 were
+refusals of a tag that returned to its first gateway, which cannot be told from a migration's source. In seed 480 that
+gateway's session had not written, so the fenced guest could read. Seed 1355 looked like a reconnect to a new volume of
+the same name. Seven with `EPERM` were not examined.
+
 ## Test
 
 `test_stale_guest_never_overwrites_through_a_second_gateway`, `test_fenced_tag_outlasts_a_restart_of_every_server`,
-`ExportOpenerTest.FencedWriterStaysFencedThroughAnotherGateway`, `ClientTableTest`. The schedules move tagged guests
-between gateways.
+`ExportOpenerTest.FencedWriterStaysFencedThroughAnotherGateway`, `ClientTableTest`.

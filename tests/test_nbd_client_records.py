@@ -5,7 +5,6 @@ import pytest
 
 from gateways import Gateway
 from harness import connect_uri, wait_until
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
 from proxies import start_single_process_proxy
 
@@ -17,20 +16,16 @@ def cluster(create_cluster):
     return started
 
 
-@pytest.mark.parametrize("export_name", [
-    "disk+new", pytest.param("disk", marks=known_bug("export_needs_tag has an invalid format"))])
+@pytest.mark.parametrize("export_name", ["disk+new", "disk"])
 def test_gateway_survives_a_client_that_needs_a_tag(cluster, export_name):
     # With this policy, an untagged client is anonymous, as one on another host is.
     with Gateway(cluster, multi_connection="never") as gateway, start_qemu(gateway) as reader:
         assert try_write(gateway.get_uri("disk+writer"), 0x22)
         assert try_write(gateway.get_uri(export_name), 0x33) == (export_name != "disk")
-        output = reader.run("read 0 4k")
-        with check_known_bug():
-            assert "read 4096/4096" in output
+        assert "read 4096/4096" in reader.run("read 0 4k")
 
 
-@known_bug("the volume's record of an anonymous session outlasts the session file")
-def test_deletion_of_the_session_file_admits_anonymous_clients(cluster):
+def test_forgetting_a_killed_anonymous_client_admits_later_ones(cluster):
     with Gateway(cluster, multi_connection="never") as gateway:
         with start_qemu(gateway) as killed_guest:
             assert killed_guest.write(0x11)
@@ -39,13 +34,12 @@ def test_deletion_of_the_session_file_admits_anonymous_clients(cluster):
         gateway.stop()
         gateway.find_session_file().unlink()
         gateway.start()
-        with check_known_bug():
-            wait_until(lambda: try_write(gateway.get_uri("disk"), 0x33), "a new client has written",
-                       timeout_seconds=10)
+        assert not try_write(gateway.get_uri("disk"), 0x33)
+        cluster.run("volume", "forget-clients", "disk")
+        assert try_write(gateway.get_uri("disk"), 0x33)
 
 
-@pytest.mark.parametrize("has_written", [
-    True, pytest.param(False, marks=known_bug("a restart records the tag's outdated session"))])
+@pytest.mark.parametrize("has_written", [True, False])
 def test_tag_writes_after_its_former_gateway_has_returned(cluster, has_written):
     with Gateway(cluster) as former, Gateway(cluster, name="third") as current:
         with start_qemu(former, export_name="disk+vm") as crashed_guest:
@@ -56,12 +50,10 @@ def test_tag_writes_after_its_former_gateway_has_returned(cluster, has_written):
         # The volume gets the former gateway's updates before it admits this client.
         with connect_uri(former.get_uri("disk+probe")):
             pass
-        with check_known_bug():
-            assert try_write(current.get_uri("disk+vm"), 0x33)
+        assert try_write(current.get_uri("disk+vm"), 0x33)
 
 
-@pytest.mark.parametrize("reader_count", [
-    16, pytest.param(256, marks=known_bug("a full table evicts a fenced client's record"))])
+@pytest.mark.parametrize("reader_count", [16, 256])
 def test_fenced_guest_stays_fenced_after_many_other_clients(cluster, reader_count):
     with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
           start_single_process_proxy(first, second) as proxy,
@@ -72,6 +64,4 @@ def test_fenced_guest_stays_fenced_after_many_other_clients(cluster, reader_coun
         for index in range(reader_count):
             # It closes without NBD_CMD_DISC, as fio does.
             nbd.NBD().connect_uri(cluster.get_uri(f"disk+reader{index}"))
-        has_written = guest.write(0xaa)
-        with check_known_bug():
-            assert not has_written
+        assert not guest.write(0xaa)

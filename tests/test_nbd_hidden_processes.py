@@ -17,12 +17,13 @@ def make_prefix(hidepid):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting /proc needs root")
-@pytest.mark.parametrize("hidepid", [
-    0, pytest.param(2, marks=known_bug("a process that /proc hides is anonymous"))])
-def test_guest_continues_after_two_gateway_restarts(create_cluster, hidepid):
+@pytest.mark.parametrize("hidepid, policy", [
+    (0, "local"), (2, "direct"),
+    pytest.param(2, "local", marks=known_bug("a process that /proc hides is anonymous"))])
+def test_guest_continues_after_two_gateway_restarts(create_cluster, hidepid, policy):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
-    gateway = Gateway(cluster)
+    gateway = Gateway(cluster, multi_connection=policy)
     results = []
     try:
         gateway.start(make_prefix(hidepid))

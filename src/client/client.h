@@ -78,6 +78,8 @@ struct AttachmentCommand {
     kReserve,
     // The same, but only a connected client counts.
     kReserveByForce,
+    // The NBD clients that can no longer write count as new again, except in their gateways' files.
+    kForgetClients,
   };
 
   Kind kind = Kind::kInspect;

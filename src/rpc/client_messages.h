@@ -88,6 +88,8 @@ enum class Operation : uint32_t {
   kReserve,
   // The payload is a ClientRecord, which the volume stores, changes or removes as its state says.
   kRecordClient,
+  // Removes the records of the clients that can no longer write. The reply is that of kInspect.
+  kForgetClients,
 };
 
 // kAttach and kRequestClaim: take the volume from another live client.

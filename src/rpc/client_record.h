@@ -38,6 +38,9 @@ enum class ClientState : uint16_t {
   kAbandoned,
   // Another client has written under the same claim.
   kRevoked,
+  // Only in a request: as kOpen, but a void claim is not inserted. The volume may have removed its
+  // record since, because the client has continued elsewhere.
+  kReopened,
 };
 
 // Stored as it is. `key` and the claim's owner identify the session.

@@ -265,9 +265,10 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
   }
   if (!is_writable && opening->grant && opening->grant->claim.is_granted() &&
       !(candidates.empty() && opening->grant->records.empty())) {
-    log_event(LogLevel::kWarning, "export_needs_tag", "volume={} reason={:?}", record.volume_name,
-              "the export is read-only, because this client cannot be told from one that opened "
-              "it before the last write; disconnect that one, or open VOLUME+TAG");
+    log_event(LogLevel::kWarning, "export_needs_tag",
+              "volume={} reason=\"the export is read-only, because this client cannot be told from "
+              "one that opened it before the last write; disconnect that one, or open VOLUME+TAG\"",
+              record.volume_name);
   }
   // No client ends these sessions, and the first restricts later clients as much as all of them.
   for (const auto& redundant : candidates | std::views::filter([](const auto& candidate) {

@@ -586,12 +586,12 @@ TEST_F(ExportOpenerTest, ContinuesAndRecordsTheSessionsOfAVersion2File) {
   cluster.owners["disk"] = 5;
   cluster.last_owner = 6;
 
-  for (int gateway_count = 0; gateway_count < 2; ++gateway_count) {
-    expect_refusal("vm", nbd::kReplyPolicy, "disk+" + long_tag);
-    EXPECT_EQ(write_text(open_as("outdated"), "a"), nbd::kNotPermitted);
-    start_writer("holder");
-    replace_gateway();
-  }
+  expect_refusal("vm", nbd::kReplyPolicy, "disk+" + long_tag);
+  EXPECT_EQ(write_text(open_as("outdated"), "a"), nbd::kNotPermitted);
+  start_writer("holder");
+  replace_gateway();
+  attach_elsewhere();
+  EXPECT_EQ(write_text(open_as("holder"), "a"), nbd::kNotPermitted);
 }
 
 TEST_F(ExportOpenerTest, DamagedSessionFileRefusesEveryClient) {

@@ -77,6 +77,9 @@ void SessionRecorder::send_update(Update update, const Result<std::shared_ptr<Ex
   if ((*target)->data->get_info().id != record.volume || !needs_update(*update->session)) {
     return finish(Result<>());
   }
+  if (change.state == ClientState::kOpen && update->session->is_durable) {
+    change.state = ClientState::kReopened;
+  }
   update->target = *target;
   (*target)->volume->record_client(change, finish);
 }

@@ -49,7 +49,7 @@ Attachment remove_permit(Attachment attachment) {
 
 bool AttachFence::is_control_operation(Operation operation) {
   return operation == Operation::kAttach || operation == Operation::kDetach ||
-         (operation >= Operation::kInspect && operation <= Operation::kRecordClient);
+         (operation >= Operation::kInspect && operation <= Operation::kForgetClients);
 }
 
 void encode_running_rollback(const CopyState& copy, proto::CopyReport& report) {
@@ -324,6 +324,8 @@ AttachFence::Decision AttachFence::decide_operation(const PendingRequest& reques
     case Operation::kRequestClaim:
       admit_user(request);
       return decide_claim_request(request);
+    case Operation::kForgetClients:
+      return forget_clients();
     case Operation::kRecordClient:
       return decide_client_record(request);
     case Operation::kRequestReconnect:
@@ -373,18 +375,28 @@ AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& re
 
 AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& request) const {
   const ClientRecord update = decode_client_records(request.data.span()).at(0);
-  if (update.state > ClientState::kRevoked || get_client_kind(update.key) == ClientKind{}) {
+  if (update.state > ClientState::kReopened || get_client_kind(update.key) == ClientKind{}) {
     return ReplyStatus::kInvalidRequest;
   }
   // A session file may be from another cluster, whose volume had the same identifier.
   const bool may_be_granted = update.claim.owner_limit <= newest_.last_owner + 1 &&
                               are_owners_of_one_volume(update.claim.owner, newest_.last_owner);
-  if (update.state == ClientState::kOpen && !may_be_granted) return ReplyStatus::kOk;
+  if (update.state != ClientState::kAbsent && !may_be_granted) return ReplyStatus::kOk;
   ClientTable table(newest_.client_records);
   table.update_record(update, newest_.owner);
+  return replace_client_records(table.encode_records());
+}
+
+AttachFence::Decision AttachFence::forget_clients() const {
+  ClientTable table(newest_.client_records);
+  table.remove_fenced_records(newest_.owner);
+  return replace_client_records(table.encode_records());
+}
+
+AttachFence::Decision AttachFence::replace_client_records(std::string client_records) const {
+  if (client_records == newest_.client_records) return ReplyStatus::kOk;
   Attachment changed = newest_;
-  changed.client_records = table.encode_records();
-  if (changed == newest_) return ReplyStatus::kOk;
+  changed.client_records = std::move(client_records);
   return changed;
 }
 

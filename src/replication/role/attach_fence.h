@@ -114,6 +114,8 @@ class AttachFence {
   Decision decide_reservation(const PendingRequest& request, uint64_t number);
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_client_record(const PendingRequest& request) const;
+  Decision forget_clients() const;
+  Decision replace_client_records(std::string client_records) const;
   Decision decide_attach(const PendingRequest& request);
   Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
   // Makes the client the holder as `owner`, if the request expects the current generation.

@@ -24,18 +24,19 @@ bool ClientTable::has_possible_writer(uint64_t volume_owner) const {
 void ClientTable::update_record(const ClientRecord& update, uint64_t volume_owner) {
   const auto found = std::ranges::find_if(
       records_, [&](const ClientRecord& record) { return record.is_same_session(update); });
+  const ClientState state =
+      update.state == ClientState::kReopened ? ClientState::kOpen : update.state;
   if (found != records_.end()) {
-    found->state = update.state;
-    if (update.state == ClientState::kAbsent) records_.erase(found);
+    found->state = state;
+    if (state == ClientState::kAbsent) records_.erase(found);
     return;
   }
-  if (update.state != ClientState::kOpen) return;
-  if (records_.size() >= kMaxClientRecords) {
-    records_.erase(std::ranges::min_element(records_, {}, [&](const ClientRecord& record) {
-      return std::pair(record.is_current(volume_owner), get_client_kind(record.key));
-    }));
+  if (state != ClientState::kOpen ||
+      (update.state == ClientState::kReopened && !update.is_current(volume_owner))) {
+    return;
   }
-  records_.push_back(update);
+  if (records_.size() >= kMaxClientRecords) evict_record(volume_owner);
+  records_.emplace_back(update).state = state;
   // A session of a shared export may start under a claim that has attached already.
   records_.back().has_written |= update.claim.owner == volume_owner ? 1 : 0;
 }
@@ -51,6 +52,21 @@ void ClientTable::record_attach(uint64_t volume_owner) {
     return !record.claim.is_current(volume_owner) &&
            std::ranges::find(continued_keys, record.key) != continued_keys.end();
   });
+}
+
+void ClientTable::remove_fenced_records(uint64_t volume_owner) {
+  std::erase_if(records_,
+                [&](const ClientRecord& record) { return !record.is_current(volume_owner); });
+}
+
+void ClientTable::evict_record(uint64_t volume_owner) {
+  const auto has_written = [](const ClientRecord& record) { return record.has_written != 0; };
+  const size_t writer_count = std::ranges::count_if(records_, has_written);
+  const bool should_evict_writer = writer_count > kMaxClientRecords / 2;
+  records_.erase(std::ranges::min_element(records_, {}, [&](const ClientRecord& record) {
+    return std::tuple(has_written(record) != should_evict_writer, record.is_current(volume_owner),
+                      get_client_kind(record.key));
+  }));
 }
 
 }  // namespace buddy

@@ -35,6 +35,36 @@ TEST(ClientTableTest, OnlyAnOpenSessionIsInserted) {
   EXPECT_EQ(table.encode_records(), "");
 }
 
+TEST(ClientTableTest, RestartedGatewayInsertsNoVoidClaim) {
+  ClientTable table;
+  for (const uint64_t owner : {1, 3}) {
+    ClientRecord record = make_record(ClientKind::kTag, "vm", owner);
+    record.state = ClientState::kReopened;
+    table.update_record(record, 2);
+  }
+  const auto records = table.list_records(make_client_key(ClientKind::kTag, "vm"));
+  ASSERT_EQ(records.size(), 1U);
+  EXPECT_EQ(records[0].claim.owner, 3U);
+  EXPECT_EQ(records[0].state, ClientState::kOpen);
+}
+
+TEST(ClientTableTest, ReadersNeverEvictTheLatestWritersThatFillHalfTheTable) {
+  ClientTable table;
+  constexpr uint64_t kWriterCount = 300;
+  for (uint64_t owner = 1; owner <= kWriterCount; ++owner) {
+    table.update_record(make_record(ClientKind::kTag, std::to_string(owner), owner), owner - 1);
+    table.record_attach(owner);
+  }
+  for (uint64_t owner = 1000; owner < 2000; ++owner) {
+    table.update_record(make_record(ClientKind::kTag, "reader", owner), kWriterCount);
+  }
+  for (uint64_t owner = 1; owner <= kWriterCount; ++owner) {
+    EXPECT_EQ(table.list_records(make_client_key(ClientKind::kTag, std::to_string(owner))).size(),
+              owner > kWriterCount - kMaxClientRecords / 2 ? 1U : 0U)
+        << owner;
+  }
+}
+
 TEST(ClientTableTest, FullTableEvictsFencedProcessesAndThenTheOldestFencedTag) {
   constexpr uint64_t kVolumeOwner = 5;
   ClientTable table;
