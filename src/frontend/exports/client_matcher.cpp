@@ -155,7 +155,9 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
     const bool is_current = record.is_current(info.owner);
     if (record.state == ClientState::kRevoked) return make_refusal(match, kFencedCause);
     // A process may also have chosen this gateway to read, so only its writes fail.
-    if (!is_current && record.has_written != 0 && kind != ClientKind::kProcess) {
+    // An anonymous client would get a read-only export, whose reconnect QEMU repeats without end.
+    if (!is_current &&
+        (kind == ClientKind::kAnonymous || (kind == ClientKind::kTag && record.has_written != 0))) {
       return make_refusal(match, kFencedCause);
     }
     // A migration's destination may have the source's tag, and the source's writes must not void

@@ -203,13 +203,15 @@ TEST_F(ExportOpenerTest, WriterInANewSessionNeverReadsItsSuccessorsWrites) {
   }
 }
 
-TEST_P(ExportOpenerPeerTest, AnotherGatewayDoesNotRenewAVoidClaim) {
-  open_as(GetParam());
-  open_as(GetParam(), "disk+vm");
+TEST_F(ExportOpenerTest, AnotherGatewayDoesNotRenewAVoidClaim) {
+  open_as(kRemote);
+  open_as("vm");
+  open_as("vm", "disk+vm");
   replace_gateway();
   disconnect_client(start_writer("second"));
+  EXPECT_THAT(expect_refusal(kRemote), HasSubstr("cannot be told from"));
   for (const auto* name : {"disk", "disk+vm"}) {
-    NbdTestClient& client = open_as(GetParam(), name);
+    NbdTestClient& client = open_as("vm", name);
     EXPECT_EQ(write_text(client, "a"), nbd::kNotPermitted);
     EXPECT_EQ(client.read_range(0, 1), "w");
   }
