@@ -13,6 +13,8 @@ their peer has closed, and waits until those have been read to their end. After 
 **Attempts and wrong guesses.** Dropping a connection's input as soon as its peer has closed is simpler, but libnbd
 shuts down its sending side after `NBD_CMD_DISC`, and still expects its earlier writes to be executed.
 The first fix closed every such connection after 1 s, which failed valid writes before a `DISC` on a volume with
-limits. The model that tested the gateway found that (`tests/test_nbd_disconnect.py`).
+limits. The model that tested the gateway found that (`tests/test_nbd_disconnect.py`), and then that two such
+connections waited for each other. A closed connection now waits only for older ones, and its commands
+wait for no conflicting command of a connection that waits for it.
 
 **Test.** `tests/test_nbd_order.py::test_write_of_a_closed_connection_does_not_revert_a_newer_one`.

@@ -7,7 +7,6 @@ import pytest
 
 from gateways import get_gateway_name
 from harness import KIB, MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 WRITE_COUNT = 200
 
@@ -41,8 +40,7 @@ def test_writes_before_a_disconnect_succeed_on_a_limited_volume(create_cluster, 
     assert error_numbers == [0] * WRITE_COUNT
 
 
-@pytest.mark.parametrize("connection_count", [
-    1, pytest.param(2, marks=known_bug("disconnecting connections wait for each other"))])
+@pytest.mark.parametrize("connection_count", [1, 2])
 def test_connections_that_disconnect_together_finish(create_cluster, connection_count):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -63,7 +61,6 @@ def test_connections_that_disconnect_together_finish(create_cluster, connection_
                 handle.poll(0)
         return all(handle.aio_is_closed() for handle in handles)
 
-    with check_known_bug():
-        wait_until(are_closed, "the gateway has closed every connection", timeout_seconds=20)
+    wait_until(are_closed, "the gateway has closed every connection", timeout_seconds=20)
     for index in range(connection_count):
         assert cluster.read_volume("disk", len(SECTOR), index * MIB) == SECTOR

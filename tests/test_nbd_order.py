@@ -106,3 +106,15 @@ def test_open_fails_on_every_loop_if_a_selected_snapshot_has_been_deleted(cluste
                     + b"".join(map(raw_nbd.encode_string, contexts)))
                 cluster.run("snapshot", "delete", f"{name}@a")
                 assert not client.open_export(f"{name}@c")
+
+
+def test_write_and_a_disconnecting_connection_do_not_wait_for_each_other(cluster, open_connection):
+    first, second = open_connection(), open_connection()
+    with pause_servers(cluster):
+        second.send_write(0, b"1" * BLOCK)
+        wait_until_read(second)
+        first.send_write(0, b"2" * BLOCK)
+        first.send_command(raw_nbd.COMMAND_DISCONNECT)
+        wait_until_read(first)
+        first.socket.shutdown(socket.SHUT_WR)
+    assert [client.receive_error_number() for client in (first, second)] == [0, 0]

@@ -1,6 +1,7 @@
 #include "frontend/nbd/command_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace buddy {
 namespace {
@@ -34,10 +35,10 @@ CommandQueue::CommandQueue(Runtime& runtime, Groups& groups, const AttachedVolum
       is_writable_(is_writable),
       wake_timer_(runtime.create_timer([this] { socket_.resume_input(); })),
       abandonment_timer_(runtime.create_timer([this] {
-        for (NbdSocket* abandoned : list_abandoned_sockets()) {
+        for (CommandQueue* queue : list_abandoned_queues()) {
           // Otherwise it waits only for the volume, and its client may await every reply.
-          if (abandoned->get_unsent_bytes() == 0) continue;
-          abandoned->close_with_error(
+          if (queue->socket_.get_unsent_bytes() == 0) continue;
+          queue->socket_.close_with_error(
               "the client reads no replies, and writes on another connection");
         }
         socket_.resume_input();
@@ -60,7 +61,7 @@ void CommandQueue::push(NbdCommand command) {
 }
 
 void CommandQueue::release_commands(const std::function<bool(NbdCommand&)>& try_execute) {
-  while (!entries_.empty() && !has_earlier_conflict(entries_.front())) {
+  while (!entries_.empty() && (is_awaited_ || !has_earlier_conflict(entries_.front()))) {
     if (entries_.front().command.is_modification() && must_await_abandoned_sockets()) return;
     // The execution may close the socket, which stops this queue.
     Entry entry = std::move(entries_.front());
@@ -84,20 +85,26 @@ bool CommandQueue::has_earlier_conflict(const Entry& entry) const {
   });
 }
 
-std::vector<NbdSocket*> CommandQueue::list_abandoned_sockets() const {
-  std::vector<NbdSocket*> sockets;
-  for (const CommandQueue* queue : group_->second.queues) {
+std::vector<CommandQueue*> CommandQueue::list_abandoned_queues() const {
+  std::vector<CommandQueue*> queues;
+  for (CommandQueue* queue : group_->second.queues) {
+    // Closed connections go in the order of their age, so that no two wait for each other.
+    if (queue == this && queue != group_->second.queues.back() && socket_.has_peer_closed()) break;
     if (queue != this && queue->is_writable_ && queue->socket_.is_accepting_input() &&
         queue->socket_.has_peer_closed()) {
-      sockets.push_back(&queue->socket_);
+      queues.push_back(queue);
     }
   }
-  return sockets;
+  return queues;
 }
 
 bool CommandQueue::must_await_abandoned_sockets() {
   if (has_checked_peers_ || !is_writable_) return false;
-  has_checked_peers_ = list_abandoned_sockets().empty();
+  const std::vector<CommandQueue*> abandoned = list_abandoned_queues();
+  for (CommandQueue* queue : abandoned) {
+    if (!std::exchange(queue->is_awaited_, true)) queue->wake_timer_->start(Duration::zero());
+  }
+  has_checked_peers_ = abandoned.empty();
   if (has_checked_peers_) {
     abandonment_timer_->stop();
   } else if (!abandonment_timer_->is_started()) {

@@ -56,7 +56,7 @@ class CommandQueue {
   };
 
   bool has_earlier_conflict(const Entry& entry) const;
-  std::vector<NbdSocket*> list_abandoned_sockets() const;
+  std::vector<CommandQueue*> list_abandoned_queues() const;
   bool must_await_abandoned_sockets();
   void wake_other_queues();
 
@@ -67,6 +67,8 @@ class CommandQueue {
   std::deque<Entry> entries_;
   // Since the last input, no other connection has been found abandoned.
   bool has_checked_peers_ = false;
+  // Another queue waits for this one's end, so this one's commands precede those of every other.
+  bool is_awaited_ = false;
   const std::unique_ptr<Timer> wake_timer_;
   const std::unique_ptr<Timer> abandonment_timer_;
 };
