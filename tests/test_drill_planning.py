@@ -13,6 +13,7 @@ from buddy_drill import faults, socket_counters, stall_conditions  # noqa: E402
 from buddy_drill.commands import DrillError  # noqa: E402
 from buddy_drill.scenario import Event, Scenario, load_scenario  # noqa: E402
 from buddy_drill.topology import Process, TargetSelector  # noqa: E402
+from known_bugs import check_known_bug, known_bug  # noqa: E402
 
 CLIENT = Process("client", "client", "")
 SERVERS = [Process(f"s{index}", "server", f"z{index % 3}", f"r{index % 6}") for index in range(9)]
@@ -77,6 +78,26 @@ def test_only_double_failures_are_exempt():
     assert find_exempt_periods(Event(5, "kill", ["s0", "s1"])) == {("v01", 5, None)}
 
 
+def test_failure_after_a_rebuild_is_not_exempt():
+    failures = Event(5, "kill", ["s0"]), Event(40, "kill", ["s1"], duration=10)
+    assert find_exempt_periods(*failures, healthy_times=[30]) == set()
+    # The status may not have shown the first failure yet.
+    assert find_exempt_periods(*failures, healthy_times=[6]) == {("v01", 40, 50)}
+
+
+@known_bug("a healed volume stays exempt from the stall bound while another one is degraded")
+def test_exemption_of_a_volume_ends_with_its_own_heal():
+    # The lost s2 keeps the cluster from being healthy, and holds no copy of v01.
+    periods = find_exempt_periods(
+        Event(1, "kill", ["s2"]),
+        Event(5, "partition", ["s0"], duration=2),
+        Event(45, "kill", ["s1"], duration=10),
+    )
+    assert ("v12", 45, 55) in periods
+    with check_known_bug():
+        assert ("v01", 45, 55) not in periods
+
+
 def test_control_outage_exempts_only_disturbed_volumes_and_only_while_it_lasts():
     outage = Event(10, "kill", ["c0", "c1"], duration=5)
     assert find_exempt_periods(outage, Event(20, "kill", ["s0"])) == set()
@@ -99,5 +120,10 @@ def test_socket_counters_attribute_bytes_to_links(monkeypatch):
             sender.recv(1)
             counters.read_totals()
             totals = counters.read_totals()
-    links = ("server/s0/out", "server/s3/in", "rack/z0/r0/out", "rack/z0/r3/in")
-    assert totals == pytest.approx(dict.fromkeys(links, 5000), abs=1)
+    data_links = ("server/s0/out", "server/s3/in", "rack/z0/r0/out", "rack/z0/r3/in")
+    reply_links = ("server/s0/in", "server/s3/out", "rack/z0/r0/in", "rack/z0/r3/out")
+    assert totals.keys() == {*data_links, *reply_links}
+    for links, payload_bytes in ((data_links, 5000), (reply_links, 1)):
+        for link in links:
+            segment_count, remainder = divmod(totals[link] - payload_bytes, 66)
+            assert 1 <= segment_count <= 10 and remainder == 0, (link, totals[link])

@@ -15,7 +15,7 @@ from pathlib import Path
 from .commands import run_program
 from .jitter import start_jitter_device
 from .scenario import LinksTable
-from .topology import Process, get_server_link, get_shared_links
+from .topology import ETHERNET_HEADER_BYTES, Process, get_server_link, get_shared_links
 
 NAMESPACE_DIRECTORY = Path("/run/netns")
 ROUTER_ADDRESS = "10.255.255.254"
@@ -23,8 +23,6 @@ ROUTER_ADDRESS = "10.255.255.254"
 # limit on the size of the neighbour table.
 MAC_ADDRESS = "02:00:00:00:00:01"
 LINK_OPTIONS = f"address {MAC_ADDRESS} mtu 9000 numtxqueues 1 numrxqueues 1"
-# IPv4, and TCP with timestamps.
-HEADER_BYTES = 52
 # Of the routing rules that select a shared link.
 ZONE_PRIORITY = 10
 RACK_PRIORITY = 20
@@ -205,11 +203,12 @@ class Partition:
 
 
 class FillCounters:
-    """Counts the TCP payload that the router delivers to fill ports, retransmissions included."""
+    """Counts the packets that the router delivers to and from fill ports, with their headers."""
 
     def __init__(self, servers: list[Process], fill_ports: set[int]) -> None:
         self._servers = {server.host: server for server in servers}
         self._rack_members = {get_prefix(server.host, 3): server for server in servers}
+        ports = ", ".join(map(str, fill_ports))
         set_options = "flags dynamic; size 1000000; counter"
         ruleset = f"""table ip fill {{
             set outbound {{ type ipv4_addr; {set_options}; }}
@@ -218,10 +217,12 @@ class FillCounters:
             counter unmarked {{ }}
             chain forward {{
                 type filter hook forward priority 10
-                tcp dport != {{ {", ".join(map(str, fill_ports))} }} accept
-                meta l4proto != tcp accept
                 oifname != "h*" accept
-                ip length > 1024 ip dscp != 1 counter name unmarked
+                tcp dport {{ {ports} }} ip length > 1024 ip dscp != 1 counter name unmarked
+                tcp dport {{ {ports} }} goto count_packet
+                tcp sport {{ {ports} }} goto count_packet
+            }}
+            chain count_packet {{
                 update @outbound {{ ip saddr }}
                 update @inbound {{ ip daddr }}
                 update @racks {{ ip saddr & 255.255.255.0 . ip daddr & 255.255.255.0 }}
@@ -241,5 +242,5 @@ class FillCounters:
                     direction = "in" if section.startswith("inbound") else "out"
                     links = [get_server_link(self._servers[first], direction)]
                 for link in links:
-                    totals[link] += int(byte_count) - HEADER_BYTES * int(packet_count)
+                    totals[link] += int(byte_count) + ETHERNET_HEADER_BYTES * int(packet_count)
         return totals

@@ -1,7 +1,8 @@
 """Counts one machine's fill traffic from the kernel's TCP statistics, without nftables.
 
-A server's inbound link is counted where it runs, and every other link at the sender, so the samples
-of all machines add up. What a socket carries between the last sample and its closing is missed.
+A server's own link is counted where it runs, and the shared links at the fill's source, so the
+samples of all machines add up.
+What a socket carries between the last sample and its closing is missed.
 """
 
 import re
@@ -11,9 +12,13 @@ from collections import Counter
 from pathlib import Path
 
 from .commands import AdminClient, DrillError, run_program
-from .topology import Process, get_server_link, get_shared_links
+from .topology import ETHERNET_HEADER_BYTES, Process, get_server_link, get_shared_links
 
 SOCKET_PATTERN = re.compile(r"^\S+ +\d+ +\d+ +(\S+) +(\S+) .*?pid=(\d+).*$", re.MULTILINE)
+# Ethernet, IPv4, and TCP with timestamps.
+SEGMENT_HEADER_BYTES = ETHERNET_HEADER_BYTES + 52
+# The counters of payload bytes and of segments. Those of "out" include retransmissions.
+COUNTER_NAMES = {"in": ("bytes_received", "segs_in"), "out": ("bytes_sent", "segs_out")}
 
 
 def load_fill_addresses(admin: AdminClient) -> dict[str, Process]:
@@ -48,7 +53,7 @@ class SocketCounters:
         self._targets = servers_by_fill_address
         self._servers = {server.name: server for server in self._targets.values()}
         self._sources: dict[int, Process] = {}
-        self._socket_bytes: dict[tuple[str, str], int] = {}
+        self._socket_bytes: dict[tuple[str, str, str], int] = {}
         self._totals: Counter[str] = Counter()
 
     def read_totals(self) -> Counter[str]:
@@ -58,17 +63,23 @@ class SocketCounters:
         for match in SOCKET_PATTERN.finditer(listing):
             local, peer = match[1], match[2]
             if local in self._targets:
-                byte_count = parse_counter(match[0], "bytes_received")
-                links = [get_server_link(self._targets[local], "in")]
+                server = self._targets[local]
+                shared_links = {}
             elif peer in self._targets and (source := self._find_source(int(match[3]))):
-                byte_count = parse_counter(match[0], "bytes_acked")
-                links = [get_server_link(source, "out")]
-                links += get_shared_links(source, self._targets[peer])
+                server, target = source, self._targets[peer]
+                shared_links = {
+                    "out": get_shared_links(source, target),
+                    "in": get_shared_links(target, source),
+                }
             else:
                 continue
-            self._socket_bytes[local, peer] = byte_count
-            for link in links:
-                self._totals[link] += max(byte_count - previous_bytes.get((local, peer), 0), 0)
+            for direction, names in COUNTER_NAMES.items():
+                payload_bytes, segment_count = (parse_counter(match[0], name) for name in names)
+                key = (local, peer, direction)
+                self._socket_bytes[key] = payload_bytes + SEGMENT_HEADER_BYTES * segment_count
+                increase = max(self._socket_bytes[key] - previous_bytes.get(key, 0), 0)
+                for link in (get_server_link(server, direction), *shared_links.get(direction, [])):
+                    self._totals[link] += increase
         return self._totals.copy()
 
     def _find_source(self, pid: int) -> Process | None:

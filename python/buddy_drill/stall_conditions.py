@@ -55,7 +55,9 @@ def find_exempt_periods(
             volumes = {volume for volume in placement if clients[volume] in cut_off}
             add_period(fault.at, get_end_time(fault), volumes)
         for earlier in started:
-            if any(get_end_time(earlier) < time < fault.at for time in healthy_times):
+            # A rebuild heals a fault that has not ended. The status shows a fault within the bound.
+            noticed_time = min(get_end_time(earlier), earlier.at + STALL_BOUND_SECONDS)
+            if any(noticed_time < time < fault.at for time in healthy_times):
                 continue
             # After a completed failover, only the second member holds every write.
             is_replaced = fault.at - earlier.at > STALL_BOUND_SECONDS

@@ -6,6 +6,9 @@ from dataclasses import dataclass
 
 from .commands import DrillError
 
+# A link's counters show it for each packet, so it counts against a budget.
+ETHERNET_HEADER_BYTES = 14
+
 
 @dataclass(frozen=True, order=True)
 class Process:
