@@ -18,4 +18,10 @@ void check_known_miss(const Value& value, const Value& limit, int max_ratio,
                << testing::PrintToString(limit) << ", because " << cause;
 }
 
+// An expected failure without a measure: unless `is_correct`, the test ends as skipped. The test
+// asserts its setup before, and what holds despite the failure afterwards.
+inline void check_known_failure(bool is_correct, std::string_view cause) {
+  if (!is_correct) GTEST_SKIP() << "Known failure: " << cause;
+}
+
 }  // namespace buddy

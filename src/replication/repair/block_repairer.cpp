@@ -23,7 +23,7 @@ void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBloc
   const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback)});
   for (const DamagedBlock& block : blocks) {
     Repair& repair = repairs_[++last_request_id_];
-    repair = {volume, block, {}, host_.get_runtime().get_time() + kRepairTimeout, group};
+    repair = {volume, block, {}, {}, host_.get_runtime().get_time() + kRepairTimeout, group};
     for (const DiskId source : sources) repair.unanswered_links.push_back(host_.get_link(source));
   }
   poll_timer_->start(Duration::zero());
@@ -93,11 +93,15 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
   } else if (reply.outcome == BlockOutcome::kSuperseded) {
     finish_repair(reply.request_id, RepairOutcome::kSuperseded);
   } else if (reply.outcome == BlockOutcome::kAbsent || reply.outcome == BlockOutcome::kUnreadable) {
-    if (reply.outcome == BlockOutcome::kUnreadable)
+    const auto is_sender = [sender](const auto& link) { return link->get_peer() == sender; };
+    std::erase_if(repair.unanswered_links, is_sender);
+    std::erase_if(repair.unreadable_links, is_sender);
+    if (reply.outcome == BlockOutcome::kUnreadable) {
       repair.group->result.unreadable_sources.insert(sender);
-    std::erase_if(repair.unanswered_links,
-                  [sender](const auto& link) { return link->get_peer() == sender; });
-    if (repair.unanswered_links.empty()) finish_repair(reply.request_id, RepairOutcome::kLost);
+      repair.unreadable_links.push_back(host_.get_link(sender));
+    }
+    if (repair.unanswered_links.empty() && repair.unreadable_links.empty())
+      finish_repair(reply.request_id, RepairOutcome::kLost);
   }
 }
 
@@ -106,13 +110,14 @@ void BlockRepairer::poll() {
   const MonotonicTime now = host_.get_runtime().get_time();
   std::vector<std::pair<uint64_t, RepairOutcome>> finished;
   for (const auto& [request_id, repair] : repairs_) {
-    if (repair.unanswered_links.empty()) {
-      finished.emplace_back(request_id, RepairOutcome::kLost);
-    } else if (now >= repair.deadline ||
-               std::ranges::none_of(repair.unanswered_links, &PeerLink::is_reachable)) {
-      finished.emplace_back(request_id, RepairOutcome::kUnavailable);
+    std::vector<std::shared_ptr<PeerLink>> links = repair.unanswered_links;
+    std::ranges::copy(repair.unreadable_links, std::back_inserter(links));
+    if (now >= repair.deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {
+      finished.emplace_back(request_id, repair.unanswered_links.empty()
+                                            ? RepairOutcome::kLost
+                                            : RepairOutcome::kUnavailable);
     } else {
-      for (const auto& link : repair.unanswered_links) {
+      for (const auto& link : links) {
         link->send(
             BlockRequest{repair.volume, request_id, repair.block.block, repair.block.version});
       }

@@ -58,6 +58,8 @@ class BlockRepairer {
     VolumeId volume{};
     DamagedBlock block;
     std::vector<std::shared_ptr<PeerLink>> unanswered_links;
+    // These sources have had a read error. They are asked until the deadline, because it may end.
+    std::vector<std::shared_ptr<PeerLink>> unreadable_links;
     MonotonicTime deadline{};
     std::shared_ptr<Group> group;
   };
