@@ -2,9 +2,11 @@
 // per call: its result, or the name of its error code.
 
 #include <array>
+#include <future>
 #include <iostream>
 #include <map>
 #include <string>
+#include <thread>
 
 #include <buddy/client.h>
 
@@ -39,6 +41,13 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
   } else if (command == "write_async_and_detach") {
     volumes.at(name).write_async(0, sector, [](const std::optional<buddy::api::Error>&) {});
     volumes.at(name).detach();
+  } else if (command == "start_slow_callback") {
+    const auto started = std::make_shared<std::promise<void>>();
+    volumes.at(name).write_async(0, sector, [started](const std::optional<buddy::api::Error>&) {
+      started->set_value();
+      std::this_thread::sleep_for(std::chrono::seconds(4));
+    });
+    started->get_future().wait();
   } else if (command == "detach") {
     volumes.at(name).detach();
   } else if (command == "destroy") {

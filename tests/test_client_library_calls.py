@@ -124,3 +124,16 @@ def test_create_snapshot_observes_io_timeout(cluster, start_client):
     assert client.call_method("create_snapshot", "disk@first") == "kTimeout"
     with check_known_bug():
         assert time.monotonic() - start_time < 15
+
+
+@known_bug("a lookup's timeout starts only when the library's thread takes the call",
+           is_intermittent=True)
+def test_lookup_observes_io_timeout_behind_a_slow_callback(cluster, start_client):
+    client = start_client(io_timeout_seconds=5)
+    client.attach_volume("disk")
+    cluster.kill(*cluster.get_processes("controller"))
+    assert client.call_method("start_slow_callback", "disk") == "ok"
+    start_time = time.monotonic()
+    assert client.call_method("look_up_size_bytes", "disk") == "kTimeout"
+    with check_known_bug():
+        assert time.monotonic() - start_time < 7

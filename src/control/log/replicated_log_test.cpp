@@ -3,6 +3,7 @@
 #include "control/state/snapshot.h"
 #include "control/state/view_codec.h"
 #include "control/testing/fake_cluster.h"
+#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -432,6 +433,20 @@ TEST_F(UnstoredSuccessorTest, AdviceToForceWarnsOfLaterWrites) {
   const std::string advice = confirm_volume(false);
   EXPECT_NE(advice.find("give up those writes"), std::string::npos) << advice;
   expect_forced_confirmation(900);
+}
+
+TEST_F(UnstoredSuccessorTest, CanBeForcedIfTheLongestLogLacksOlderData) {
+  ASSERT_EQ(call("set_server_mode <name: '{}' mode: MODE_REMOVED is_forced: true>",
+                 primary.host.get_name())
+                .error_message(),
+            "");
+  report_prepare(candidate_, epoch_, 0);
+  send(find_other_server(),
+       "copy_reports <volume: 1 promise: {} watermark: 900 last_sequence: 951>", epoch_ + 1);
+  finish_reports();
+  ASSERT_TRUE(get_volume().is_unconfirmed);
+  check_known_failure(confirm_volume(true).empty(),
+                      "a forced confirmation does not combine two later logs");
 }
 
 TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustHaveTheLongestLogAndCoverTheHistory) {

@@ -1,0 +1,79 @@
+// The known cases in which a stall is longer than the documents state.
+
+#include "simulator/scenarios/stall_fixture.h"
+
+namespace buddy {
+namespace {
+
+constexpr int64_t kPlannedGoalMilliseconds = 50;
+constexpr int64_t kFailoverGoalMilliseconds = 250;
+
+using StallGoalTest = StallTest;
+
+TEST_F(StallGoalTest, PausedServerIsReplacedQuicklyAfterALongDelay) {
+  start_cluster(make_stall_options(4));
+  for (Duration pause = 20ms; pause <= 400ms; pause += 20ms) {
+    old_buddy->get_host().pause();
+    submit_write(4);
+    cluster->run_for(pause);
+    old_buddy->get_host().resume();
+    measure_steady_writes(500ms);
+  }
+  ASSERT_TRUE(wait_until_synchronized());
+  measure_steady_writes(10s);
+  get_buddy().get_host().pause();
+  check_known_miss(measure_stall() / 1ms, kFailoverGoalMilliseconds, 6,
+                   "a long delay raises a link's timeout for a minute");
+}
+
+TEST_F(StallGoalTest, RestartsInQuickSuccessionStallBriefly) {
+  start_cluster(make_stall_options(4));
+  old_buddy->shut_down();
+  ASSERT_TRUE(cluster->run_until([&] { return !old_buddy->is_running(); }));
+  for (uint64_t index = 0; index < 2; ++index)
+    ASSERT_TRUE(cluster->write_blocks(volume, index * kPrefilledBlocks, kPrefilledBlocks));
+  old_buddy->start();
+  old_primary->shut_down();
+  ASSERT_TRUE(cluster->run_until([&] { return !old_primary->is_running(); }));
+  cluster->get_world().schedule(1s, [this] { old_primary->start(); });
+  check_known_miss(measure_stall() / 1ms, kPlannedGoalMilliseconds, 100,
+                   "a stopping server leaves after 5 s, even with the only complete copy");
+}
+
+TEST_F(StallGoalTest, PlannedStopOnABusyDiskStallsBriefly) {
+  start_cluster(make_stall_options(4));
+  for (const SimulatedServer& server : cluster->get_servers())
+    set_disk_conditions(server, {25ms, 25ms});
+  const Duration usual_latency = measure_steady_writes(2s);
+  cluster->get_world().schedule(1s, [this] { old_primary->shut_down(); });
+  Duration longest_latency{};
+  while (cluster->get_verdict() && old_primary->is_running())
+    longest_latency = std::max(longest_latency, measure_write(3));
+  ASSERT_LT(usual_latency / 1ms, kPlannedGoalMilliseconds);
+  check_known_miss(longest_latency / 1ms, kPlannedGoalMilliseconds, 5,
+                   "a handover waits for further disk writes");
+}
+
+TEST_F(StallGoalTest, FailoverFinishesWhileEachNewLeaderIsDescheduled) {
+  start_cluster(make_stall_options(4));
+  cluster->run_for(2s);
+  old_primary->kill();
+  submit_write(3);
+  const Duration start_time = cluster->get_world().get_time();
+  const auto get_stall = [&] { return cluster->get_world().get_time() - start_time; };
+  const auto is_written = [&] {
+    return get_client().get_attachments().at(volume).submission_times.empty();
+  };
+  while (cluster->get_verdict() && !is_written() && get_stall() < 2 * kStallBound) {
+    SimulatedController* leader = cluster->find_leader();
+    if (leader != nullptr && !leader->get_host().is_paused()) {
+      leader->get_host().pause();
+      cluster->get_world().schedule(1s, [leader] { leader->get_host().resume(); });
+    }
+    cluster->run_for(50us);
+  }
+  check_known_stall(get_stall(), "the takeover timeout stays below 1 s without an overload");
+}
+
+}  // namespace
+}  // namespace buddy
