@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(buddy_examples LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(Buddy 0.1 REQUIRED)
+  find_package(Buddy 0.2 REQUIRED)
 endif()
 
 foreach(example write_and_read copy_file)

@@ -2,7 +2,7 @@
 
 // The client library of the Buddy block store.
 //
-//   buddy::api::Client client("/etc/buddy/client.toml");
+//   buddy::api::Client client("/etc/buddy/cluster.toml");
 //   buddy::api::Volume volume = client.attach_volume("disk");
 //   volume.write(0, std::as_bytes(std::span(text)));
 //
