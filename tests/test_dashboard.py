@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -40,6 +41,11 @@ class Page:
 
     def get_chart_path(self):
         return self.evaluate("return document.querySelector('#charts path').getAttribute('d')")
+
+    def get_volume_rows(self):
+        """Returns the name and the state of each listed volume."""
+        return self.evaluate("""return [...document.querySelectorAll("#volumes tr + tr")]
+            .map((row) => [row.cells[0].textContent, row.cells[1].textContent])""")
 
     def search(self, text):
         field = self.driver.find_element("id", "search")
@@ -128,6 +134,7 @@ def test_page_follows_a_controller_through_its_death_and_restart(cluster):
         page.wait_for_text("verdict", "No answer")
         assert "Leader unknown" in page.get_text("control")
         assert "leader" not in page.get_text("controllers")
+        assert "Unknown" in page.get_text("volumes") and "None" not in page.get_text("volumes")
         assert page.evaluate("return [...document.links].map((link) => link.href)") == [
             f"http://{cluster.get_processes()[name]['dashboard_address']}/" for name in standbys]
         page.save_screenshot("no-answer")
@@ -138,8 +145,46 @@ def test_page_follows_a_controller_through_its_death_and_restart(cluster):
         cluster.start(*standbys)
         page.wait_for_text("verdict", "Healthy")
         assert page.get_chart_path().count("M") >= 2
-        assert page.evaluate("return samples.filter(({ values }) => values[0])") == []
+        assert page.evaluate(
+            "return samples.filter(({ values }) => values[0] || values[3])") == []
         assert not any("Unavailable\n12" in figures for _, figures in page.evaluate("return shown"))
+
+
+def test_search_lists_the_exact_name_first_and_finds_zones(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.run("volume", "create", "app-db", "--count", 60, "--size", "1M")
+    cluster.create_volume("db", "1M")
+    with open_browser() as page:
+        page.open(cluster, "controller-1")
+        page.wait_for_text("verdict", "Healthy")
+        page.search("db")
+        page.wait_for_text("volumes", "contains db\n")
+        assert page.get_volume_rows()[0][0] == "db"
+        page.search("ZONE-2")
+        page.wait_for_text("servers", "contains ZONE-2\n")
+        assert re.findall(r"server-\d", page.get_text("servers")) == ["server-2"]
+
+
+def test_unavailable_volumes_precede_degraded_ones_and_have_their_own_chart(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    cluster.run("volume", "create", "a", "--count", 120, "--size", "1M")
+    for index in range(120):
+        cluster.write_volume(f"a{index}", SECTOR)
+    last = cluster.create_volume("z", "1M")
+    cluster.kill(last["primary"], last["buddy"])
+
+    def get_unhealthy_counts():
+        reasons = cluster.get_status()["reasons"]
+        return [sum(entry["volume_count"] for entry in reasons if entry["state"] == state)
+                for state in ("degraded", "unavailable")]
+
+    with open_browser() as page:
+        page.open(cluster, "controller-1")
+        wait_until(lambda: page.evaluate("return volumeCounts") == get_unhealthy_counts(),
+                   "the samples separate both states")
+        assert "unavailable volumes" in page.get_text("charts").lower().split("\n")
+        wait_until(lambda: ["z", "unavailable"] in page.get_volume_rows(), "z is listed")
+        assert get_unhealthy_counts()[0] > 50 and page.get_volume_rows()[0][1] == "unavailable"
 
 
 def test_page_without_a_quorum_is_never_healthy(cluster):

@@ -42,12 +42,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has seen records that the control log lacks."
 
+      # The range keeps a failover or an election, which hides the finding, from restarting the delay.
       - alert: BuddyVolumesDegraded
-        expr: max(buddy_volumes{state="degraded"}) - max(buddy_volumes_with_third_copy) > 0
+        expr: max(max_over_time(buddy_cluster_finding{code="volumes_degraded"}[2m]))
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} volumes lack two complete copies."
+          summary: Volumes lack two complete copies; `buddy status` gives the reasons.
 
       - alert: BuddyRecopyPaused
         expr: max(buddy_cluster_finding{code="recopy_paused"})

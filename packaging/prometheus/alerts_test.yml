@@ -46,13 +46,33 @@ tests:
     input_series:
       - {series: 'buddy_volumes{state="degraded"}', values: 4x40 5x40}
       - {series: buddy_volumes_with_third_copy, values: 4x81}
+      - {series: 'buddy_cluster_finding{code="volumes_moving"}', values: 2x81}
+      - {series: 'buddy_cluster_finding{code="volumes_degraded"}', values: _x41 2x40}
     alert_rule_test:
       - {eval_time: 40m, alertname: BuddyVolumesDegraded}
       - eval_time: 80m
         alertname: BuddyVolumesDegraded
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: 1 volumes lack two complete copies.}
+            exp_annotations:
+              summary: Volumes lack two complete copies; `buddy status` gives the reasons.
+
+  - name: An election or a failover every 20 minutes does not suppress BuddyVolumesDegraded
+    interval: 30s
+    input_series:
+      - {series: 'buddy_volumes{instance="c1",state="degraded"}', values: 1x39 stale}
+      - {series: 'buddy_volumes{instance="c2",state="degraded"}', values: _x41 1x38 0 1x9}
+      - {series: buddy_volumes_with_third_copy, values: 0x90}
+      - {series: 'buddy_cluster_finding{instance="c1",code="volumes_degraded"}', values: 2x39 stale}
+      - series: 'buddy_cluster_finding{instance="c2",code="volumes_degraded"}'
+        values: _x41 2x38 stale 2x9
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: BuddyVolumesDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Volumes lack two complete copies; `buddy status` gives the reasons.
 
   - name: A finding without a rule of its own alerts by its severity, across a change of leader
     interval: 1m

@@ -34,14 +34,16 @@ Json describe_servers(const proto::ServerList& list) {
   return servers;
 }
 
-// The charts' values: volumes that are not healthy, write p99 and re-copy rate. Null is unknown.
+// The charts' values: degraded volumes, write p99, re-copy rate and unavailable volumes. Null is
+// unknown.
 Json make_sample(const proto::ClusterStatus& status) {
-  const bool has_counts = !status.control().leader().empty() && status.unknown_volume_count() == 0;
+  const bool has_counts = !status.control().leader().empty() &&
+                          status.unknown_volume_count() == 0 && status.control().cluster_id() != 0;
   const proto::TrafficStatus& traffic = status.traffic();
-  return Json::array(
-      {has_counts ? Json(status.volumes().degraded() + status.volumes().unavailable()) : Json(),
-       traffic.write_p99_seconds() > 0 ? Json(traffic.write_p99_seconds()) : Json(),
-       traffic.is_known() ? Json(status.recopy().bytes_per_second()) : Json()});
+  return Json::array({has_counts ? Json(status.volumes().degraded()) : Json(),
+                      traffic.write_p99_seconds() > 0 ? Json(traffic.write_p99_seconds()) : Json(),
+                      traffic.is_known() ? Json(status.recopy().bytes_per_second()) : Json(),
+                      has_counts ? Json(status.volumes().unavailable()) : Json()});
 }
 
 HttpResponse make_json_response(const Json& document) {
@@ -144,9 +146,11 @@ class Dashboard final : public Listener {
     for (const HttpResponder& respond : std::exchange(summary_responders_, {})) respond(summary_);
   }
 
-  // The query is "name=PART", "server=NAME", or empty for the volumes that are not healthy.
+  // The query is "name=PART", "volume=NAME", "server=NAME", "unavailable", or empty for the volumes
+  // that are not healthy.
   void serve_volumes(std::string_view query, HttpResponder respond) {
     const size_t separator = std::min(query.find('='), query.size());
+    const std::string_view key = query.substr(0, separator);
     const std::string value(query.substr(std::min(separator + 1, query.size())));
     // No name needs percent-encoding, so nothing matches a value that has any.
     if (!validate_name("name", "x" + value.substr(0, kMaxNameBytes - 1))) {
@@ -154,12 +158,26 @@ class Dashboard final : public Listener {
     }
     if (searches_.size() >= kMaxHttpConnections)
       return respond({.status = 503, .body = "too many searches"});
+    if (key == "volume") return serve_volume(value, std::move(respond));
     proto::ListVolumes& list = *searches_.emplace_back(Search{.respond = std::move(respond)})
                                     .request.mutable_list_volumes();
-    (query.substr(0, separator) == "server" ? *list.mutable_server() : *list.mutable_name_part()) =
-        value;
+    (key == "server" ? *list.mutable_server() : *list.mutable_name_part()) = value;
     list.set_excludes_healthy(value.empty());
+    if (key == "unavailable") list.set_state(proto::VOLUME_UNAVAILABLE);
     if (searches_.size() == 1) continue_search();
+  }
+
+  // Responds with a page of at most one volume.
+  void serve_volume(const std::string& name, HttpResponder respond) {
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(name);
+    leader_.send_request(request, [respond = std::move(respond)](const auto& reply) {
+      if (!reply && reply.error().code != ErrorCode::kNotFound)
+        return respond({.status = 503, .body = reply.error().message});
+      proto::VolumePage page;
+      if (reply) *page.add_volumes() = reply->volume();
+      respond(make_json_response(convert_to_json(page)));
+    });
   }
 
   // The leader scans a bounded number of volumes for each page.

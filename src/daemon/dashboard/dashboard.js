@@ -13,7 +13,7 @@ const MAX_LISTED_SERVERS = 20;
 const MAX_EXPANDED_FLEET = 30;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const UNKNOWN = "unknown";
-const UNKNOWN_SAMPLE = [null, null, null];
+const UNKNOWN_SAMPLE = [null, null, null, null];
 const STATE_CLASSES = {
   healthy: "good", up: "good", starting: "muted", unknown: "muted",
   critical: "bad", unavailable: "bad", down: "bad", failed: "bad",
@@ -27,6 +27,8 @@ let lastSummaryTime = -Infinity;
 let servers = new Map();
 let renderedFleet = "";
 let volumeRequestCount = 0;
+// The counts of degraded and unavailable volumes in the latest sample. Null is unknown.
+let volumeCounts = [null, null];
 
 // ---- Elements ----
 
@@ -149,7 +151,7 @@ function renderControllers(isCurrent) {
     createCount("etcd", "etcd"), createCount("gateway", "gateways"));
 }
 
-// `status` is null if no leader has answered.
+// `status` is null if no leader has answered, or its log holds no cluster.
 function renderFigures(status) {
   const createFigure = (label, describe) => {
     const [value, detail = "", className = ""] = status ? describe(status) : [UNKNOWN];
@@ -220,8 +222,12 @@ function addSample(values) {
   const time = Date.now();
   samples.push({ time, values });
   samples = samples.filter((sample) => sample.time > time - HISTORY_MS);
-  updateContent("charts", createChart("Degraded or unavailable volumes", 0, formatCount),
+  updateContent("charts", createChart("Degraded volumes", 0, formatCount),
+    createChart("Unavailable volumes", 3, formatCount),
     createChart("Write p99", 1, formatDuration), createChart("Re-copy rate", 2, formatRate));
+  const previousCounts = volumeCounts;
+  volumeCounts = [values[0], values[3]];
+  if (volumeCounts.some((count, index) => count !== previousCounts[index])) refreshVolumes();
 }
 
 // Covers the time since this page's last answer: before a reload, or while the tab slept.
@@ -275,6 +281,15 @@ function createVolumeTable({ volumes, next_after_name: nextName }) {
     nextName ? createElement("p", "muted", `The first ${rows.length}. Search for others.`) : ""];
 }
 
+// A page is limited, so the results of `priorityQuery` precede those of `query`.
+async function fetchVolumes(query, priorityQuery) {
+  const page = await fetchJson(`api/volumes?${query}`);
+  if (!priorityQuery) return page;
+  const { volumes: first } = await fetchJson(`api/volumes?${priorityQuery}`);
+  const names = new Set(first.map(({ name }) => name));
+  return { ...page, volumes: [...first, ...page.volumes.filter(({ name }) => !names.has(name))] };
+}
+
 // The name of a server selects its volumes, and any other text the volumes whose name contains it.
 async function refreshVolumes() {
   const requestNumber = ++volumeRequestCount;
@@ -282,11 +297,13 @@ async function refreshVolumes() {
   const isServer = servers.has(text);
   const title = text === "" ? "Volumes that are not healthy"
     : `Volumes ${isServer ? "on" : "whose name contains"} ${text}`;
-  const isAnyExpected = text !== "" || !lastSummary?.servers || lastSummary.sample[0] !== 0;
+  const isAnyExpected = text !== "" || volumeCounts.some((count) => count !== 0);
   let content = createVolumeTable({ volumes: [] });
   try {
-    const query = `${isServer ? "server" : "name"}=${encodeURIComponent(text)}`;
-    if (isAnyExpected) content = createVolumeTable(await fetchJson(`api/volumes?${query}`));
+    const value = encodeURIComponent(text);
+    const query = `${isServer ? "server" : "name"}=${value}`;
+    const priorityQuery = text !== "" ? `volume=${value}` : volumeCounts[1] !== 0 && "unavailable";
+    if (isAnyExpected) content = createVolumeTable(await fetchVolumes(query, priorityQuery));
   } catch (error) {
     content = [createElement("p", "muted", `Unknown: ${error.message}`)];
   }
@@ -321,13 +338,16 @@ function describeServerState({ state, mode, lossTime }) {
 
 function renderServerTable() {
   const text = searchField.value.trim();
+  const isMatch = ({ name, zone, rack }) =>
+    [name, zone, rack].some((field) => field.toLowerCase().includes(text.toLowerCase()));
   const selected = [...servers.values()].filter((server) =>
-    (text === "" ? server.state !== "up" || server.mode !== "active" : server.name.includes(text)));
+    (text === "" ? server.state !== "up" || server.mode !== "active" : isMatch(server)))
+    .sort((left, right) => (right.name === text) - (left.name === text));
   const rows = selected.slice(0, MAX_LISTED_SERVERS).map((server) => [server.name, server.zone,
     server.rack, createState(server.state, describeServerState(server)),
     formatCount(server.copyCount)]);
   const title = text === "" ? "Servers that are not up and active"
-    : `Servers whose name contains ${text}`;
+    : `Servers whose name, zone or rack contains ${text}`;
   updateContent("servers", ...(rows.length === 0 ? [] : [createElement("h2", "", title),
     createElement("div", "scrolling",
       createTable(["Name", "Zone", "Rack", "State", "Copies"], rows)),
@@ -386,7 +406,6 @@ async function fetchJson(path) {
 function renderSummary(summary) {
   const { status } = summary;
   const { leader, term } = status.control;
-  const hasCountChanged = summary.sample[0] !== lastSummary?.sample[0];
   lastSummary = summary;
   lastSummaryTime = Date.now();
   renderVerdict(status.verdict, status.verdict[0].toUpperCase() + status.verdict.slice(1),
@@ -394,7 +413,8 @@ function renderSummary(summary) {
   updateContent("control", leader ? `Leader ${leader}, term ${term}` : "Leader unknown",
     `, updated ${formatTime(lastSummaryTime)}`);
   renderControllers(true);
-  renderFigures(leader ? status : null);
+  const hasCluster = !status.findings.some(({ code }) => code === "no_cluster");
+  renderFigures(leader && hasCluster ? status : null);
   addSample(summary.sample);
   document.body.classList.toggle("stale", !summary.servers);
   if (summary.servers) {
@@ -404,7 +424,6 @@ function renderSummary(summary) {
     renderServerTable();
     renderFleet(status);
   }
-  if (hasCountChanged) refreshVolumes();
 }
 
 function renderFailure(error) {
@@ -416,6 +435,8 @@ function renderFailure(error) {
   updateContent("control", "Leader unknown",
     lastSummary ? `, last answer ${formatTime(lastSummaryTime)}` : "");
   if (lastSummary) renderControllers(false);
+  // A request to a silent controller takes REQUEST_TIMEOUT_MS to fail.
+  updateContent("volumes", createElement("p", "muted", `Unknown: ${error.message}`));
   renderFigures(null);
   addSample(UNKNOWN_SAMPLE);
   document.body.classList.add("stale");
