@@ -12,7 +12,7 @@
 
 namespace buddy {
 
-// For example "gateway buddy (pid 71) on host-a". Empty if nothing is attached.
+// For example "gateway gateway-1, buddy (pid 71) on host-a". Empty if nothing is attached.
 std::string describe_holder(const AttachmentStatus& status);
 
 // Sends administrative requests to the leader, one at a time, and blocks for the reply.

@@ -1,3 +1,5 @@
+#include <array>
+
 #include <fmt/ranges.h>
 
 #include "admin/cluster_settings.h"
@@ -6,6 +8,11 @@
 
 namespace buddy {
 namespace {
+
+// With these findings the volume counts can be incomplete, or a restart can stop volumes or
+// failovers. "starting" hides the other findings.
+constexpr std::array<std::string_view, 4> kAwaitedFindingCodes = {
+    "starting", "no_cluster", "log_rolled_back", "restore_unconfirmed"};
 
 std::string format_recopy(const proto::RecopyStatus& recopy) {
   if (recopy.running_fill_count() + recopy.queued_fill_count() == 0) return "idle";
@@ -125,6 +132,20 @@ std::vector<std::string> list_awaited_etcd_members(const proto::ClusterStatus& s
   return names;
 }
 
+// Says why stopping a server or a control host is not known to be safe. Empty if it is.
+std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status) {
+  std::vector<std::string> reasons;
+  if (status.volumes().degraded() + status.volumes().unavailable() > 0)
+    reasons.push_back(fmt::format("volumes are {}", format_volume_counts(status)));
+  if (const std::vector<std::string> names = list_awaited_etcd_members(status); !names.empty())
+    reasons.push_back(fmt::format("unhealthy etcd members ({})", fmt::join(names, ", ")));
+  for (const proto::Finding& finding : status.findings()) {
+    if (std::ranges::count(kAwaitedFindingCodes, finding.code()) > 0)
+      reasons.push_back(finding.message());
+  }
+  return reasons;
+}
+
 class StatusCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
     options.add_duration(
@@ -140,22 +161,16 @@ class StatusCommand : public AdminCommand {
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
-      std::string counts = fmt::format("{} degraded and {} unavailable volumes",
-                                       status.volumes().degraded(), status.volumes().unavailable());
-      const std::vector<std::string> members = list_awaited_etcd_members(status);
-      if (!members.empty()) {
-        counts += fmt::format(", and unhealthy etcd members ({})", fmt::join(members, ", "));
-      }
-      if (!timeout_ ||
-          (status.volumes().degraded() + status.volumes().unavailable() == 0 && members.empty())) {
+      const std::string reasons = fmt::to_string(fmt::join(list_wait_reasons(status), "; "));
+      if (!timeout_ || reasons.empty()) {
         print_status(status);
         return {};
       }
       if (std::chrono::steady_clock::now() - start_time > *timeout_) {
         print_status(status);
-        return make_error(ErrorCode::kTimeout, "{} after {}", counts, format_duration(*timeout_));
+        return make_error(ErrorCode::kTimeout, "{} after {}", reasons, format_duration(*timeout_));
       }
-      report_progress(fmt::format("{}; re-copy: {}", counts, format_recopy(status.recopy())));
+      report_progress(fmt::format("{}; re-copy: {}", reasons, format_recopy(status.recopy())));
       get_client().pause(250ms);
     }
   }

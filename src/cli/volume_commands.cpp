@@ -232,8 +232,8 @@ Result<proto::VolumeState> parse_state(const std::string& text) {
 
 class ListCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
-    options.add_parsed("--state", state_, "Only healthy, degraded or unavailable volumes", "STATE",
-                       parse_state, format_state);
+    options.add_parsed("--state", state_, "Only healthy, degraded, unavailable or unknown volumes",
+                       "STATE", parse_state, format_state);
     options.add("--server", server_, "Only volumes with a copy on this server");
     options.add("--name", name_part_, "Only volumes whose name contains this");
   }
@@ -247,7 +247,10 @@ class ListCommand : public AdminCommand {
     do {
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
-      for (const auto& volume : reply->volume_page().volumes()) add_volume(volume);
+      for (const auto& volume : reply->volume_page().volumes()) {
+        // The leader's filter ignores case.
+        if (volume.name().find(name_part_) != std::string::npos) add_volume(volume);
+      }
       query.set_after_name(reply->volume_page().next_after_name());
     } while (!query.after_name().empty());
 

@@ -62,6 +62,7 @@ void Leader::handle_server_message(ConnectionId connection, const proto::ServerM
   lineages_.handle_message(*sender, message);
   for (const uint64_t volume : message.contested_volumes())
     routes_.push_route(VolumeId{volume}, WorkClass::kRoutes);
+  volume_statistics_.record_stalls(*sender, message, context_.runtime.get_time());
   if (message.has_statistics()) {
     volume_statistics_.add_reports(*sender, message, context_.runtime.get_time());
     traffic_.add_report(*sender, message.statistics(), context_.runtime.get_time());

@@ -43,7 +43,8 @@ Result<std::vector<FileDescriptor>> prepare_socket_paths(std::vector<std::string
 Result<> run_gateway(const GatewayConfig& config) {
   GatewayOptions options = config.options;
   options.is_process_running = is_process_running;
-  options.client.description = "gateway " + describe_own_process();
+  options.client.description =
+      fmt::format("gateway {}, {}", options.client.gateway_name, describe_own_process());
   auto socket_directories =
       prepare_socket_paths(options.listen_addresses, config.is_group_access_enabled);
   RETURN_IF_ERROR(socket_directories);

@@ -1,5 +1,7 @@
 #include "control/admin/query_service.h"
 
+#include <cctype>
+
 #include "common/suggestion.h"
 #include "control/admin/disk_warnings.h"
 #include "control/admin/retirement_check.h"
@@ -63,6 +65,11 @@ std::string suggest_key(const Map& entries, const std::string& name) {
   for (; entry != entries.end() && names.size() < kMaxSuggestionCandidates; ++entry)
     names.push_back(entry->first);
   return suggest_name(name, names);
+}
+
+bool contains_ignoring_case(std::string_view text, std::string_view part) {
+  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
+  return part.empty() || !std::ranges::search(text, part, {}, to_lower, to_lower).empty();
 }
 
 size_t get_page_size(uint32_t limit) {
@@ -156,10 +163,15 @@ Result<> QueryService::fill_reply(const proto::AdminRequest& request, proto::Adm
 }
 
 VolumeHealth QueryService::get_health(const Volume& volume) const {
-  const VolumeHealth health = assess_volume(state_, presence_, volume, false);
-  if (health.state != proto::VOLUME_UNAVAILABLE || leader_ == nullptr) return health;
-  if (!leader_->context.grants.lacks_candidate(volume.id)) return health;
-  return assess_volume(state_, presence_, volume, true);
+  const Stall stall =
+      leader_ != nullptr ? leader_->volumes.get_stall(volume, runtime_.get_time()) : Stall::kNone;
+  const VolumeHealth health = assess_volume(state_, presence_, volume, false, stall);
+  if (health.state == proto::VOLUME_UNAVAILABLE && leader_ != nullptr &&
+      leader_->context.grants.lacks_candidate(volume.id)) {
+    return assess_volume(state_, presence_, volume, true, stall);
+  }
+  const Volume* parent = volume.get_lineage().has_parent() ? find_parent(state_, volume) : nullptr;
+  return parent != nullptr ? include_parent_health(health, get_health(*parent)) : health;
 }
 
 proto::VolumeDescription QueryService::describe_volume(const Volume& volume,
@@ -219,7 +231,8 @@ proto::VolumeDescription QueryService::describe_volume_in_detail(const Volume& v
   for (const Copy& copy : volume.lost_copies) {
     if (!volume.is_member(copy.disk)) add_copy(copy.disk, "former");
   }
-  if (health.state != proto::VOLUME_HEALTHY && !health.is_recovery_blocked && leader_ != nullptr) {
+  const bool has_plan = health.state != proto::VOLUME_HEALTHY || volume.get_lineage().has_parent();
+  if (has_plan && !health.is_recovery_blocked && leader_ != nullptr) {
     leader_->planner.describe_volume(volume, description);
   }
   if (description.waiting_for().empty()) description.set_waiting_for(std::string(health.remedy));
@@ -244,7 +257,7 @@ Result<> QueryService::list_volumes(const proto::ListVolumes& request,
       page.set_next_after_name(std::prev(entry)->first);
       break;
     }
-    if (entry->first.find(request.name_part()) == std::string::npos) continue;
+    if (!contains_ignoring_case(entry->first, request.name_part())) continue;
     const Volume& volume = *state_.volumes.find(entry->second);
     if (server != nullptr && std::ranges::none_of(volume.copies, is_on_server)) continue;
     const VolumeHealth health = get_health(volume);
@@ -366,6 +379,7 @@ HealthEvidence QueryService::describe_control_plane(proto::ClusterStatus& status
   processes_.describe_processes(status);
   HealthEvidence evidence = volume_evidence_;
   evidence.is_starting = presence_.is_starting();
+  evidence.is_log_slow = leader_ != nullptr && leader_->context.log.is_slow();
   evidence.are_processes_known = processes_.are_processes_known();
   evidence.has_library_client = processes_.has_library_client();
   evidence.version_refusal = connections_.get_version_refusal();

@@ -52,8 +52,9 @@ void collect_status_metrics(const proto::ClusterStatus& status, MetricList& metr
   }
   add_labelled_metrics(metrics, "buddy_volumes", "Volumes by state.", "state",
                        {{"healthy", status.volumes().healthy()},
-                        {"degraded", status.volumes().degraded()},
-                        {"unavailable", status.volumes().unavailable()}});
+                        {"degraded", status.volumes().degraded() - status.unknown_volume_count()},
+                        {"unavailable", status.volumes().unavailable()},
+                        {"unknown", status.unknown_volume_count()}});
   uint64_t third_copy_count = 0;
   for (const proto::ReasonCount& reason : status.reasons()) {
     if (reason.reason() == kThirdCopyReason) third_copy_count = reason.volume_count();

@@ -7,6 +7,7 @@
 #include "common/name_list.h"
 #include "common/quantities.h"
 #include "control/admin/volume_health.h"
+#include "control/log/takeover_policy.h"
 
 namespace buddy {
 namespace {
@@ -43,6 +44,12 @@ void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& stat
                     list_processes(status, "etcd", "waiting"));
   add_named_finding(status, kWarning, "etcd_down", "etcd members are down",
                     list_processes(status, "etcd", "down"));
+  if (evidence.is_log_slow) {
+    add_finding(status, kWarning, "etcd_slow",
+                fmt::format("appends to the control log take over {}, which delays every failover: "
+                            "check the disks and links of the etcd members",
+                            format_duration(kSlowLogLatency)));
+  }
   add_named_finding(status, kWarning, "controllers_down", "controllers are down",
                     list_processes(status, "controller", "down"));
   if (!evidence.version_refusal.empty()) {

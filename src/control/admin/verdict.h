@@ -14,6 +14,7 @@ namespace buddy {
 struct HealthEvidence {
   bool has_leader = true;
   bool is_starting = false;
+  bool is_log_slow = false;
   // Controllers know their peers and etcd's members; false where they are simulated.
   bool are_processes_known = false;
   bool has_library_client = false;

@@ -87,7 +87,7 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
 }  // namespace
 
 VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
-                           const Volume& volume, bool lacks_candidate) {
+                           const Volume& volume, bool lacks_candidate, Stall stall) {
   if (volume.is_unconfirmed) {
     return make_unavailable(
         kUnconfirmedReason,
@@ -122,6 +122,17 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
                             "that disk, or a fill from a retained copy");
   }
 
+  if (stall == Stall::kPair) {
+    return {proto::VOLUME_UNAVAILABLE, "both members run, but one gets no answer from the other",
+            "a working link between the members, or from one of them to another server",
+            /*is_recovery_blocked=*/true};
+  }
+  if (stall == Stall::kClientPath) {
+    return {proto::VOLUME_UNAVAILABLE, "a client gets no answer from the primary",
+            "that client's link to the primary, or a buddy that can take over",
+            /*is_recovery_blocked=*/true};
+  }
+
   if (has_member(Presence::kDisconnected)) {
     return make_degraded("a member reaches its peers but not the leader",
                          "that member's connection to the leader");
@@ -143,6 +154,25 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   return has_absent_copy ? make_degraded("the buddy has a gap, and a retained copy is absent",
                                          "the return of that copy, or a full copy")
                          : make_degraded("the buddy has a gap", "a fill");
+}
+
+VolumeHealth include_parent_health(const VolumeHealth& clone, const VolumeHealth& parent) {
+  if (clone.state == proto::VOLUME_UNAVAILABLE) return clone;
+  const auto inherit_state = [&](std::string_view reason) {
+    return VolumeHealth{parent.state, reason, "the recovery of its parent",
+                        /*is_recovery_blocked=*/true};
+  };
+  if (parent.state == proto::VOLUME_UNAVAILABLE)
+    return inherit_state("its parent, which it has not copied yet, is unavailable");
+  if (clone.state == proto::VOLUME_UNKNOWN) return clone;
+  if (parent.state == proto::VOLUME_UNKNOWN)
+    return inherit_state("the leader has no news of a member of its parent");
+  const auto has_complete_pair = [](const VolumeHealth& health) {
+    return health.state == proto::VOLUME_HEALTHY || health.reason == kThirdCopyReason;
+  };
+  if (has_complete_pair(clone) && !has_complete_pair(parent))
+    return inherit_state("its parent, which it has not copied yet, is degraded");
+  return clone;
 }
 
 }  // namespace buddy

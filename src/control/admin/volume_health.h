@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "control/admin/disk_presence.h"
+#include "control/membership/volume_statistics.h"
 
 namespace buddy {
 
@@ -23,9 +24,12 @@ struct VolumeHealth {
   bool is_recovery_blocked = false;
 };
 
-// Evaluates the volume's record and the presence of its disks. `lacks_candidate` says that the last
-// request for a new buddy found no disk.
+// Evaluates the volume's record, the presence of its disks and its members' reports.
+// `lacks_candidate` says that the last request for a new buddy found no disk.
 VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
-                           const Volume& volume, bool lacks_candidate);
+                           const Volume& volume, bool lacks_candidate, Stall stall);
+
+// A clone reads the blocks that it has not copied from its parent, so it is no healthier than that.
+VolumeHealth include_parent_health(const VolumeHealth& clone, const VolumeHealth& parent);
 
 }  // namespace buddy

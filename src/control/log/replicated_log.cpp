@@ -39,6 +39,10 @@ bool ReplicatedLog::is_leadership_confirmed() const {
          add_drift_margin(runtime_.get_time() - confirmation_time_) < kLeadershipTimeout;
 }
 
+bool ReplicatedLog::is_slow() const {
+  return is_leader_ && success_time_ - timely_success_time_ >= kStallBound;
+}
+
 bool ReplicatedLog::check_position(const proto::LogPosition& position) {
   if (contains_position(get_state(), position)) return true;
   const proto::LogPosition& seen_position = position_file_.get_position();
@@ -304,6 +308,8 @@ void ReplicatedLog::finish_append() {
   const ClusterState& state = get_state();
   confirmation_time_ = append_->start_time;
   success_time_ = runtime_.get_time();
+  if (!is_leader_ || success_time_ - confirmation_time_ <= kSlowLogLatency)
+    timely_success_time_ = success_time_;
   bytes_since_snapshot_ += append_->bytes.size();
   ++append_count_;
   const RecordQueue::QueuedRecord stored = std::move(append_->queued);

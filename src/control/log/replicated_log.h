@@ -42,6 +42,8 @@ class ReplicatedLog {
   bool is_leader() const { return is_leader_; }
   // Whether an append that began within kLeadershipTimeout has succeeded.
   bool is_leadership_confirmed() const;
+  // Whether every append of this leader's last kStallBound has exceeded kSlowLogLatency.
+  bool is_slow() const;
   // Whether the log lacks a position that was seen, so that this controller refuses to lead.
   bool is_rolled_back() const { return is_rolled_back_; }
   uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
@@ -124,6 +126,8 @@ class ReplicatedLog {
   // When the last successful append began and ended.
   MonotonicTime confirmation_time_{};
   MonotonicTime success_time_{};
+  // When the takeover, or the last append within kSlowLogLatency, ended.
+  MonotonicTime timely_success_time_{};
   // Runtime::get_busy_time at the log's last answer.
   Duration answer_busy_time_{};
 

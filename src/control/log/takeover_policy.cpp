@@ -10,9 +10,6 @@
 namespace buddy {
 namespace {
 
-// The stall bound holds up to this latency of the log, and up to this processor time of the leader
-// between two of the log's answers.
-constexpr Duration kMaxLogLatency = 300ms;
 constexpr Duration kMaxReadInterval = kMaxLogLatency + kLogPollInterval;
 constexpr Duration kMaxRecordInterval = 2 * kMaxLogLatency + kLivenessInterval;
 // Exceeds the interval at which a standby sees the records of an idle leader on a fast log.

@@ -15,6 +15,11 @@ inline constexpr Duration kLivenessInterval = 100ms;
 inline constexpr Duration kLogPollInterval = 50ms;
 // A deposed leader sends no rate lease later than this after its successor's planner has started.
 inline constexpr Duration kLeadershipTimeout = 1s;
+// The stall bound holds up to this latency of the log, and up to this processor time of the leader
+// between two of the log's answers.
+inline constexpr Duration kMaxLogLatency = 300ms;
+// The verdict warns before that limit is reached.
+inline constexpr Duration kSlowLogLatency = kMaxLogLatency / 2;
 
 // What the servers' heartbeats and the log tell a standby.
 struct HeartbeatSummary {

@@ -95,19 +95,28 @@ void FleetStatistics::check_headroom(MonotonicTime now, double Increments::*util
   double largest_zone_disk_count = 0;
   double disk_count = 0;
   double load = 0;
+  double peak_load = 0;
   for (const auto& [id, disk] : disks_) {
     if (now - disk.time > kReportLifetime) continue;
     ++disk_count;
     largest_zone_disk_count =
         std::max(largest_zone_disk_count, ++disk_counts_by_zone[disk.zone_index]);
-    for (const Increments& report : disk.increments) load += report.*utilization / kReportCount;
+    double disk_load = 0;
+    for (const Increments& report : disk.increments)
+      disk_load += report.*utilization / kReportCount;
+    load += disk_load;
+    peak_load = std::max(peak_load, disk_load);
   }
-  const double remaining_disk_count = disk_count - largest_zone_disk_count;
-  if (disk_counts_by_zone.size() < kMinHeadroomZoneCount || load <= remaining_disk_count) return;
-  add_finding(
-      status, proto::VERDICT_WARNING, "load_high",
-      fmt::format("the {} are {:.0f}% busy, and would need {:.0f}% in a zone outage: add servers",
-                  resource, 100 * load / disk_count, 100 * load / remaining_disk_count));
+  if (disk_counts_by_zone.size() < kMinHeadroomZoneCount) return;
+  // Each remaining disk takes an equal share of the absent zone's load.
+  const double mean_load = load / disk_count;
+  const double outage_load =
+      peak_load + mean_load * largest_zone_disk_count / (disk_count - largest_zone_disk_count);
+  if (outage_load <= 1) return;
+  add_finding(status, proto::VERDICT_WARNING, "load_high",
+              fmt::format("the {} are {:.0f}% busy, and the busiest would need {:.0f}% in a zone "
+                          "outage: add servers",
+                          resource, 100 * mean_load, 100 * outage_load));
 }
 
 const std::string* FleetStatistics::find_version(DiskId disk) const {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "rpc/pair_report.h"
+#include "rpc/timing.h"
+
 namespace buddy {
 namespace {
 
@@ -10,6 +13,8 @@ constexpr double kWindowLifetimeFactor = 2;
 constexpr double kSecondsPerMicrosecond = 1e-6;
 // Servers report every second.
 constexpr Duration kIdleReportLifetime = 2s;
+// A stalled member sends no report during an attempt, and never reports the end of a stall.
+constexpr Duration kStallReportLifetime = kMaxFailoverTime + kHeartbeatInterval;
 
 double convert_to_seconds(uint64_t microseconds) {
   return static_cast<double>(microseconds) * kSecondsPerMicrosecond;
@@ -55,6 +60,34 @@ void VolumeStatistics::add_reports(const Disk& sender, const proto::ServerMessag
              .write_microseconds = report.write_microseconds(),
              .max_microseconds = report.max_microseconds()};
   }
+}
+
+void VolumeStatistics::record_stalls(const Disk& sender, const proto::ServerMessage& message,
+                                     MonotonicTime now) {
+  for (const proto::PartnerRequest& request : message.partner_requests()) {
+    const PairReport report = decode_report(request);
+    // A slow or full partner also causes a client's complaint, although the pair answers.
+    const bool is_client_blocked =
+        report.client_health >= Health::kBlocked && report.partner_health == Health::kHealthy;
+    if (report.age < kFailureTimeout || (!report.is_stalled() && !is_client_blocked)) continue;
+    const Volume* volume = state_.volumes.find(VolumeId{request.volume()});
+    if (volume == nullptr || volume->epoch != Epoch{request.known_epoch()} ||
+        !volume->is_member(sender.id)) {
+      continue;
+    }
+    StallReports& reports = stalls_[volume->id];
+    if (reports.epoch != volume->epoch) reports = {.epoch = volume->epoch};
+    last_stall_expiry_ = now + kStallReportLifetime;
+    (report.is_stalled() ? reports.pair_expiry : reports.client_path_expiry) = last_stall_expiry_;
+  }
+}
+
+Stall VolumeStatistics::get_stall(const Volume& volume, MonotonicTime now) const {
+  if (now >= last_stall_expiry_) return Stall::kNone;
+  const auto entry = stalls_.find(volume.id);
+  if (entry == stalls_.end() || entry->second.epoch != volume.epoch) return Stall::kNone;
+  if (now < entry->second.pair_expiry) return Stall::kPair;
+  return now < entry->second.client_path_expiry ? Stall::kClientPath : Stall::kNone;
 }
 
 double VolumeStatistics::get_window_seconds(uint32_t disk_index, MonotonicTime now) const {

@@ -8,8 +8,11 @@
 
 namespace buddy {
 
-// Each volume's used bytes and traffic, from the servers' reports of one term. An idle volume costs
-// no traffic report.
+// What a member has reported about its volume's service.
+enum class Stall : uint8_t { kNone, kClientPath, kPair };
+
+// Each volume's used bytes, traffic and stalls, from the servers' reports of one term. An idle
+// volume costs no traffic report.
 class VolumeStatistics {
  public:
   explicit VolumeStatistics(const ClusterState& state) : state_(state) {
@@ -18,7 +21,14 @@ class VolumeStatistics {
 
   void add_reports(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
   void record_copy_size(DiskId disk, const proto::CopyReport& report);
-  void erase_volume(VolumeId volume) { entries_.erase(volume); }
+  void record_stalls(const Disk& sender, const proto::ServerMessage& message, MonotonicTime now);
+  void erase_volume(VolumeId volume) {
+    entries_.erase(volume);
+    stalls_.erase(volume);
+  }
+
+  // The worst stall of the current configuration that a member still reports.
+  Stall get_stall(const Volume& volume, MonotonicTime now) const;
 
   // Sets used_bytes and traffic, as far as they are known.
   void describe_volume(const Volume& volume, MonotonicTime now,
@@ -52,6 +62,12 @@ class VolumeStatistics {
     uint64_t max_microseconds = 0;
   };
 
+  struct StallReports {
+    Epoch epoch{};
+    MonotonicTime pair_expiry = MonotonicTime::min();
+    MonotonicTime client_path_expiry = MonotonicTime::min();
+  };
+
   // The length of the disk's latest window, or 0 if that is too old.
   double get_window_seconds(uint32_t disk_index, MonotonicTime now) const;
   // The same, or 0 if the entry is not from that window.
@@ -63,6 +79,9 @@ class VolumeStatistics {
   std::vector<Window> windows_;
   std::vector<MonotonicTime> idle_expiries_;
   boost::unordered_flat_map<VolumeId, Entry> entries_;
+  boost::unordered_flat_map<VolumeId, StallReports> stalls_;
+  // No entry of stalls_ is current from this time on, which spares a scan their lookups.
+  MonotonicTime last_stall_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace buddy
