@@ -112,6 +112,12 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     if (volume != nullptr &&
         (volume->is_member(disk) || context_.get_disk(disk).is_unverified(*volume)))
       continue;
+    // A restore's confirmation has dropped this copy, which may not have been reported yet. A view
+    // would replace the stored one, which alone shows whether the copy has diverged.
+    if (volume != nullptr && volume->has_started() && volume->epoch == volume->confirmed_epoch &&
+        volume->find_copy(disk) == nullptr) {
+      continue;
+    }
     const Disk& former = context_.get_disk(disk);
     if (volume != nullptr && context_.monitor.get_remaining_heartbeat_time(former) == 0s) {
       sessions_.defer_view(former, change.id);

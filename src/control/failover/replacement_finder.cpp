@@ -47,8 +47,16 @@ ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placemen
 bool ReplacementFinder::is_replacement_allowed() const {
   if (partner_.is_lost || !volume_.has_started()) return true;
   const DiskStatus& status = context_.monitor.get_status(partner_);
-  // A complete partner recovers from a bad condition sooner than a fill would finish.
-  if (!is_member_complete_ && volume_.is_complete(partner_.id) &&
+  // A complete partner recovers from a bad condition sooner than a fill would finish. A hang may
+  // last, so it is treated like an absence if the other copies can restore service.
+  const auto is_usable = [this](const Copy& copy) {
+    const Disk& disk = context_.get_disk(copy.disk);
+    return &disk == &member_ ||
+           (&disk != &partner_ && rate_disk(disk).health != Health::kUnreachable);
+  };
+  const bool is_replaceable_hang =
+      status.condition == proto::CONDITION_HUNG_DISK && is_history_covered(volume_, is_usable);
+  if (!is_member_complete_ && volume_.is_complete(partner_.id) && !is_replaceable_hang &&
       context_.monitor.is_alive(partner_) && status.condition != proto::CONDITION_HEALTHY) {
     return false;
   }

@@ -22,6 +22,12 @@ proto::CopyChange make_copy_change(VolumeId volume, const Disk& disk) {
   return change;
 }
 
+// Also true for a volume that the backup lacks, and that has no record yet.
+bool is_unconfirmed(const ClusterState& state, VolumeId id) {
+  const Volume* volume = state.volumes.find(id);
+  return volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed;
+}
+
 }  // namespace
 
 CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
@@ -44,8 +50,13 @@ void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessa
 
 void CopyOperations::handle_copy_reports(const Disk& sender, const proto::ServerMessage& message) {
   std::vector<std::tuple<VolumeId, uint64_t, Sequence>> copies;
-  for (const proto::CopyReport& report : message.copy_reports())
-    copies.emplace_back(VolumeId{report.volume()}, report.stored_bytes(), report.last_sequence());
+  for (const proto::CopyReport& report : message.copy_reports()) {
+    const VolumeId id{report.volume()};
+    // CopyVerifier has ignored this report, which may show a diverged copy. It must not cause a
+    // release, even if the volume is confirmed by the time that the task runs.
+    if (!sender.volumes.contains(id) && is_unconfirmed(context_.state, id)) continue;
+    copies.emplace_back(id, report.stored_bytes(), report.last_sequence());
+  }
   context_.work.push_task(WorkClass::kCopyReports, [this, &sender, copies = std::move(copies)] {
     proto::CopyReport report;
     for (const auto& [volume, stored_bytes, last_sequence] : copies) {
@@ -405,7 +416,7 @@ void CopyOperations::release_unrecorded_copy(VolumeId id, const Disk& disk) {
   const Volume* volume = state.volumes.find(id);
   // CopyVerifier releases a copy that has a limit.
   if (disk.volumes.contains(id) || disk.watermark_limits.contains(id)) return;
-  if (volume == nullptr ? !state.is_deleted(id) : volume->is_unconfirmed) return;
+  if (is_unconfirmed(state, id)) return;
   // It may hold what the recorded copies lack.
   if (volume != nullptr && !get_intact_copies().is_history_covered(*volume)) return;
   // After a restore, an unrecorded copy may be the second copy of a member's gap.

@@ -123,6 +123,31 @@ TEST_F(PlannerTest, CopyOnFailedDiskAllowsNoRelease) {
   EXPECT_TRUE(get_intact_copies().is_releasable(volume_, kB));
 }
 
+// A and D are in one zone.
+TEST_F(PlannerTest, TemporaryBuddyInThePrimarysZoneIsReplaced) {
+  set_reachable(kB, false);
+  reconfigure(volume_, kA, kD, 900);
+  run_for();
+  commit_directive(kA, kC, 1000);
+  EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(PlannerTest, RebuildLeavesThePrimarysZone) {
+  lose_disk(kB);
+  reconfigure(volume_, kA, kD, 900);
+  run_for();
+  commit_directive(kA, kC, 1000);
+  finish_fill(kA, kC, {0, 1000}, FillPriority::kUnderReplicated);
+  EXPECT_THAT(list_copies(), UnorderedElementsAre(kA, kC));
+}
+
+TEST_F(PlannerTest, RebuildStaysInThePrimarysZoneIfNoPairFormsElsewhere) {
+  lose_disk(kB);
+  reconfigure(volume_, kA, kD, 900);
+  EXPECT_TRUE(world.run_until([&] { return !fills.empty(); }, 1min));
+  expect_fill(kA, kD, {0, 900}, FillPriority::kUnderReplicated);
+}
+
 TEST_F(PlannerTest, HoldDownDoublesWithEachLoss) {
   replace_buddy();
   for (int count = 0; count < 2; ++count) {
@@ -278,9 +303,9 @@ TEST_F(PlannerTest, CompleteRetainedCopyRejoinsWithoutAdmissionAndThroughEitherM
 TEST_F(PlannerTest, WritesWithOneSurvivingCopyDoNotAwaitTheOldBuddy) {
   replace_buddy();
   lose_disk(kC);
-  reconfigure(volume_, kA, kD, 1200);
+  reconfigure(volume_, kA, kE, 1200);
   run_for();
-  finish_fill(kA, kD, {900, 1200}, FillPriority::kUnderReplicated);
+  finish_fill(kA, kE, {900, 1200}, FillPriority::kUnderReplicated);
   EXPECT_TRUE(is_at_rest());
 }
 

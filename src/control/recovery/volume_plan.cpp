@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxRetainedCopies = 3;
 // A member or a move's target is not replaced for an absence that is shorter than this.
 constexpr Duration kShortAbsence = 1min;
+// After this many failures, a rebuild stays in the survivor's zone, which may reach no other.
+constexpr uint32_t kMaxCrossZoneFailureCount = 3;
 
 class VolumePlanner {
  public:
@@ -211,11 +213,46 @@ class VolumePlanner {
           return make_wait(WaitReason::kAbsentCopy, copy.disk);
         }
       }
-      const bool can_stay = get_disk(buddy).accepts_copies && has_space(buddy);
-      target = can_stay ? buddy : context_.choose_copy_target(volume_, survivor);
+      target = choose_rebuild_target(survivor);
       if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
+    } else if (hints_.failure_count >= kMaxCrossZoneFailureCount && !volume_.is_member(target) &&
+               !has_base_data(*volume_.find_copy(target)) && is_same_zone(survivor, buddy) &&
+               can_take_full_copy(buddy)) {
+      target = buddy;
     }
     return plan_completion(survivor, target, get_repair_priority(target));
+  }
+
+  bool is_same_zone(DiskId first, DiskId second) const {
+    const auto& disks = context_.get_state().disks;
+    return disks.find(first)->server->zone_index == disks.find(second)->server->zone_index;
+  }
+
+  bool can_take_full_copy(DiskId disk) const {
+    return get_disk(disk).accepts_copies && has_space(disk);
+  }
+
+  // A stable disk with space outside the zone of `survivor`, or 0.
+  DiskId choose_target_in_other_zone(DiskId survivor) const {
+    if (context_.get_state().zone_names.size() == 1) return {};
+    const auto is_suitable = [&](DiskId disk) {
+      return disk != DiskId{} && !is_same_zone(survivor, disk) && can_take_full_copy(disk) &&
+             !context_.get_state().disks.find(disk)->is_unverified(volume_);
+    };
+    for (const Copy& copy : volume_.copies) {
+      if (is_suitable(copy.disk)) return copy.disk;
+    }
+    const DiskId target = context_.choose_copy_target(volume_, survivor);
+    return is_suitable(target) ? target : DiskId{};
+  }
+
+  // The buddy, unless it cannot take a full copy, or shares the survivor's zone without need.
+  DiskId choose_rebuild_target(DiskId survivor) const {
+    const DiskId buddy = volume_.get_other_member(survivor);
+    if (!can_take_full_copy(buddy)) return context_.choose_copy_target(volume_, survivor);
+    if (!is_same_zone(survivor, buddy)) return buddy;
+    const DiskId target = choose_target_in_other_zone(survivor);
+    return target != DiskId{} ? target : buddy;
   }
 
   bool is_recently_absent(DiskId disk) const {
@@ -285,7 +322,15 @@ class VolumePlanner {
       if (has_base_data(copy) || (!has_too_many_copies() && !is_leaving(copy.disk))) continue;
       ranges.add(copy.coverage.intersect(get_gap(buddy)));
     }
-    if (ranges.empty()) return make_wait(WaitReason::kAbsentCopy, awaited);
+    if (ranges.empty()) {
+      // A wait can last hours, so the new writes return to two zones.
+      const bool should_move = is_same_zone(survivor, buddy) && !is_same_zone(survivor, awaited) &&
+                               get_disk(awaited).availability == Availability::kAwaited &&
+                               hints_.failure_count < kMaxCrossZoneFailureCount;
+      const DiskId target = should_move ? choose_target_in_other_zone(survivor) : DiskId{};
+      if (target == DiskId{}) return make_wait(WaitReason::kAbsentCopy, awaited);
+      return plan_step(PlanStep::kReconfigure, survivor, target, FillPriority::kDrain);
+    }
     VolumePlan plan =
         plan_fill(buddy, ranges, is_urgent ? FillPriority::kUnderReplicated : FillPriority::kDrain);
     plan.estimated_bytes = sizes_.estimate_changed_bytes(volume_, ranges);

@@ -101,7 +101,13 @@ void VolumeConfirmer::handle_report(const Disk& sender, const proto::CopyReport&
   if (awaited_disk_ == nullptr && !reports_[id].has_report(sender.id)) awaited_disk_ = &sender;
   reports_[id].add_report(sender.id, report);
   if (!review_timer_->is_started()) review_timer_->start(kReviewInterval);
-  if (context_.has_pending_change(id)) return;
+  if (context_.has_pending_change(id)) {
+    // A confirmation in flight lacks this report, so CopyVerifier needs it again.
+    return context_.queue.call_when_applied([this, id, &sender] {
+      if (!needs_confirmation(id) && sessions_.has_session(sender))
+        sessions_.get_outbox(sender).add_copy_queries(to_integer(id));
+    });
+  }
   static_cast<void>(try_confirmation(get_latest_volume(id), /*is_forced=*/false));
 }
 

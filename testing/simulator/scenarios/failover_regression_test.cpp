@@ -29,6 +29,30 @@ TEST_F(RegressionTest, SlowDiskReplacesHungBuddy) {
   EXPECT_TRUE(cluster->write_blocks(volume, 4));
 }
 
+TEST_F(RegressionTest, RetainedCopyReplacesHungPrimaryDuringAGap) {
+  ClusterOptions options = make_options(900, /*server_count=*/3);
+  options.settings.set_hold_down_seconds(60);
+  options.settings.set_max_hold_down_seconds(60);
+  start_cluster(options);
+  replace_buddy();
+  get_network().heal_partitions();
+  cluster->run_for(2s);
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  EXPECT_LT(measure_write(4), 5s);
+}
+
+TEST_F(RegressionTest, VolumeIsUnavailableWhileItsOnlyCompleteDiskHangs) {
+  start_cluster(make_options(900, /*server_count=*/3));
+  replace_buddy();
+  set_disk_conditions(*old_primary, {.is_hung = true});
+  submit_write(4);
+  cluster->run_for(4s);
+  proto::AdminRequest request;
+  request.mutable_show_volume()->set_name(cluster->get_volume(volume).name);
+  EXPECT_EQ(cluster->execute_request(request).value().volume().state(), proto::VOLUME_UNAVAILABLE);
+  EXPECT_TRUE(is_member(*old_primary));
+}
+
 TEST_F(RegressionTest, SlowDiskReplacesHungBuddyThatIsStopping) {
   start_cluster_with_slow_spare();
   cluster->run_for(500ms);
