@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint64_t kConvergenceBudget = kMiB;
 constexpr Duration kRemovalTimeout = 30s;
+constexpr Duration kRegistrationTimeout = 10s;
 constexpr Duration kRequestTimeout = 60s;
 constexpr std::string_view kVouchAdvice = "run `buddy vouch` if";
 constexpr double kRestoreProbability = 0.15;
@@ -216,6 +217,16 @@ Result<> restore_service(SimulatedCluster& cluster) {
     if (record == cluster.get_state().servers.end() || record->second.mode == mode) continue;
     RETURN_IF_ERROR(set_server_mode(cluster, server, mode));
   }
+  const auto is_unregistered = [&](const SimulatedServer& server) {
+    return !server.is_destroyed() && !cluster.is_registered(server);
+  };
+  const Duration deadline = cluster.get_world().get_time() + kRegistrationTimeout;
+  // A server that has only just started still counts as registered with its previous disk.
+  do {
+    cluster.run_for(1s);
+    admit_empty_disks(cluster);
+  } while (cluster.get_verdict() && cluster.get_world().get_time() < deadline &&
+           std::ranges::any_of(cluster.get_servers(), is_unregistered));
   return {};
 }
 
