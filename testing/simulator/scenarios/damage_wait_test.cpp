@@ -188,6 +188,15 @@ TEST_F(DamageWaitTest, VouchedMemberWithDamagedTailServesItsOtherBlocks) {
   EXPECT_TRUE(can_read_intact_block());
 }
 
+TEST_F(DamageWaitTest, IncompletePairServesWhileRecopyIsPaused) {
+  create_incomplete_pair();
+  get_client().kill();
+  check_known_failure(can_read_intact_block(),
+                      "a member serves only after a fill has completed it");
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+  EXPECT_TRUE(can_read_intact_block());
+}
+
 TEST_F(DamageWaitTest, RetainedCopyServesIfBothTailsOfAnIncompletePairAreDamaged) {
   SimulatedServer& new_buddy = create_incomplete_pair();
   get_client().kill();
