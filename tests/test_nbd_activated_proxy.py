@@ -8,7 +8,6 @@ import sys
 import pytest
 
 from gateways import Gateway
-from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, start_tool, try_write
 
 # Its arguments are the listener's descriptor and the gateway's socket.
@@ -31,8 +30,7 @@ while True:
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
 @pytest.mark.parametrize("prefix", [
     pytest.param([], id="shared_network"),
-    pytest.param(["unshare", "--net"], id="private_network",
-                 marks=known_bug("sockets of another network namespace are not found"))])
+    pytest.param(["unshare", "--net"], id="private_network")])
 def test_guests_behind_the_proxy_have_one_writer(create_cluster, prefix):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -44,5 +42,4 @@ def test_guests_behind_the_proxy_have_one_writer(create_cluster, prefix):
               start_qemu(proxy) as first):
             assert first.write(0x11)
             results = try_write(proxy.get_uri("disk"), 0xaa), first.write(0x12)
-            with check_known_bug():
-                assert results == (False, True)
+            assert results == (False, True)

@@ -16,9 +16,7 @@ def cluster(create_cluster):
     return started
 
 
-@pytest.mark.parametrize("destination_name", [
-    "disk+destination",
-    pytest.param("disk", marks=known_bug("an anonymous client gets an ended standby's claim"))])
+@pytest.mark.parametrize("destination_name", ["disk+destination", "disk"])
 def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination_name):
     def is_read_only(uri):
         with connect_uri(uri) as handle:
@@ -34,8 +32,7 @@ def test_second_guest_is_read_only_after_a_failed_migration(cluster, destination
         wait_until(lambda: is_read_only(remote.get_uri("disk+probe")), "the permit has expired")
         assert holder.write(0x12)
         results = try_write(remote.get_uri("disk"), 0xaa), holder.write(0x13)
-        with check_known_bug():
-            assert results == (False, True)
+        assert results == (False, True)
 
 
 @pytest.mark.parametrize("changes_gateway", [

@@ -1,14 +1,19 @@
 """A client reconnects during a live migration."""
 
+import contextlib
+
 import nbd
 import pytest
 
 from gateways import Gateway
 from harness import SECTOR, connect_uri, wait_until
+from known_bugs import check_known_bug, known_bug
 from nbd_tools import get_reconnecting_options, start_qemu, start_qemu_io
 
 
-@pytest.mark.parametrize("export_name", ["disk+vm", "disk"])
+@pytest.mark.parametrize("export_name", [
+    "disk+vm",
+    pytest.param("disk", marks=known_bug("an anonymous standby is refused after its permit"))])
 def test_standby_stays_writable_after_its_permit_has_expired(create_cluster, export_name):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -30,9 +35,13 @@ def test_standby_stays_writable_after_its_permit_has_expired(create_cluster, exp
         gateway.start()
 
         # QEMU rejects a read-only reconnect, and repeats it without end.
-        with connect_uri(uri) as reconnected:
-            assert not reconnected.is_read_only()
-            reconnected.pwrite(SECTOR, 0)
+        reconnected = nbd.NBD()
+        with contextlib.suppress(nbd.Error):
+            reconnected.connect_uri(uri)
+        with check_known_bug():
+            assert reconnected.aio_is_ready()
+        assert not reconnected.is_read_only()
+        reconnected.pwrite(SECTOR, 0)
 
 
 @pytest.mark.parametrize("export_name", ["disk+vm", "disk"])

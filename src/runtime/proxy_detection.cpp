@@ -1,6 +1,7 @@
 #include "runtime/proxy_detection.h"
 
 #include <fnmatch.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -72,15 +73,15 @@ std::map<std::string, std::string> list_sockets(pid_t pid) {
 }
 
 // Whether `is_match` is true for the fields of one of `inodes` in /proc/PID/net/`table`, or that
-// file exists and cannot be read. Reading a table can take milliseconds.
-bool has_socket(pid_t pid, const char* table, size_t inode_index,
-                const std::set<std::string>& inodes, bool (*is_match)(const Words&)) {
+// file exists and cannot be read. Removes the inodes that it finds. A table can take milliseconds.
+bool has_socket(pid_t pid, const char* table, size_t inode_index, std::set<std::string>& inodes,
+                bool (*is_match)(const Words&)) {
   std::ifstream file(fmt::format("/proc/{}/net/{}", pid, table));
   if (!file.is_open()) return errno != ENOENT;
   for (std::string line; std::getline(file, line);) {
     std::istringstream stream(line);
     const Words fields(std::istream_iterator<std::string>(stream), {});
-    if (fields.size() > inode_index && inodes.contains(fields[inode_index]) && is_match(fields)) {
+    if (fields.size() > inode_index && inodes.erase(fields[inode_index]) != 0 && is_match(fields)) {
       return true;
     }
   }
@@ -100,6 +101,36 @@ bool is_tcp_listener_or_remote(const Words& fields) {
   return fields[2].ends_with(":0000") || get_host(fields[1]) != get_host(fields[2]);
 }
 
+bool is_in_own_network(pid_t pid) {
+  std::error_code error;
+  return fs::equivalent(fmt::format("/proc/{}/ns/net", pid), "/proc/self/ns/net", error);
+}
+
+// For a socket that no table lists.
+bool may_be_foreign_stream(pid_t pid, const std::string& descriptor) {
+  // Older kernels give every Unix socket the protocol UNIX.
+  constexpr std::array kProtocols = {"MPTCP*", "UNIX", "UNIX-STREAM", "AF_VSOCK"};
+  std::array<char, 64> name{};
+  const std::string path = fmt::format("/proc/{}/fd/{}", pid, descriptor);
+  if (getxattr(path.c_str(), "system.sockprotoname", name.data(), name.size() - 1) <= 0)
+    return false;
+  const std::string protocol = name.data();
+  // The tables also omit a TCP socket whose connection has ended, which a reconnecting client has.
+  return protocol.starts_with("TCP") ? !is_in_own_network(pid)
+                                     : has_matching_name(protocol, kProtocols);
+}
+
+// Whether one of `inodes`, which no table lists, is a stream socket. It may be a listener of
+// another network namespace. Any program can inherit such a socket as a standard stream.
+bool has_unlisted_stream(pid_t pid, const std::set<std::string>& inodes) {
+  // Another thread may have closed a socket since the first listing.
+  return std::ranges::any_of(list_sockets(pid), [&](const auto& socket) {
+    const auto& [descriptor, inode] = socket;
+    return std::stoi(descriptor) > 2 && inodes.contains(inode) &&
+           may_be_foreign_stream(pid, descriptor);
+  });
+}
+
 }  // namespace
 
 bool may_be_proxy(pid_t pid) {
@@ -114,7 +145,8 @@ bool may_be_proxy(pid_t pid) {
   for (const auto& [descriptor, inode] : sockets) inodes.insert(inode);
   return inodes.size() > 1 && (has_socket(pid, "unix", 6, inodes, is_unix_server) ||
                                has_socket(pid, "tcp", 9, inodes, is_tcp_listener_or_remote) ||
-                               has_socket(pid, "tcp6", 9, inodes, is_tcp_listener_or_remote));
+                               has_socket(pid, "tcp6", 9, inodes, is_tcp_listener_or_remote) ||
+                               (!inodes.empty() && has_unlisted_stream(pid, inodes)));
 }
 
 }  // namespace buddy

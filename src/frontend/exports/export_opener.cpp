@@ -247,11 +247,15 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
     if (candidate->record.role != SessionRole::kClaimant) continue;
     WriteClaim claim = candidate->record.claim;
     claim.owner = record.claim.owner;
-    // A standby may write beside a connected holder, also after its permit has expired.
-    const bool may_be_standby = candidate->is_broken && claim.is_under_permit();
-    if (claim.is_older(record.claim) || (may_be_standby && !record.claim.is_granted())) {
-      record.claim = claim;
+    // The standby's claim would let any anonymous client fence the connected holder, and QEMU
+    // repeats a read-only reconnect without end.
+    if (candidate->is_broken && claim.is_under_permit() && !record.claim.is_granted()) {
+      const ClientMatcher matcher(context_.options, record);
+      return finish_opening(
+          opening,
+          matcher.refuse_resume(*candidate, "it has no tag, and its handover permit has ended"));
     }
+    if (claim.is_older(record.claim)) record.claim = claim;
   }
   // A client that continues another gateway's session keeps its flags, as in finish_opening.
   const bool is_continued = opening->grant && !opening->grant->records.empty() &&
