@@ -419,7 +419,9 @@ class ConfirmCommand : public VolumeCommand {
 class DeleteCommand : public VolumeCommand {
   void declare_options(OptionList& options) override {
     VolumeCommand::declare_options(options);
-    options.add_flag("--force", is_forced_, "Also if a client has the volume attached");
+    options.add_flag("--force", is_forced_,
+                     "Also if the volume is attached or unavailable, and with its snapshots if a "
+                     "restore has not confirmed it");
   }
 
   Result<> execute() override {
