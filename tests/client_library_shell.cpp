@@ -69,10 +69,10 @@ int main(int argument_count, char** arguments) {
   std::map<std::string, Volume> volumes;
   for (std::string command, name; std::cin >> command >> name;) {
     try {
-      std::cout << run_command(client, volumes, command, name) << std::endl;
+      std::cout << run_command(client, volumes, command, name) << '\n' << std::flush;
     } catch (const buddy::api::Error& error) {
       std::cerr << command << ' ' << name << ": " << error.what() << '\n';
-      std::cout << get_error_name(error.get_code()) << std::endl;
+      std::cout << get_error_name(error.get_code()) << '\n' << std::flush;
     }
   }
 }

@@ -28,8 +28,10 @@ std::vector<AllocationRun> combine_runs(std::vector<AllocationRun> first,
   while (first_run != first.end() && second_run != second.end()) {
     const uint64_t count = std::min(first_run->block_count, second_run->block_count);
     append_run(runs, count, is_zero(first_run->is_zero, second_run->is_zero));
-    if ((first_run->block_count -= count) == 0) ++first_run;
-    if ((second_run->block_count -= count) == 0) ++second_run;
+    first_run->block_count -= count;
+    second_run->block_count -= count;
+    if (first_run->block_count == 0) ++first_run;
+    if (second_run->block_count == 0) ++second_run;
   }
   return runs;
 }
