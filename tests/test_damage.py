@@ -145,6 +145,9 @@ def test_read_error_of_the_kernel_is_repaired(btrfs_file_system, create_cluster)
     image, mount_point = btrfs_file_system
     cluster = create_cluster("--servers", 3, "--no-start")
     cluster.link_data_directories(mount_point, *cluster.get_processes("server"))
+    # btrfs keeps checksums only with copy-on-write, which a server disables for an empty file.
+    for server in cluster.get_processes("server"):
+        get_store(cluster, server).write_bytes(bytes(BLOCK_BYTES))
     cluster.up()
     cluster.run("settings", "set", "scrub_bytes_per_second=0")
     volume = cluster.create_volume("disk")

@@ -1,7 +1,9 @@
 #include "runtime/direct_file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -198,6 +200,15 @@ class DirectFile final : public File {
   uint64_t initial_size_bytes_;
 };
 
+// With copy-on-write, an overwrite needs new space, so File::allocate would reserve nothing. btrfs
+// changes the flag only for an empty file, and other file systems reject it.
+void disable_copy_on_write(const FileDescriptor& file) {
+  int flags = 0;
+  if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& path) {
@@ -208,6 +219,7 @@ Result<std::unique_ptr<File>> open_direct_file(Ring& ring, const std::string& pa
   if (!retry_until_released(ring, [&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
     return make_error(ErrorCode::kFailedPrecondition, "another process has {} open", path);
   }
+  if (lseek(file.get(), 0, SEEK_END) == 0) disable_copy_on_write(file);
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     log_event(LogLevel::kWarning, "direct_io_unsupported", "path={}", path);
   }
