@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from harness import KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 SERVERS = ("server-1", "server-2")
@@ -70,11 +69,9 @@ def fill_member(cluster, role):
     return export, server, filler, offset
 
 
-@known_bug("a write that a full buddy cannot store blocks later requests")
 def test_full_buddy_serves_reads_and_trims(create_mounted_cluster):
     export, _, filler, offset = fill_member(create_mounted_cluster(), "buddy")
-    with check_known_bug():
-        assert export.read_data(offset, 4 * KIB) in (bytes(4 * KIB), b"b" * 4 * KIB)
+    assert export.read_data(offset, 4 * KIB) in (bytes(4 * KIB), b"b" * 4 * KIB)
     assert export.trim_range(0, MIB) == "ok"
     assert export.trim_range(offset, 64 * KIB) == "ok"
     filler.unlink()
@@ -83,33 +80,28 @@ def test_full_buddy_serves_reads_and_trims(create_mounted_cluster):
     assert export.read_data(offset, 64 * KIB) == bytes(64 * KIB)
 
 
-@known_bug("a full buddy cannot rejoin after a restart")
 def test_volume_serves_reads_after_its_full_buddy_restarts(create_mounted_cluster):
     cluster = create_mounted_cluster()
     export, server, _, _ = fill_member(cluster, "buddy")
     cluster.stop(server)
     cluster.start(server)
-    with check_known_bug():
-        assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
+    assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
 
 
-@known_bug("a full copy-on-write file system cannot overwrite the store's reserves")
 def test_deletion_frees_space_on_full_btrfs(create_mounted_cluster):
     cluster = create_mounted_cluster("btrfs")
     cluster.create_volume("other", "48M")
     cluster.write_volume("other", b"o" * 48 * MIB)
     export, server, _, _ = fill_member(cluster, "primary")
     cluster.run("volume", "delete", "other", "--force")
-    with check_known_bug():
-        wait_until(lambda: export.write_data(0, b"c" * MIB) == "ok", "writes succeed again",
-                   timeout_seconds=20)
+    wait_until(lambda: export.write_data(0, b"c" * MIB) == "ok", "writes succeed again",
+               timeout_seconds=20)
     cluster.stop(server)
     cluster.start(server)
     assert export.read_data(0, 2 * MIB) == b"c" * MIB + b"a" * MIB
 
 
 @pytest.mark.parametrize("role", ["primary", "buddy"])
-@known_bug("a trim waits without a bound once tombstones endanger the reserves")
 def test_every_trim_is_answered_on_a_full_file_system(create_mounted_cluster, role):
     cluster = create_mounted_cluster()
     server = cluster.create_volume("sparse", "32M")[role]
@@ -124,8 +116,7 @@ def test_every_trim_is_answered_on_a_full_file_system(create_mounted_cluster, ro
             outcomes = set()
             for cookie in cookies:
                 outcomes.add(export.wait_for_reply(cookie))
-                with check_known_bug():
-                    assert outcomes <= {"ok", "ENOSPC"}
+                assert outcomes <= {"ok", "ENOSPC"}
             if "ENOSPC" in outcomes:
                 assert export.read_data(0, 4 * KIB) == bytes(4 * KIB)
                 return

@@ -4,10 +4,8 @@ import subprocess
 import time
 
 from harness import BUDDY, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 
 
-@known_bug("a rollback that needs lost data never ends, and prevents the deletion of its volume")
 def test_volume_can_be_deleted_if_its_rollback_needs_lost_data(create_cluster):
     cluster = create_cluster("--servers", 4)
     cluster.run("settings", "set", "server_bytes_per_second=0")
@@ -34,11 +32,9 @@ def test_volume_can_be_deleted_if_its_rollback_needs_lost_data(create_cluster):
         cluster.run("snapshot", "delete", "clone@before", check=False)
         return cluster.run("volume", "delete", "clone", "--force", check=False).returncode == 0
 
-    with check_known_bug():
-        wait_until(try_delete_clone, "the clone is deleted", timeout_seconds=15)
+    wait_until(try_delete_clone, "the clone is deleted", timeout_seconds=15)
 
 
-@known_bug("a rebuild that waits for a hold-down is reported as a lack of space")
 def test_hold_down_of_a_rebuild_target_is_no_lack_of_space(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.run("settings", "set", "server_wait_seconds=1", "hold_down_seconds=300")
@@ -57,6 +53,5 @@ def test_hold_down_of_a_rebuild_target_is_no_lack_of_space(create_cluster):
     wait_until(has_wait_ended, "the absent copy is no longer awaited")
     for _ in range(10):
         waiting_for = cluster.get_volume("disk")["waiting_for"]
-        with check_known_bug():
-            assert "space" not in waiting_for
+        assert "space" not in waiting_for
         time.sleep(0.5)

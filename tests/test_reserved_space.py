@@ -1,9 +1,9 @@
 """Outages, snapshots, rollbacks and settings leave each volume the space that it has reserved."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import BUDDY, KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 
@@ -18,28 +18,37 @@ def create_written_volumes(cluster, volume_count, size_mib):
 def assert_overwrites_succeed(cluster, names, length_bytes):
     for name in names:
         export = TimedExport(cluster, name)
-        with check_known_bug():
-            assert export.fill_range(0, length_bytes, b"b")[0] == "ok", name
+        assert export.fill_range(0, length_bytes, b"b")[0] == "ok", name
         export.handle.shutdown()
 
 
 def wait_until_rebuilt(cluster, name):
-    with check_known_bug():
-        wait_until(lambda: cluster.get_volume(name)["state"] == "healthy",
-                   f"{name} has two complete copies", timeout_seconds=25)
+    wait_until(lambda: cluster.get_volume(name)["state"] == "healthy",
+               f"{name} has two complete copies")
 
 
-@known_bug("temporary buddies use the space that other volumes have reserved")
 def test_outage_leaves_reserved_space(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "128M")
     names = create_written_volumes(cluster, volume_count=12, size_mib=8)
+    degraded_names = [volume["name"] for volume in cluster.run_json("volume", "list")
+                      if "server-3" in (volume["primary"], volume["buddy"])]
     cluster.kill("server-3")
-    assert_overwrites_succeed(cluster, names, 8 * MIB)
-    cluster.start("server-3")
+    # Two servers cannot hold two copies of everything, so some of these writes must wait.
+    with ThreadPoolExecutor(len(degraded_names)) as executor:
+        writes = [executor.submit(cluster.write_volume, name, b"b" * 8 * MIB)
+                  for name in degraded_names]
+        try:
+            assert wait(writes, timeout=10).not_done
+            assert_overwrites_succeed(cluster, set(names) - set(degraded_names), 8 * MIB)
+        finally:
+            cluster.start("server-3")
+    for write in writes:
+        write.result()
     cluster.wait_until_healthy()
+    for name in names:
+        assert cluster.read_volume(name, 8 * MIB) == b"b" * 8 * MIB
 
 
-@known_bug("snapshots outgrow their headroom, and take the space of other volumes")
 def test_snapshots_leave_the_space_of_other_volumes(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "128M")
     names = create_written_volumes(cluster, volume_count=12, size_mib=5)
@@ -52,7 +61,6 @@ def test_snapshots_leave_the_space_of_other_volumes(create_cluster):
     assert_overwrites_succeed(cluster, names[:1], 5 * MIB)
 
 
-@known_bug("rollbacks reserve no space for the blocks that they rewrite")
 def test_concurrent_rollbacks_finish_or_are_refused(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "256M")
     names = create_written_volumes(cluster, volume_count=8, size_mib=10)
@@ -65,9 +73,8 @@ def test_concurrent_rollbacks_finish_or_are_refused(create_cluster):
     rollbacks = [subprocess.Popen([BUDDY, "volume", "rollback", f"{name}@good", "--config",
                                    cluster.config]) for name in names]
     try:
-        with check_known_bug():
-            wait_until(lambda: all(rollback.poll() is not None for rollback in rollbacks),
-                       "every rollback has ended", timeout_seconds=25)
+        wait_until(lambda: all(rollback.poll() is not None for rollback in rollbacks),
+                   "every rollback has ended", timeout_seconds=25)
     finally:
         for rollback in rollbacks:
             rollback.kill()
@@ -77,7 +84,6 @@ def test_concurrent_rollbacks_finish_or_are_refused(create_cluster):
         assert cluster.read_volume(name, 7 * MIB) == expected_byte * 7 * MIB
 
 
-@known_bug("a higher `loops` divides the capacity of an existing store")
 def test_raised_loop_count_leaves_reserved_space(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "128M", "--loops", 2, "--no-start")
     path = cluster.directory / "topology.toml"
@@ -97,7 +103,6 @@ def test_raised_loop_count_leaves_reserved_space(create_cluster):
     assert_overwrites_succeed(cluster, names, 4 * KIB)
 
 
-@known_bug("a rebuild never uses a disk that holds a partial copy of the volume")
 def test_rebuild_uses_the_disk_of_a_partial_copy(create_cluster):
     cluster = create_cluster("--servers", 4, "--capacity", "10G", "--no-start")
     path, line = cluster.directory / "topology.toml", 'name = "server-3"\n'
@@ -121,7 +126,6 @@ def test_rebuild_uses_the_disk_of_a_partial_copy(create_cluster):
     assert export.read_data(0, 3 * MIB) == b"a" * MIB + b"b" * MIB + b"c" * MIB
 
 
-@known_bug("no copy is moved to make space for the rebuild of a volume with large snapshots")
 def test_volume_with_large_snapshots_is_rebuilt(create_cluster):
     cluster = create_cluster("--servers", 6, "--capacity", "128M")
     cluster.disable_latency_feedback()
@@ -134,3 +138,44 @@ def test_volume_with_large_snapshots_is_rebuilt(create_cluster):
     wait_until(lambda: cluster.run("server-admin", "remove", lost_server,
                                    check=False).returncode == 0, f"{lost_server} is removed")
     wait_until_rebuilt(cluster, "disk0")
+
+
+def test_server_refuses_a_capacity_below_its_reservations(create_cluster):
+    cluster = create_cluster("--servers", 2, "--capacity", "256M")
+    cluster.create_volume("disk", "128M")
+    cluster.write_volume("disk", b"a" * MIB)
+    cluster.down()
+    path = cluster.directory / "topology.toml"
+    text = path.read_text()
+    line = 'name = "server-1"\n'
+    path.write_text(text.replace(line, line + 'capacity = "128M"\n'))
+    cluster.run("cluster", "up", "--dir", cluster.directory, "--timeout", "10s", check=False)
+    wait_until(lambda: any("its volumes have reserved 128 MiB" in log.read_text()
+                           for log in (cluster.directory / "logs").glob("server-*.log")),
+               "a server has refused the capacity", timeout_seconds=15)
+    cluster.down()
+    path.write_text(text)
+    cluster.up()
+    assert cluster.read_volume("disk", MIB) == b"a" * MIB
+
+
+def test_buddy_without_spare_space_is_replaced(create_cluster):
+    cluster = create_cluster("--servers", 4, "--capacity", "1G", "--no-start")
+    path, line = cluster.directory / "topology.toml", 'name = "server-3"\n'
+    path.write_text(path.read_text().replace(line, line + 'capacity = "64M"\n'))
+    cluster.up()
+    volume = cluster.create_volume("disk", "128M")
+    spare, = cluster.get_servers().keys() - {volume["primary"], volume["buddy"], "server-3"}
+    cluster.kill(spare, volume["buddy"])
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(cluster.write_volume, "disk", b"a" * 64 * MIB)
+        try:
+            wait_until(lambda: "no unreserved space on server-3"
+                       in cluster.run("status", check=False).stdout, "the status names the server")
+            assert not write.done()
+        finally:
+            cluster.start(spare)
+        is_finished = not wait([write], timeout=30).not_done
+        cluster.start(volume["buddy"])
+    assert is_finished
+    assert cluster.read_volume("disk", 64 * MIB) == b"a" * 64 * MIB

@@ -2,6 +2,7 @@
 // metrics endpoint, so that a server with one loop needs no further thread.
 
 #include <algorithm>
+#include <filesystem>
 #include <list>
 
 #include "daemon/daemon_loop.h"
@@ -68,6 +69,27 @@ class ServerLoop {
   LoopThread thread_;
 };
 
+// Further loops lower the capacity of the existing stores. That is checked before their own stores
+// are created, because `loops` cannot be lowered again afterwards.
+Result<> check_added_loops(EventLoop& loop, const std::vector<ServerOptions>& loop_options) {
+  if (std::filesystem::exists(loop_options.back().store_path)) return {};
+  for (const ServerOptions& options : loop_options) {
+    if (!std::filesystem::exists(options.store_path)) continue;
+    bool is_open = false;  // The server handles a store that does not open.
+    const std::unique_ptr<Store> store = open_store(loop,
+                                                    {.path = options.store_path,
+                                                     .capacity_bytes = options.capacity_bytes,
+                                                     .cache_bytes = options.cache_bytes},
+                                                    [&](const Result<>& result) {
+                                                      is_open = result.has_value();
+                                                      loop.stop();
+                                                    });
+    loop.run();
+    if (is_open) RETURN_IF_ERROR(check_reservations_fit(*store, options));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> run_server(const ServerConfig& config) {
@@ -75,6 +97,7 @@ Result<> run_server(const ServerConfig& config) {
   RETURN_IF_ERROR(main_loop);
   auto loop_options = prepare_server_loops(config);
   RETURN_IF_ERROR(loop_options);
+  RETURN_IF_ERROR(check_added_loops(**main_loop, *loop_options));
 
   std::list<ServerLoop> loops;
   bool is_stopping = false;

@@ -36,12 +36,12 @@ void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& desti
   destination.set_has_parent_blocks(source.has_parent_blocks());
 }
 
+}  // namespace
+
 bool is_complete_member(const proto::VolumeView& view, DiskId disk) {
   return (view.primary() == to_integer(disk) && view.is_primary_complete()) ||
          (view.buddy() == to_integer(disk) && view.is_buddy_complete());
 }
-
-}  // namespace
 
 void store_view(Store& store, const proto::VolumeView& view) {
   const CopyState* copy = store.find_copy(VolumeId{view.volume()});

@@ -10,6 +10,8 @@
 
 namespace buddy {
 
+bool is_complete_member(const proto::VolumeView& view, DiskId disk);
+
 // Does nothing if the copy does not exist or has a later view. The store makes mutations durable in
 // order, so the view precedes every promise and write that depends on it.
 void store_view(Store& store, const proto::VolumeView& view);

@@ -30,6 +30,7 @@ VolumeView decode_view(const proto::VolumeView& message) {
   if (message.has_lineage())
     view.lineage = std::make_shared<const proto::Lineage>(message.lineage());
   for (const uint64_t disk : message.retained()) view.retained.push_back(DiskId{disk});
+  for (const uint64_t disk : message.unreserved()) view.unreserved.push_back(DiskId{disk});
   return view;
 }
 
@@ -95,6 +96,7 @@ void Replica::poll() {
     start_proposal(*std::exchange(waiting_grant_, nullptr));
   }
   if (auto* primary = find_role<Primary>()) primary->poll();
+  drop_tail_for_full_partner();
   if (auto* proposal = find_role<Proposal>()) advance_proposal(*proposal);
   requester_.expire_failures();
   if (find_role<Proposal>() != nullptr) return;
@@ -115,6 +117,7 @@ void Replica::poll() {
 void Replica::end_role() {
   const Leave leave{volume_, get_role_epoch()};
   if (auto* primary = find_role<Primary>()) {
+    is_tail_unacknowledged_ = primary->is_tail_unacknowledged();
     primary->refuse_all_requests();
     primary->get_link().send_urgent(leave);
   } else if (const auto* buddy = find_role<BuddyLog>()) {
@@ -340,6 +343,8 @@ PairReport Replica::make_report() const {
     partner_health =
         std::max(partner_link_->get_health(), is_lagging ? Health::kDegraded : Health::kHealthy);
   }
+  if (primary != nullptr && primary->awaits_spare_space())
+    partner_health = std::max(partner_health, Health::kBlocked);
   // A new volume has no data that a rollback could have lost.
   const bool is_restarted = is_restarted_ && view_.epoch != Epoch{};
   // A swap with a primary that has just failed would wait for the link's timeout.
@@ -396,6 +401,23 @@ void Replica::abandon_grant(Epoch epoch) {
   grant.set_epoch(to_integer(epoch));
 }
 
+// A full partner can neither pass an entry that it cannot store nor accept a prepare with it. The
+// next epoch starts without the tail, like one that a buddy proposes before it has received it.
+void Replica::drop_tail_for_full_partner() {
+  const auto* primary = find_role<Primary>();
+  if (primary != nullptr && primary->is_blocked_by_full_buddy()) end_role();
+  if (!is_tail_unacknowledged_ || has_role() || !partner_link_ ||
+      partner_link_->get_condition() != proto::CONDITION_FULL_DISK) {
+    return;
+  }
+  is_tail_unacknowledged_ = false;
+  const CopyState& copy = *host_.get_store().find_copy(volume_);
+  if (copy.tail.empty()) return;
+  log_event(LogLevel::kWarning, "tail_dropped", "volume={} watermark={} entry_count={}", volume_,
+            copy.watermark, copy.tail.size());
+  host_.get_store().drop_tail(volume_);
+}
+
 void Replica::try_accept_prepare() {
   Store& store = host_.get_store();
   std::unique_ptr<ReceivedPrepare> received = std::move(waiting_prepare_);
@@ -425,7 +447,10 @@ void Replica::try_accept_prepare() {
                                          volume_, last_sequence, prepare.keep_through));
   }
   const uint64_t data_bytes = count_data_bytes(received->tail);
-  if (data_bytes > 0 && !store.can_write(data_bytes)) {
+  // A restarted proposer cannot drop its tail, and may have no other candidate.
+  const bool may_use_reserve = condition == proto::CONDITION_FULL_DISK &&
+                               prepare.is_other_member != 0 && store.can_use_reserve(data_bytes);
+  if (data_bytes > 0 && !store.can_write(data_bytes) && !may_use_reserve) {
     if (condition == proto::CONDITION_FULL_DISK) return refuse(PrepareOutcome::kRefused);
     waiting_prepare_ = std::move(received);
     return host_.notify_when_writable(volume_);
@@ -437,6 +462,7 @@ void Replica::try_accept_prepare() {
     return refuse(PrepareOutcome::kRefused);
   }
   end_role();
+  is_tail_unacknowledged_ = false;
   requester_.finish_attempt();
   while (is_bug_seeded("prepare_keeps_higher_watermark") && copy != nullptr &&
          prepare.start_sequence < copy->watermark && !received->tail.empty()) {

@@ -112,6 +112,7 @@ class Replica {
   void refuse_held_requests(Proposal& proposal);
   void abandon_grant(Epoch epoch);
 
+  void drop_tail_for_full_partner();
   void try_accept_prepare();
   void schedule_poll(MonotonicTime time);
 
@@ -138,6 +139,8 @@ class Replica {
   Epoch last_role_epoch_{};
   // The other member has refused this one's log, and has not been refused since.
   bool is_log_refused_ = false;
+  // This process appended the whole tail in its last role, as the primary, and committed none.
+  bool is_tail_unacknowledged_ = false;
   MonotonicTime directive_expiry_{};
   HandoverRequest handover_;
 };

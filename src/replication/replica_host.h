@@ -37,6 +37,8 @@ class ReplicaHost : public ControlSender {
   virtual BlockRepairer& get_repairer() = 0;
   virtual DamageTracker& get_damage_tracker() = 0;
   virtual proto::ServerCondition get_condition() const = 0;
+  // See spare_space.h.
+  virtual bool lacks_spare_space() const = 0;
 
   virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct VolumeView {
   bool has_unverified_copy = false;
   uint64_t size_bytes = 0;
   std::vector<DiskId> retained;
+  std::vector<DiskId> unreserved;
   std::shared_ptr<const proto::Lineage> lineage;  // Null if the message has none.
 
   const proto::Lineage& get_lineage() const {
@@ -28,6 +30,10 @@ struct VolumeView {
   bool has_member(DiskId disk) const { return disk == primary || disk == buddy; }
   bool is_complete(DiskId member) const {
     return member == primary ? is_primary_complete : is_buddy_complete;
+  }
+  bool is_reserved(DiskId disk) const {
+    return (has_member(disk) || std::ranges::count(retained, disk) > 0) &&
+           std::ranges::count(unreserved, disk) == 0;
   }
   DiskId get_partner(DiskId member) const { return member == primary ? buddy : primary; }
 

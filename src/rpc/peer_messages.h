@@ -31,7 +31,8 @@ struct PeerHeartbeat {
   uint64_t echoed_number = 0;
   int64_t echoed_time = 0;
   uint32_t condition = 0;  // A proto::ServerCondition.
-  uint32_t needs_link = 0;
+  uint16_t needs_link = 0;
+  uint16_t lacks_spare_space = 0;
 };
 
 // Primary to buddy: continue `epoch` on this channel.

@@ -28,8 +28,14 @@ ControlSession::ControlSession(Runtime& runtime, const ServerOptions& options, S
           connect_controllers(runtime, options.controller_addresses, options.credential,
                               {.on_session_started = [this] { start_session(); },
                                .on_frame = [this](Frame& frame) { handle_frame(frame); }})) {
+  record_ = load_record(store);
+}
+
+ControlSession::DurableRecord ControlSession::load_record(const Store& store) {
+  DurableRecord record;
   const std::string& bytes = store.get_owner_record();
-  std::memcpy(static_cast<void*>(&record_), bytes.data(), std::min(bytes.size(), sizeof(record_)));
+  std::memcpy(static_cast<void*>(&record), bytes.data(), std::min(bytes.size(), sizeof(record)));
+  return record;
 }
 
 uint64_t ControlSession::get_session() const {
@@ -138,6 +144,7 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
   // The first change of this process, so every later state of the store names it.
   record_.cluster_id = reply.cluster_id();
   record_.incarnation = incarnation_;
+  record_.capacity_bytes = options_.capacity_bytes;
   save_record();
 }
 

@@ -48,6 +48,10 @@ class ControlSession {
   // The owner record has room for this, too. Saving it requires is_accepted().
   ScrubPosition get_scrub_position() const { return record_.scrub_position; }
   void save_scrub_position(ScrubPosition position);
+  // The ServerOptions::capacity_bytes with which `store` was last accepted, or 0 if unknown.
+  static uint64_t load_capacity_bytes(const Store& store) {
+    return load_record(store).capacity_bytes;
+  }
 
  private:
   // The format of the store's owner record. Fields that a shorter record lacks are 0.
@@ -59,8 +63,10 @@ class ControlSession {
     uint64_t term_nonce = 0;
     uint64_t incarnation = 0;
     ScrubPosition scrub_position;
+    uint64_t capacity_bytes = 0;
   };
 
+  static DurableRecord load_record(const Store& store);
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   void start_session();
   void send_registration();

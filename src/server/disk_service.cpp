@@ -30,7 +30,10 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       tick_timer_(runtime.create_timer([this] { run_periodic_work(); })),
       links_(make_link_context(), addresses_),
       clients_(runtime, store.get_disk_id(),
-               [this](PendingRequest request) { replicas_.handle_request(std::move(request)); }),
+               [this](PendingRequest request) {
+                 spare_space_.record_write(request.data.size());
+                 replicas_.handle_request(std::move(request));
+               }),
       control_(runtime, options, store, make_control_handlers()),
       repairer_(*this),
       damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
@@ -143,8 +146,10 @@ LinkContext DiskService::make_link_context() {
           .address = options_.address,
           .on_frame =
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
-                if (frame.type == FrameType::kAppend)
+                if (frame.type == FrameType::kAppend) {
                   statistics_.record_foreground(runtime_.get_time());
+                  spare_space_.record_write(frame.payload.size());
+                }
                 return replicas_.handle_peer_frame(link, frame);
               },
           .on_change = [this] { schedule_poll(); },
@@ -159,6 +164,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
+    heartbeat.set_lacks_spare_space(spare_space_.is_exhausted());
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
@@ -221,6 +227,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
 void DiskService::run_periodic_work() {
   tick_timer_->start(kHeartbeatInterval);
   update_condition();
+  spare_space_.update();
   update_fill_port();
   links_.update_connections();
   replicas_.poll();

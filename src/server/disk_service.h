@@ -16,6 +16,7 @@
 #include "server/fill_receiver.h"
 #include "server/fill_sender.h"
 #include "server/link_table.h"
+#include "server/spare_space_monitor.h"
 
 namespace buddy {
 
@@ -48,6 +49,7 @@ class DiskService final : private ReplicaHost {
   BlockRepairer& get_repairer() override { return repairer_; }
   DamageTracker& get_damage_tracker() override { return damage_; }
   proto::ServerCondition get_condition() const override { return condition_; }
+  bool lacks_spare_space() const override { return spare_space_.is_exhausted(); }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
@@ -100,6 +102,8 @@ class DiskService final : private ReplicaHost {
                                         .io_timeout = kServerHoldTimeout,
                                         .ignores_rate_limits = true});
   ReplicaTable replicas_;
+  SpareSpaceMonitor spare_space_{
+      store_, replicas_, [this] { links_.set_lacks_spare_space(spare_space_.is_exhausted()); }};
   FillSender fill_sender_;
   FillReceiver fill_receiver_;
   Scrubber scrubber_;

@@ -31,6 +31,11 @@ void LinkTable::set_condition(proto::ServerCondition condition) {
   for (const auto& [peer, link] : links_) link->send_heartbeat();
 }
 
+void LinkTable::set_lacks_spare_space(bool lacks_spare_space) {
+  context_.lacks_spare_space = lacks_spare_space;
+  for (const auto& [peer, link] : links_) link->send_heartbeat();
+}
+
 // A heartbeat can be overdue 25 ms after a fault, so even a recent echo may precede that fault.
 void LinkTable::probe_peer(DiskId peer) {
   if (const auto link = links_.find(peer); link != links_.end()) link->second->probe_peer(0s);

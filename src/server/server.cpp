@@ -1,7 +1,9 @@
 #include "server/server.h"
 
 #include "common/log.h"
+#include "common/quantities.h"
 #include "health/stall_bound.h"
+#include "replication/spare_space.h"
 #include "server/disk_service.h"
 
 namespace buddy {
@@ -69,8 +71,11 @@ class StorageServer final : public Server {
                         [this](const Result<>& result) { handle_opened(result); });
   }
 
-  void handle_opened(const Result<>& result) {
+  void handle_opened(Result<> result) {
     if (handover_deadline_) return;
+    // Stored views may be outdated, so they prevent only a start with a lowered capacity.
+    if (result && options_.capacity_bytes < ControlSession::load_capacity_bytes(*store_))
+      result = check_reservations_fit(*store_, options_);
     if (result) {
       service_ = std::make_unique<DiskService>(
           runtime_, options_, *store_, [this](StoreDisposal disposal, const std::string& reason) {
@@ -139,6 +144,18 @@ class StorageServer final : public Server {
 };
 
 }  // namespace
+
+Result<> check_reservations_fit(const Store& store, const ServerOptions& options) {
+  const uint64_t reserved_bytes = sum_stored_reservations(store);
+  const uint64_t usable_bytes = store.get_space_usage().capacity_bytes;
+  if (reserved_bytes <= usable_bytes) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "capacity and loops = {} leave {} for copies in {}, but its volumes have "
+                    "reserved {}: raise capacity or restore the earlier values, and drain server "
+                    "{} before this change",
+                    options.loop_count, format_size(usable_bytes), options.store_path,
+                    format_size(reserved_bytes), options.name);
+}
 
 std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options,
                                      std::function<void(Result<>)> on_stopped) {

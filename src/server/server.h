@@ -24,6 +24,9 @@ class Server {
   virtual Store* get_store() = 0;
 };
 
+// Fails if the capacity of `store`, opened with `options`, is below what its copies have reserved.
+Result<> check_reservations_fit(const Store& store, const ServerOptions& options);
+
 // `on_stopped` runs once: after shut_down(), or with the error that prevents the server from
 // running. It must not destroy the server before returning.
 std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options,

@@ -102,7 +102,7 @@ void Scheduler::handle_tick() {
 
 MergePolicy Scheduler::get_merge_policy() const {
   const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
-  return {.is_eager = is_idle || engine_.pool.is_file_system_full() ||
+  return {.is_eager = is_idle || are_merges_eager_ || engine_.pool.is_file_system_full() ||
                       live_blocks_ >= engine_.geometry.get_max_live_blocks(),
           .defragments_all = is_idle && read_count_ + previous_read_count_ <= kMaxIdleReads};
 }
@@ -144,8 +144,8 @@ bool Scheduler::needs_checkpoint() const {
   const Geometry& geometry = engine_.geometry;
   const uint64_t log_blocks = engine_.log.get_length_blocks();
   const uint64_t deleted_blocks = engine_.copies.get_deleted_blocks();
-  const bool is_short_of_space =
-      engine_.cleaner.is_short_of_space() || live_blocks_ >= geometry.get_max_live_blocks();
+  const bool is_short_of_space = are_merges_eager_ || engine_.cleaner.is_short_of_space() ||
+                                 live_blocks_ >= geometry.get_max_live_blocks();
   const bool is_idle = idle_tick_count_ >= kTicksUntilIdle;
   // A checkpoint's own log writes must not cause the next one.
   const bool has_mutations = engine_.log.get_position() != checkpoint_position_;
@@ -264,6 +264,26 @@ bool Scheduler::admit_write(uint64_t data_bytes) {
   if (now > last_refusal_time_ + kRefusalLifetime) first_refusal_time_ = now;
   last_refusal_time_ = now;
   return false;
+}
+
+bool Scheduler::can_use_reserve(uint64_t data_bytes) const {
+  const SegmentPool& pool = engine_.pool;
+  // Pending blocks have yet to take their segments.
+  const uint64_t block_count =
+      divide_rounding_up(data_bytes, kBlockBytes) + engine_.log.get_pending_blocks();
+  const bool has_file_space = !pool.is_file_system_full() ||
+                              pool.get_ready_blocks() >= block_count +
+                                                             pool.get_checkpoint_reserve_blocks() +
+                                                             pool.get_cleaning_reserve_blocks() / 2;
+  return has_file_space && !engine_.device.is_write_waiting_for_space() &&
+         pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
+                                       engine_.cleaner.get_remaining_blocks();
+}
+
+void Scheduler::set_eager_merges(bool is_enabled) {
+  if (std::exchange(are_merges_eager_, is_enabled) || !is_enabled) return;
+  has_deferred_merges_ = true;
+  record_activity();
 }
 
 Duration Scheduler::get_write_refusal_age() const {

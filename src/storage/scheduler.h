@@ -19,6 +19,8 @@ class Scheduler {
 
   // A refusal may start provisioning.
   bool admit_write(uint64_t data_bytes);
+  bool can_use_reserve(uint64_t data_bytes) const;
+  void set_eager_merges(bool is_enabled);
   Duration get_write_refusal_age() const;
   SpaceUsage get_space_usage() const;
 
@@ -71,6 +73,7 @@ class Scheduler {
   // While is_using_reserves(), no zeroing is admitted above this index size.
   uint64_t max_index_blocks_ = 0;
   bool has_deferred_merges_ = false;
+  bool are_merges_eager_ = false;
   bool needs_defragmentation_ = false;
   // The largest write that was refused for lack of space and has not been admitted since.
   uint64_t refused_blocks_ = 0;

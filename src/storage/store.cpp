@@ -64,6 +64,12 @@ class LogStructuredStore final : public Store {
     return !failure_ && scheduler_->admit_write(data_bytes);
   }
 
+  bool can_use_reserve(uint64_t data_bytes) const override {
+    return !failure_ && scheduler_->can_use_reserve(data_bytes);
+  }
+
+  void set_eager_merges(bool is_enabled) override { scheduler_->set_eager_merges(is_enabled); }
+
   void append_entry(VolumeId volume, LogEntry entry) override {
     CHECK_EQ(entry.sequence, get_existing_copy(volume).state.get_last_sequence() + 1);
     CHECK(entry.damaged_blocks.empty());
@@ -87,6 +93,13 @@ class LogStructuredStore final : public Store {
                        make_change(OperationCode::kPromise, volume, to_integer(log.epoch))};
     describe_tail(volume, log.start_sequence, log.attachment, {log.tail.begin(), log.tail.end()},
                   changes);
+    commit_changes(changes);
+  }
+
+  void drop_tail(VolumeId volume) override {
+    const CopyState& copy = get_existing_copy(volume).state;
+    Changes changes = {make_change(OperationCode::kAdvanceWatermark, volume, copy.watermark)};
+    describe_tail(volume, copy.watermark, copy.attachment, {}, changes);
     commit_changes(changes);
   }
 

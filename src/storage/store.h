@@ -204,6 +204,12 @@ class Store {
   // data, and with data_bytes = 0 before a zeroing, which a full store admits until tombstones
   // endanger its reserves. Other mutations, and repairs, are always accepted.
   virtual bool can_write(uint64_t data_bytes) const = 0;
+  // Whether a full store can take `data_bytes` and still finish a checkpoint and clean. Only for
+  // data without which a volume cannot serve.
+  virtual bool can_use_reserve(uint64_t data_bytes) const = 0;
+  // While enabled, the store finds replaced blocks as early as a full one does, so that
+  // CopyState::stored_bytes and snapshot_bytes lag less.
+  virtual void set_eager_merges(bool is_enabled) = 0;
 
   // The copy exists, and entry.sequence is get_last_sequence() + 1. The entry is not damaged.
   virtual void append_entry(VolumeId volume, LogEntry entry) = 0;
@@ -221,6 +227,9 @@ class Store {
   // to start_sequence (even if that is lower), stores the attachment and the new tail, and
   // promises the epoch. Creates the copy if none exists.
   virtual void accept_prepare(VolumeId volume, PreparedLog log) = 0;
+
+  // Drops the entries above the watermark. The copy exists.
+  virtual void drop_tail(VolumeId volume) = 0;
 
   // The fill target's step: stores each block of `extents`, in any order, unless a higher version
   // in its snapshot interval is stored, then `progress`, and raises fill_fence to fill_number.

@@ -15,6 +15,13 @@ bool contains_disk(const google::protobuf::RepeatedField<uint64_t>& disks, const
   return std::ranges::find(disks, to_integer(disk.id)) != disks.end();
 }
 
+// Whether `disk` would take no write of `volume`. See replication/spare_space.h.
+bool is_limited_by_space(const LeaderContext& context, const Volume& volume, const Disk& disk) {
+  const Copy* copy = volume.find_copy(disk.id);
+  return context.monitor.get_status(disk).lacks_spare_space &&
+         (copy == nullptr || !copy->is_reserved);
+}
+
 }  // namespace
 
 ReplacementFinder::ReplacementFinder(LeaderContext& context, Placement& placement,
@@ -83,6 +90,13 @@ Candidate ReplacementFinder::rate_disk(const Disk& disk) const {
   const proto::LinkReport* link = find_link(disk);
   if (status.is_lagging || is_network_congested_ || (link != nullptr && link->is_lagging())) {
     health = std::max(health, Health::kDegraded);
+  }
+  // It serves reads, but is no better than a partner that blocks writes for the same reason.
+  if (is_limited_by_space(context_, volume_, disk) &&
+      is_limited_by_space(context_, volume_, partner_) &&
+      context_.monitor.get_status(partner_).condition == proto::CONDITION_HEALTHY &&
+      decode_report(request_).partner_health == Health::kBlocked) {
+    health = std::max(health, Health::kBlocked);
   }
   if (!status.is_reachable || disk.is_unverified(volume_) || context_.has_pending_change(disk) ||
       contains_disk(message_.unreachable_peers(), disk)) {
@@ -164,11 +178,11 @@ const Disk* ReplacementFinder::find_retained_copy() const {
     const uint64_t useful_count = count_useful_sequences(copy);
     const std::tuple score(candidate.is_complete, is_usable, -int64_t{candidate.failure_rank},
                            useful_count);
-    const bool is_well_placed = disk.server->mode == proto::MODE_ACTIVE &&
-                                !context_.monitor.get_status(disk).is_lagging &&
-                                !placement_.is_on_probation(disk) &&
-                                (disk.server->zone_index != member_.server->zone_index ||
-                                 context_.state.zone_names.size() == 1);
+    const bool is_well_placed =
+        disk.server->mode == proto::MODE_ACTIVE && !context_.monitor.get_status(disk).is_lagging &&
+        !placement_.is_on_probation(disk) && !is_limited_by_space(context_, volume_, disk) &&
+        (disk.server->zone_index != member_.server->zone_index ||
+         context_.state.zone_names.size() == 1);
     const bool is_suitable = is_member_complete_
                                  ? is_well_placed || volume_.copies.size() >= 2 + kMaxRetainedCount
                                  : useful_count > 0;

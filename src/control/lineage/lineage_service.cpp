@@ -17,9 +17,23 @@ constexpr Duration kSnapshotTimeout = 20s;
 constexpr Duration kWaiterCheckInterval = 1s;
 constexpr size_t kMaxListedNames = 5;
 
-Result<> check_changeable(const Volume& volume) {
+bool is_rollback_target(const Volume& volume, const Snapshot& snapshot) {
+  const proto::Lineage& lineage = volume.get_lineage();
+  return lineage.has_rollback() && lineage.rollback().sequence() == snapshot.sequence();
+}
+
+// Only such a snapshot keeps the blocks that the rollback overwrites.
+bool has_snapshot_after_rollback_target(const proto::Lineage& lineage) {
+  return std::ranges::any_of(lineage.snapshots(), [&](const Snapshot& snapshot) {
+    return snapshot.sequence() > lineage.rollback().sequence();
+  });
+}
+
+// A rollback prevents every change except the deletion of a snapshot that it does not read.
+Result<> check_changeable(const Volume& volume, const Snapshot* deleted_snapshot = nullptr) {
   RETURN_IF_ERROR(check_confirmed(volume));
-  if (volume.get_lineage().has_rollback()) {
+  if (volume.get_lineage().has_rollback() &&
+      (deleted_snapshot == nullptr || is_rollback_target(volume, *deleted_snapshot))) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being rolled back",
                       volume.name);
   }
@@ -133,6 +147,13 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
                               "delete snapshots (see `buddy snapshot list`) or add servers",
                               volume_name)};
   }
+  if (code == ErrorCode::kOutOfRange) {
+    return {ErrorCode::kNoSpace,
+            fmt::format("volume '{}' is unchanged, because one of its servers has no space for "
+                        "the blocks that the rollback would rewrite; delete the snapshots after "
+                        "its target, or add servers",
+                        volume_name)};
+  }
   if (code == ErrorCode::kDamaged) {
     return {code, fmt::format("volume '{}' is unchanged, because blocks of the snapshot are "
                               "damaged on every copy",
@@ -236,8 +257,8 @@ Result<> LineageService::create_snapshot(const Volume& volume, const proto::Crea
 
 Result<> LineageService::delete_snapshot(const Volume& volume, const std::string& name,
                                          proto::LogEntry entry) {
-  RETURN_IF_ERROR(check_changeable(volume));
   const Snapshot* snapshot = find_snapshot(volume.get_lineage(), name, &Snapshot::name);
+  RETURN_IF_ERROR(check_changeable(volume, snapshot));
   if (snapshot == nullptr) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
                       quote_text(volume.name + "@" + name));
@@ -267,6 +288,7 @@ Result<> LineageService::start_rollback(const Volume& volume, const proto::RollB
   lineage.mutable_rollback()->set_reservation(request.reservation().number());
   lineage.mutable_rollback()->set_request_id(entry.request().id());
   lineage.mutable_rollback()->set_sequence(snapshot->sequence());
+  lineage.mutable_rollback()->set_needs_space(has_snapshot_after_rollback_target(lineage));
   log_event(LogLevel::kInfo, "rollback_requested", "volume={} snapshot={}", volume.name, name);
   queue_reservation_decision(volume, std::move(lineage), std::move(entry));
   return {};
@@ -289,7 +311,8 @@ Result<> LineageService::check_deletable(const Volume& volume) const {
   if (volume.is_unconfirmed) RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
   std::vector<std::string> names;
   for (const Snapshot& snapshot : volume.get_lineage().snapshots()) {
-    if (volume.is_unconfirmed) {
+    if (volume.is_unconfirmed || is_rollback_target(volume, snapshot)) {
+      RETURN_IF_ERROR(check_clones_are_known(context_.state, volume));
       RETURN_IF_ERROR(check_no_clones(context_.state, volume, snapshot));
     } else {
       names.push_back(snapshot.name());
@@ -344,6 +367,10 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
                                  static_cast<ErrorCode>(report.rollback_error_code()))
             : proto::LogEntry());
   }
+  if (lineage.rollback().needs_space() &&
+      report.measured_rollback_id() == lineage.rollback().request_id()) {
+    return decide_rollback_space(*volume, report);
+  }
   if (report.expired_reservation() > lineage.decided_reservation()) {
     log_event(LogLevel::kWarning, "reservation_expired", "volume={}", volume->name);
     return queue_reservation_decision(*volume, std::move(lineage));
@@ -356,6 +383,26 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
                           std::max(estimate_held_bytes(*volume, report), lineage.held_bytes())),
       lineage);
   queue_lineage(context_, *volume, std::move(lineage));
+}
+
+// The rollback has changed nothing yet, so it can still be refused.
+void LineageService::decide_rollback_space(const Volume& volume,
+                                           const proto::LineageReport& report) {
+  proto::Lineage lineage = volume.get_lineage();
+  lineage.mutable_rollback()->clear_needs_space();
+  if (has_snapshot_after_rollback_target(lineage) && report.rollback_bytes() > 0)
+    charge_snapshots(context_.state, volume, report, report.rollback_bytes(), lineage);
+  const uint64_t previous_bytes = volume.get_lineage().snapshot_bytes();
+  lineage.set_snapshot_bytes(std::max(lineage.snapshot_bytes(), previous_bytes));
+  const uint64_t growth_bytes = lineage.snapshot_bytes() - previous_bytes;
+  if (growth_bytes == 0 || try_reserve_space(volume, growth_bytes))
+    return queue_lineage(context_, volume, std::move(lineage));
+  log_event(LogLevel::kWarning, "rollback_refused", "volume={} growth_bytes={}", volume.name,
+            growth_bytes);
+  lineage = volume.get_lineage();
+  lineage.clear_rollback();
+  queue_lineage(context_, volume, std::move(lineage),
+                make_failure_entry(report.measured_rollback_id(), ErrorCode::kOutOfRange));
 }
 
 // The entry follows every write that was acknowledged before the named request, so it also serves

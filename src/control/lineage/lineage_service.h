@@ -52,7 +52,8 @@ class LineageService {
   // For a refused request, so that clients need not wait for kReservationTimeout.
   void cancel_reservation(const Volume& volume, const proto::VolumeReservation& reservation);
   // Fails, naming the snapshots, if deleting `volume` would destroy any. Those of an unconfirmed
-  // volume cannot be deleted first, so they count only while a clone reads from them.
+  // volume, and a rollback's target, cannot be deleted first, so they count only while a clone
+  // reads from them.
   Result<> check_deletable(const Volume& volume) const;
 
   // `callback` runs with the outcome of the recorded request once it is no longer pending.
@@ -70,6 +71,7 @@ class LineageService {
   };
 
   void handle_report(const Disk& sender, const proto::LineageReport& report);
+  void decide_rollback_space(const Volume& volume, const proto::LineageReport& report);
   void decide_snapshots(const Volume& volume, const proto::LineageReport& report);
   void queue_reservation_decision(const Volume& volume, proto::Lineage lineage,
                                   proto::LogEntry entry = {});

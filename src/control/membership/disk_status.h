@@ -22,6 +22,7 @@ struct DiskStatus {
   // A disk that was slow or hung gets no whole copy and starts no hold-down before this time.
   MonotonicTime placement_exclusion_deadline = MonotonicTime::min();
   uint64_t used_bytes = 0;
+  bool lacks_spare_space = false;  // See replication/spare_space.h.
   uint64_t rate_lease_number = 0;
   // Heartbeat::sent_time, on the server's own clock.
   int64_t heartbeat_sent_time = 0;

@@ -26,8 +26,9 @@ constexpr int kIsOnProbation = 32;
 constexpr int kIsLagging = 64;
 // The event loops of a server fail together, although not all may have noticed yet.
 constexpr int kOnFailingServer = 128;
+constexpr int kLacksSpareSpace = 256;
 // When the whole fleet is saturated, no scan would find a disk without these.
-constexpr int kLoadPenalties = kIsOnProbation + kIsLagging + kOnFailingServer;
+constexpr int kLoadPenalties = kIsOnProbation + kIsLagging + kOnFailingServer + kLacksSpareSpace;
 
 int get_separation_penalty(const ServerRecord& first, const ServerRecord& second) {
   return (first.zone_index == second.zone_index ? kInSameZone : 0) +
@@ -50,6 +51,14 @@ uint64_t compute_free_bytes(const Disk& disk, const DiskStatus& status) {
 
 bool lacks_second_copy(const Volume& volume) {
   return !volume.is_complete(volume.primary) || !volume.is_complete(volume.buddy);
+}
+
+// A rebuild may complete the partial copy of a former empty buddy, which is kept until then.
+bool can_take_full_copy(const Volume& volume, const Disk& disk) {
+  const Copy* copy = volume.find_copy(disk.id);
+  return !disk.is_unverified(volume) &&
+         (copy == nullptr ||
+          (!copy->is_reserved && !volume.is_member(disk.id) && lacks_second_copy(volume)));
 }
 
 }  // namespace
@@ -159,8 +168,7 @@ const Disk* Placement::choose_reserved_partner(
     const std::function<uint64_t(const Disk&)>& get_bias_bytes) {
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     if (disk.server == member.server) return std::nullopt;
-    if (volume != nullptr && (volume->find_copy(disk.id) != nullptr || disk.is_unverified(*volume)))
-      return std::nullopt;
+    if (volume != nullptr && !can_take_full_copy(*volume, disk)) return std::nullopt;
     const std::optional<double> load = get_load_after_reserving(disk, size_bytes, volume);
     if (!load) return std::nullopt;
     return Score{get_separation_penalty(*disk.server, *member.server),
@@ -263,6 +271,7 @@ const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& prop
         (server.zone_index == absent.server->zone_index ? kInZoneOfAbsentMember : 0) +
         (is_failing && !is_bug_seeded("loops_of_failing_server_are_candidates") ? kOnFailingServer
                                                                                 : 0) +
+        (context_.monitor.get_status(disk).lacks_spare_space ? kLacksSpareSpace : 0) +
         (is_on_probation(disk) ? kIsOnProbation : 0) +
         (context_.monitor.get_status(disk).is_lagging ? kIsLagging : 0) +
         (server.mode != proto::MODE_ACTIVE ? kIsNotActive : 0) +

@@ -58,7 +58,8 @@ class Placement {
   std::optional<Pair> reserve_pair(uint64_t size_bytes, std::string_view preferred_zone);
   void release_pair(const Pair& pair, uint64_t size_bytes);
 
-  // Both return null if no disk qualifies, and never a disk that has a copy of `volume`.
+  // Both return null if no disk qualifies, and never a disk that has a copy of `volume`, except
+  // that the target of a rebuild may be a retained copy without a reservation.
   const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member);
   const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
                                  const DiskFilter& is_allowed);

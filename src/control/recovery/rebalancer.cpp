@@ -1,6 +1,7 @@
 #include "control/recovery/rebalancer.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "control/placement/placement.h"
@@ -14,6 +15,8 @@ constexpr size_t kVolumesPerUpdate = 500;
 // Each swap pauses its volume for one reconfiguration.
 constexpr size_t kMaxSwapsPerUpdate = 25;
 constexpr size_t kMaxRestorationsPerCall = 40;
+// Each costs a search of all disks.
+constexpr size_t kMaxExaminedRebuilds = 8;
 constexpr int64_t kMaxIncomingMoves = 4;
 // A volume moves only to a disk whose reserved share of its capacity is lower by more than this.
 constexpr double kUtilizationThreshold = 0.1;
@@ -51,6 +54,7 @@ void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
       context_.send_directive(*id, volume->buddy, volume->primary);
     }
   }
+  make_rebuild_space(now);
   // Each move ends with a replay of its own.
   const bool is_recovery_active = disks_.is_mass_outage() || urgent_fill_count > moves_.size();
   if (is_recovery_active) next_update_time_ = now + kDelayAfterRecovery;
@@ -58,6 +62,14 @@ void Rebalancer::update(MonotonicTime now, size_t urgent_fill_count) {
   next_update_time_ = now + kUpdateInterval;
   examine_volumes();
   examine_disks();
+}
+
+void Rebalancer::set_space_needed(VolumeId volume, bool is_needed) {
+  if (is_needed) {
+    volumes_without_space_.insert(volume);
+  } else {
+    volumes_without_space_.erase(volume);
+  }
 }
 
 std::optional<Move> Rebalancer::find_move(VolumeId volume) const {
@@ -96,7 +108,7 @@ bool Rebalancer::is_movable(const Volume& volume) const {
 
 bool Rebalancer::can_receive(DiskId disk) const {
   const auto pending = pending_changes_.find(disk);
-  return disks_.get_availability(disk).accepts_copies &&
+  return disks_.get_availability(disk).accepts_copies && disk != cleared_disk_ &&
          (pending == pending_changes_.end() || pending->second.incoming_count < kMaxIncomingMoves);
 }
 
@@ -219,11 +231,7 @@ void Rebalancer::move_volume_to(const Disk& target) {
       const auto size_bytes = static_cast<int64_t>(volume.get_reserved_bytes());
       if (get_min_utilization(outgoing_disk, size_bytes) < get_max_utilization(target, size_bytes))
         continue;
-      const auto get_separation = [&](const Disk& disk) {
-        return std::pair(disk.server->zone_index != partner.server->zone_index,
-                         disk.server->rack_index != partner.server->rack_index);
-      };
-      if (get_separation(target) < get_separation(outgoing_disk)) continue;
+      if (!keeps_separation(volume, outgoing_disk, target)) continue;
       const std::string_view preferred_zone = context_.get_preferred_zone(volume);
       if (outgoing_disk.server->zone == preferred_zone && target.server->zone != preferred_zone) {
         continue;
@@ -234,6 +242,83 @@ void Rebalancer::move_volume_to(const Disk& target) {
     }
   }
   if (best_volume != nullptr) start_move(*best_volume, {best_outgoing_disk, target.id});
+}
+
+bool Rebalancer::keeps_separation(const Volume& volume, const Disk& outgoing_disk,
+                                  const Disk& target) const {
+  const ServerRecord& partner =
+      *context_.get_state().disks.find(volume.get_other_member(outgoing_disk.id))->server;
+  const auto get_separation = [&](const Disk& disk) {
+    return std::pair(disk.server->zone_index != partner.zone_index,
+                     disk.server->rack_index != partner.rack_index);
+  };
+  return target.server != &partner && get_separation(target) >= get_separation(outgoing_disk);
+}
+
+// One copy moves at a time, so that no more of them move than the rebuild needs.
+void Rebalancer::make_rebuild_space(MonotonicTime now) {
+  if (now < next_clearing_time_) return;
+  next_clearing_time_ = now + kUpdateInterval;
+  cleared_disk_ = {};
+  const ClusterState& state = context_.get_state();
+  if (!state.settings.is_rebalance_enabled() || disks_.is_mass_outage()) return;
+  size_t count = 0;
+  for (const VolumeId id : volumes_without_space_) {
+    if (++count > kMaxExaminedRebuilds) return;
+    const Volume* volume = state.volumes.find(id);
+    const Disk* disk = volume == nullptr ? nullptr : choose_disk_to_clear(*volume);
+    if (disk == nullptr) continue;
+    cleared_disk_ = disk->id;
+    if (get_min_utilization(*disk) == compute_utilization(*disk, 0)) move_volume_from(*disk);
+    return;
+  }
+}
+
+const Disk* Rebalancer::choose_disk_to_clear(const Volume& volume) const {
+  const ClusterState& state = context_.get_state();
+  const uint64_t needed_bytes = volume.get_reserved_bytes();
+  const auto is_survivor_server = [&](const Disk& disk) {
+    return std::ranges::any_of(std::array{volume.primary, volume.buddy}, [&](DiskId member) {
+      return volume.is_complete(member) && state.is_same_server(member, disk.id);
+    });
+  };
+  const Disk* best = nullptr;
+  uint64_t best_bytes = 0;
+  uint64_t total_bytes = 0;
+  for (const Disk* disk : state.disks_by_index) {
+    if (!disks_.get_availability(disk->id).accepts_copies) continue;
+    const uint64_t free_bytes = context_.get_reservable_bytes(disk->id, &volume);
+    total_bytes += free_bytes;
+    const uint64_t margin_bytes = compute_margin_bytes(state.settings, *disk, /*is_repair=*/true);
+    if (is_survivor_server(*disk) || disk->is_unverified(volume) ||
+        disk->capacity_bytes < needed_bytes + margin_bytes ||
+        (best != nullptr && free_bytes <= best_bytes)) {
+      continue;
+    }
+    best = disk;
+    best_bytes = free_bytes;
+  }
+  return best_bytes < needed_bytes && needed_bytes <= total_bytes ? best : nullptr;
+}
+
+// Moves the first copy that has a target to the emptiest one.
+void Rebalancer::move_volume_from(const Disk& source) {
+  const ClusterState& state = context_.get_state();
+  std::vector<std::pair<uint64_t, const Disk*>> targets;
+  for (const Disk* disk : state.disks_by_index) {
+    if (can_receive(disk->id))
+      targets.emplace_back(context_.get_reservable_bytes(disk->id, nullptr), disk);
+  }
+  std::ranges::stable_sort(targets, std::greater(), [](const auto& entry) { return entry.first; });
+  for (const VolumeId id : source.volumes) {
+    const Volume& volume = *state.volumes.find(id);
+    if (!is_movable(volume)) continue;
+    for (const auto& [free_bytes, target] : targets) {
+      if (free_bytes < volume.get_reserved_bytes()) break;
+      if (keeps_separation(volume, source, *target))
+        return start_move(volume, {source.id, target->id});
+    }
+  }
 }
 
 }  // namespace buddy

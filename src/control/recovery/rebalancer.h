@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/recovery/return_queue.h"
 #include "control/recovery/volume_plan.h"
@@ -24,6 +25,9 @@ class Rebalancer {
   // Examines a slice of the cluster if that is due, and recovery has been inactive for a while.
   // `urgent_fill_count` counts the queued and running fills that rank above full copies.
   void update(MonotonicTime now, size_t urgent_fill_count);
+
+  // While `is_needed`, moves other copies away until some disk has space to rebuild `volume`.
+  void set_space_needed(VolumeId volume, bool is_needed);
 
   bool has_queued_swaps() const { return !swaps_.is_idle(); }
   std::optional<Move> find_move(VolumeId volume) const;
@@ -62,6 +66,12 @@ class Rebalancer {
   bool should_restore_primary(const Volume& volume) const;
   void examine_disks();
   void move_volume_to(const Disk& target);
+  // Whether `target` is as far from the other member of `volume` as `outgoing_disk` is.
+  bool keeps_separation(const Volume& volume, const Disk& outgoing_disk, const Disk& target) const;
+  void make_rebuild_space(MonotonicTime now);
+  // The disk that is closest to having space for `volume`, or null if none can get enough.
+  const Disk* choose_disk_to_clear(const Volume& volume) const;
+  void move_volume_from(const Disk& source);
 
   RecoveryContext& context_;
   const AvailabilityTracker& disks_;
@@ -70,6 +80,9 @@ class Rebalancer {
   std::map<DiskId, PendingChange> pending_changes_;
   ReturnQueue swaps_{std::bind_front(&RecoveryContext::are_disks_idle, &context_)};
   MonotonicTime next_update_time_;
+  std::set<VolumeId> volumes_without_space_;
+  DiskId cleared_disk_{};  // Receives no move.
+  MonotonicTime next_clearing_time_ = MonotonicTime::min();
   VolumeId last_examined_volume_{};
   size_t next_disk_index_ = 0;
 };

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "common/name_list.h"
 #include "common/quantities.h"
 #include "control/admin/verdict.h"
 
 namespace buddy {
 namespace {
 
+constexpr size_t kMaxListedServers = 5;
 constexpr size_t kMaxListedLinks = 20;
 // Sources report their progress every second.
 constexpr Duration kStuckFillTimeout = 5s;
@@ -181,6 +183,19 @@ void RecoveryReporter::describe_recovery(proto::ClusterStatus& status) const {
     add_finding(
         status, proto::VERDICT_WARNING, "recovery_lacks_space",
         fmt::format("{} volumes wait for space above the free-space floor: add servers", count));
+  }
+  std::vector<std::string> limited_servers;
+  for (const auto* disk : inputs_.context.get_state().disks_by_index) {
+    const DiskStatus& disk_status = inputs_.context.get_disk_status(disk->id);
+    if (!disk->is_lost && disk_status.is_reachable && disk_status.lacks_spare_space)
+      limited_servers.push_back(disk->server->name);
+  }
+  if (!limited_servers.empty()) {
+    add_finding(status, proto::VERDICT_WARNING, "no_spare_space",
+                fmt::format("no unreserved space on {}, so writes to temporary buddies wait, and "
+                            "volumes whose snapshots grow get ENOSPC: start absent servers, delete "
+                            "snapshots or add servers",
+                            format_names(limited_servers, kMaxListedServers)));
   }
   if (inputs_.disks.is_mass_outage()) {
     add_finding(status, proto::VERDICT_WARNING, "mass_outage",

@@ -214,7 +214,12 @@ class VolumePlanner {
         }
       }
       target = choose_rebuild_target(survivor);
-      if (target == DiskId{}) return make_wait(WaitReason::kNoSpace);
+      if (target == DiskId{}) {
+        const bool is_held_down =
+            get_disk(buddy).is_writable && get_disk(buddy).availability != Availability::kStable;
+        return is_held_down && has_space(buddy) ? make_wait(WaitReason::kAbsentCopy, buddy)
+                                                : make_wait(WaitReason::kNoSpace);
+      }
     } else if (hints_.failure_count >= kMaxCrossZoneFailureCount && !volume_.is_member(target) &&
                !has_base_data(*volume_.find_copy(target)) && is_same_zone(survivor, buddy) &&
                can_take_full_copy(buddy)) {
@@ -237,6 +242,7 @@ class VolumePlanner {
     if (context_.get_state().zone_names.size() == 1) return {};
     const auto is_suitable = [&](DiskId disk) {
       return disk != DiskId{} && !is_same_zone(survivor, disk) && can_take_full_copy(disk) &&
+             !context_.get_disk_status(disk).lacks_spare_space &&
              !context_.get_state().disks.find(disk)->is_unverified(volume_);
     };
     for (const Copy& copy : volume_.copies) {

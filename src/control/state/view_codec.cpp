@@ -26,6 +26,7 @@ void encode_restore_fields(const Volume& volume, proto::VolumeView& view) {
   view.set_start_sequence(volume.start_sequence);
   if (volume.lineage) *view.mutable_lineage() = *volume.lineage;
   for (const Copy& copy : volume.copies) {
+    if (!copy.is_reserved) view.add_unreserved(to_integer(copy.disk));
     if (copy.coverage.empty() || copy.coverage.is_complete()) continue;
     const Copy regular = make_regular_copy(volume, copy.disk, /*is_complete=*/false);
     if (copy.coverage == regular.coverage && copy.keep_through == regular.keep_through) continue;

@@ -64,6 +64,11 @@ void LineageExecutor::advance_reservation() {
     const std::optional<bool> is_intact = advance_rollback(requested, Rollback::Mode::kVerify);
     if (!is_intact) return;
     if (!*is_intact) return end_rollback(requested, RollbackOutcome::kRefused);
+    if (lineage.rollback().needs_space()) {
+      const uint64_t id = lineage.rollback().request_id();
+      if (std::exchange(measured_rollback_id_, id) != id) is_reported_ = false;
+      return;
+    }
     append_attachment(fence_.begin_rollback(requested));
   }
 }
@@ -74,6 +79,7 @@ std::optional<bool> LineageExecutor::advance_rollback(Sequence snapshot, Rollbac
   if (!has_snapshot(copy, snapshot)) return false;
   const std::pair attachment(copy.attachment.generation, copy.attachment.reservation);
   if (std::exchange(rollback_attachment_, attachment) != attachment || !rollback_) {
+    measured_rollback_id_ = 0;
     rollback_.emplace(log_, reader_, snapshot, mode, [this] { advance(); });
   }
   rollback_->advance();
@@ -123,7 +129,9 @@ void LineageExecutor::send_report() {
   const auto [min_bytes, max_bytes] = std::minmax({copy.snapshot_bytes, lineage.held_bytes()});
   const bool has_outdated_charge =
       !lineage.snapshots().empty() && max_bytes - min_bytes > copy.stored_bytes / 100;
-  if (!has_undecided_snapshot && !rollback_result && !has_expired_reservation &&
+  const bool awaits_space = measured_rollback_id_ != 0 && lineage.rollback().needs_space() &&
+                            lineage.rollback().request_id() == measured_rollback_id_;
+  if (!has_undecided_snapshot && !rollback_result && !awaits_space && !has_expired_reservation &&
       !has_outdated_charge) {
     return;
   }
@@ -141,6 +149,10 @@ void LineageExecutor::send_report() {
   if (rollback_result) {
     report.set_rollback_request_id(lineage.rollback().request_id());
     report.set_rollback_error_code(*rollback_result);
+  }
+  if (awaits_space) {
+    report.set_measured_rollback_id(measured_rollback_id_);
+    report.set_rollback_bytes(rollback_->get_data_bytes());
   }
   if (has_expired_reservation) report.set_expired_reservation(copy.attachment.reservation);
 }

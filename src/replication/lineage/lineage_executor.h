@@ -4,7 +4,8 @@
 // Lineage, and reports until a later view shows that the controller has recorded the outcome.
 //
 // A rollback runs only under the reservation that its request names. It first reads every block
-// that it needs, so that a damaged snapshot changes nothing. It then takes the attachment, which
+// that it needs, so that a damaged snapshot changes nothing, and lets the controller reserve the
+// space for them. It then takes the attachment, which
 // fences every earlier client. The attachment names the snapshot, so the log alone obliges each
 // later primary to finish the rollback. The outcome is in the log too, until a view no longer has
 // the request.
@@ -56,6 +57,8 @@ class LineageExecutor {
   std::optional<Rollback> rollback_;
   // The generation and the reservation of the attachment that rollback_ works for.
   std::pair<uint64_t, uint64_t> rollback_attachment_;
+  // The request whose rollback_ has read every block and awaits its space, or 0.
+  uint64_t measured_rollback_id_ = 0;
   // A report has been sent since the last poll() and would only be repeated.
   bool is_reported_ = false;
 };

@@ -103,6 +103,7 @@ void Rollback::handle_allocation(BlockRange range, const std::vector<AllocationR
 void Rollback::handle_data(Task task, ReplyStatus status, Buffer data) {
   const BlockRange range = task.range;
   if (status == ReplyStatus::kOk) {
+    data_bytes_ += data.size();
     entries_.push_back({.kind = EntryKind::kWrite,
                         .first_block = range.first_block,
                         .block_count = range.block_count,

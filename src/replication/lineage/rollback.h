@@ -27,6 +27,8 @@ class Rollback {
   bool is_finished() const;
   // The snapshot's blocks that no copy could read. They keep their later content.
   uint64_t get_damaged_block_count() const { return damaged_block_count_; }
+  // The snapshot's data that has been read, and that kWrite writes.
+  uint64_t get_data_bytes() const { return data_bytes_; }
 
  private:
   struct Task {
@@ -52,6 +54,7 @@ class Rollback {
   std::vector<Task> failed_tasks_;
   std::deque<LogEntry> entries_;
   uint64_t damaged_block_count_ = 0;
+  uint64_t data_bytes_ = 0;
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,7 @@
 #include "health/stall_bound.h"
 #include "replication/block_range.h"
 #include "replication/lineage/snapshot_list.h"
+#include "replication/spare_space.h"
 
 namespace buddy {
 namespace {
@@ -136,6 +137,15 @@ bool Primary::has_backlog() const {
 }
 
 void Primary::refuse_all_requests() {
+  // A full buddy admits zeroings until they endanger its reserves, so a retry would block again.
+  const LogEntry* entry = log_.find_blocking_entry();
+  if (entry != nullptr && entry->kind == EntryKind::kZero) {
+    std::erase_if(commit_queue_, [this](const CommitWaiter& waiter) {
+      if (waiter.request.header.operation != Operation::kZero) return false;
+      send_refusal(waiter.request, ReplyStatus::kNoSpace);
+      return true;
+    });
+  }
   refuse_requests(MonotonicTime::max(), ReplyStatus::kNotPrimary);
 }
 
@@ -233,6 +243,7 @@ bool Primary::try_append(PendingRequest& request) {
   const BlockRange range = get_block_range(header);
   const EntryKind kind =
       header.operation == Operation::kWrite ? EntryKind::kWrite : EntryKind::kZero;
+  if (kind == EntryKind::kWrite && is_limited_by_snapshots()) return false;
   if (!log_.can_append(kind, range.block_count)) return false;
   LogEntry entry{.kind = kind,
                  .first_block = range.first_block,
@@ -336,13 +347,25 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
   return reply;
 }
 
+bool Primary::is_limited_by_snapshots() const {
+  // Writes only wait for a buddy without a reservation, which is replaced or gets one.
+  const bool lacks_spare_space =
+      host_.lacks_spare_space() || (get_link().lacks_spare_space() && !log_.is_buddy_limited());
+  return lacks_spare_space && has_exhausted_snapshot_headroom(log_.get_copy(), view_);
+}
+
+bool Primary::lacks_space(const PendingRequest& request) const {
+  const bool is_full = host_.get_condition() == proto::CONDITION_FULL_DISK;
+  if (request.header.operation == Operation::kZero)
+    return is_full && !host_.get_store().can_write(0);
+  return request.header.operation == Operation::kWrite &&
+         (is_full || log_.is_buddy_full() || is_limited_by_snapshots());
+}
+
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {
-  const bool is_out_of_space = status == ReplyStatus::kUnavailable &&
-                               (host_.get_condition() == proto::CONDITION_FULL_DISK ||
-                                get_link().get_condition() == proto::CONDITION_FULL_DISK);
   const auto try_refuse = [&](const PendingRequest& request) {
     if (request.arrival_time >= arrived_before) return false;
-    const bool needs_space = is_out_of_space && request.header.operation == Operation::kWrite;
+    const bool needs_space = status == ReplyStatus::kUnavailable && lacks_space(request);
     send_refusal(request, needs_space ? ReplyStatus::kNoSpace : status);
     return true;
   };

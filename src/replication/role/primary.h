@@ -27,6 +27,11 @@ class Primary {
   bool has_requests() const { return count_requests() > 0; }
   // A request has waited for its commit for kMaxDetectionTime.
   bool has_backlog() const;
+  // A write waits, because the buddy has neither a reservation nor spare space.
+  bool awaits_spare_space() const { return !append_queue_.empty() && log_.is_buddy_limited(); }
+  // See PrimaryLog.
+  bool is_tail_unacknowledged() const { return log_.is_tail_unacknowledged(); }
+  bool is_blocked_by_full_buddy() const { return log_.find_blocking_entry() != nullptr; }
 
   void handle_request(PendingRequest request);
   void handle_join_reply(const JoinReply& reply);
@@ -71,6 +76,10 @@ class Primary {
   void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);
   ClientReply make_reply(const PendingRequest& request, ReplyStatus status) const;
+  // An overwrite could take the snapshots into space that other volumes have reserved.
+  bool is_limited_by_snapshots() const;
+  // Whether `request` has waited because a member has no space for it.
+  bool lacks_space(const PendingRequest& request) const;
   void refuse_requests(MonotonicTime arrived_before, ReplyStatus status);
 
   ReplicaHost& host_;

@@ -6,6 +6,12 @@
 #include "replication/wire_codec.h"
 
 namespace buddy {
+namespace {
+
+// Shorter than kServerHoldTimeout, so that a write is withdrawn before it is reported as failed.
+constexpr Duration kFullBuddyTimeout = 1s;
+
+}  // namespace
 
 PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                        std::shared_ptr<PeerLink> link, uint64_t joined_session,
@@ -31,7 +37,18 @@ void PrimaryLog::check_acknowledgement(Sequence sequence) const {
   CHECK_LE(sequence, buddy_durable_sequence_);
 }
 
+const LogEntry* PrimaryLog::find_blocking_entry() const {
+  const CopyState& copy = get_copy();
+  if (runtime_.get_time() < unblocked_time_ + kFullBuddyTimeout || !is_tail_unacknowledged() ||
+      buddy_durable_sequence_ != copy.watermark || copy.tail.empty()) {
+    return nullptr;
+  }
+  const LogEntry& entry = copy.tail.front();
+  return entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero ? &entry : nullptr;
+}
+
 bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
+  if (kind == EntryKind::kWrite && (is_buddy_full() || is_buddy_limited())) return false;
   const uint64_t data_bytes = kind == EntryKind::kWrite ? block_count * kBlockBytes : 0;
   const CopyState& copy = get_copy();
   return copy.tail.size() < kMaxTailEntries && copy.tail_bytes + data_bytes <= kMaxTailBytes &&
@@ -72,6 +89,10 @@ void PrimaryLog::handle_store_progress() {
 
 void PrimaryLog::poll() {
   commit_entries();
+  const bool has_progressed =
+      std::exchange(polled_buddy_sequence_, buddy_durable_sequence_) != buddy_durable_sequence_;
+  if (has_progressed || get_copy().tail.empty() || !is_buddy_full() || !link_->is_reachable())
+    unblocked_time_ = runtime_.get_time();
   const uint64_t session = link_->get_session();
   if (session != 0 && session != join_request_session_) {
     join_request_session_ = session;

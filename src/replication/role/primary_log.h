@@ -39,7 +39,18 @@ class PrimaryLog {
   // Aborts unless the entry at `sequence` is committed, and durable on both members of this epoch.
   void check_acknowledgement(Sequence sequence) const;
 
-  // If false, an acknowledgement or on_writable will follow.
+  // The entries above the watermark were all appended in this epoch, so no client has seen them.
+  bool is_tail_unacknowledged() const { return get_copy().watermark >= inherited_sequence_; }
+  bool is_buddy_full() const { return link_->get_condition() == proto::CONDITION_FULL_DISK; }
+  // The buddy has no reservation, and its disk no spare space.
+  bool is_buddy_limited() const {
+    return link_->lacks_spare_space() && !view_.is_reserved(link_->get_peer());
+  }
+  // The write or zeroing that a full buddy has left unstored for kFullBuddyTimeout, or null. Every
+  // later entry waits for it, so the epoch must end.
+  const LogEntry* find_blocking_entry() const;
+
+  // If false, an acknowledgement or on_writable will follow, unless the buddy lacks space.
   bool can_append(EntryKind kind, uint64_t block_count);
   // Assigns the entry's sequence and returns it.
   Sequence append(LogEntry entry);
@@ -67,6 +78,10 @@ class PrimaryLog {
   uint64_t join_request_session_;
   uint64_t view_session_ = 0;  // The last one with a ForwardedView.
   Sequence buddy_durable_sequence_;
+  const Sequence inherited_sequence_ = get_copy().get_last_sequence();
+  // When poll() last found that the buddy was not full, lacked nothing, or had progressed.
+  MonotonicTime unblocked_time_ = runtime_.get_time();
+  Sequence polled_buddy_sequence_ = 0;
   Sequence sent_watermark_;
   MonotonicTime last_send_time_{};
   BuddyLoad buddy_load_;

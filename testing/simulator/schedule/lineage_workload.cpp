@@ -310,6 +310,8 @@ void LineageWorkload::roll_back_volume(const std::string& path) {
     if (session.has_competitor() && has_error(reply, ErrorCode::kAttachedElsewhere)) return;
     // The reservation has timed out or ended. Later reads check that the content is unchanged.
     if (has_error(reply, ErrorCode::kTimeout) || has_error(reply, ErrorCode::kFenced)) return;
+    // A rollback that is refused for lack of space changes nothing either.
+    if (has_error(reply, ErrorCode::kNoSpace)) return;
     client_.record_result(path, drop_value(reply));
     volume.model->get_content().roll_back(snapshot.model->get_content(),
                                           snapshot.candidates->front());

@@ -1,0 +1,19 @@
+# Snapshots took the space of other volumes
+
+## Symptom
+
+Known from [the experiments on snapshot space](snapshot-space.md), and reproduced on real processes: after guests with
+snapshots had overwritten everything, a volume without snapshots got `ENOSPC`.
+
+## Cause
+
+Nothing stopped snapshots from growing beyond their headroom.
+
+## Fix
+
+Without [spare space](temporary-buddy-takes-reserved-space.md), only the volumes whose snapshots have used up their
+headroom get `ENOSPC`. The store merges eagerly meanwhile, so that replaced blocks do not count as held.
+
+## Test
+
+`test_snapshots_leave_the_space_of_other_volumes`.
