@@ -1,5 +1,6 @@
 // The known cases in which a stall is longer than the documents state.
 
+#include "control/log/takeover_policy.h"
 #include "simulator/scenarios/stall_fixture.h"
 
 namespace buddy {
@@ -73,6 +74,22 @@ TEST_F(StallGoalTest, FailoverFinishesWhileEachNewLeaderIsDescheduled) {
     cluster->run_for(50us);
   }
   check_known_stall(get_stall(), "the takeover timeout stays below 1 s without an overload");
+}
+
+// The simulator has no processor time, so this drives the policy directly.
+TEST_F(StallGoalTest, OverloadedControllerTakesOverWithinTheStallBound) {
+  const MonotonicTime start_time{};
+  TakeoverPolicy policy(start_time);
+  policy.record_busy_time(301ms);
+  for (int count = 0; count < 100; ++count)
+    policy.record_append(start_time, /*is_takeover=*/true, /*volume_count=*/150'000);
+  policy.record_heartbeat(start_time);
+  const HeartbeatSummary heartbeats{9, 9, /*is_leader_needed=*/true};
+  MonotonicTime now = start_time;
+  while (!policy.should_take_over(now, heartbeats) && now < start_time + 1min)
+    now += kLogPollInterval;
+  check_known_miss((now - start_time) / 1ms, kStallBound / 1ms, 4,
+                   "an overloaded controller backs off for up to 15 s");
 }
 
 }  // namespace
