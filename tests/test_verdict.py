@@ -1,5 +1,6 @@
 """`healthy` means that every volume serves from two complete copies."""
 
+import contextlib
 import json
 import os
 import re
@@ -180,3 +181,21 @@ def test_holder_names_the_nbd_client(create_cluster):
     holder = get_holder(create_cluster)
     with check_known_bug():
         assert f"(pid {os.getpid()})" in holder
+
+
+@known_bug("`load_high` does not see links", is_intermittent=True)
+@in_private_namespaces
+def test_saturated_links_raise_load_high(create_cluster):
+    cluster, network = start_partitionable_cluster(create_cluster, "--servers", 3)
+    cluster.create_volume("disk")
+    with contextlib.ExitStack() as stack:
+        for host in get_hosts(cluster, "server"):
+            stack.enter_context(network.limit_rate(host, "40mbit"))
+        handle = stack.enter_context(cluster.connect("disk"))
+        # The finding covers the last 10 s.
+        end_time = time.monotonic() + 12
+        while time.monotonic() < end_time:
+            handle.pwrite(bytes(range(256)) * 1024, 0)
+        is_reported = has_finding(cluster, "load_high")
+    with check_known_bug():
+        assert is_reported

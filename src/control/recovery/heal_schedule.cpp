@@ -101,7 +101,9 @@ void HealSchedule::update_flow(const FlowBacklog& backlog, Flow& flow, Monotonic
       flow.report_count < kMinReportCount || !backlog.is_running
           ? std::nullopt
           : std::optional(flow.sent_bytes / flow.report_count / to_seconds(kUpdateInterval));
-  const double decay = backlog.is_running ? kRateDecay : 0;
+  // The intervals through the first report include the flow's start, and would lower its rate.
+  const double decay = backlog.is_running && flow.has_progress ? kRateDecay : 0;
+  flow.has_progress = backlog.is_running && (flow.has_progress || flow.sent_bytes > 0);
   flow.sent_bytes *= decay;
   flow.report_count *= decay;
 

@@ -47,7 +47,9 @@ class HealSchedule {
     uint64_t remaining_bytes = 0;
     double floor_rate = 0;
     bool is_rebuild = false;
-    // Decaying sums over the updates for which it has been running, and their quotient.
+    // It has reported progress since it last began to run.
+    bool has_progress = false;
+    // Decaying sums over the updates after that report, and their quotient.
     double sent_bytes = 0;
     double report_count = 0;
     std::optional<double> rate;

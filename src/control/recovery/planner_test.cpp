@@ -498,6 +498,21 @@ TEST_F(PlannerTest, TimeToHealFollowsTheMeasuredRate) {
   EXPECT_NEAR(description.seconds_to_heal(), 10'220, 100);
 }
 
+TEST_F(PlannerTest, TimeToHealIgnoresTheStartOfAFlow) {
+  replace_buddy();
+  lose_disk(kB);
+  run_for(2s);
+  double max_seconds = 0;
+  for (uint64_t second = 1; second <= 10; ++second) {
+    planner->on_fill_progress(volume_.id, fills.at(volume_.id).first, second * kMiB);
+    run_for(1s);
+    proto::ClusterStatus status;
+    planner->describe_recovery(status);
+    max_seconds = std::max(max_seconds, status.recopy().seconds_to_heal());
+  }
+  EXPECT_NEAR(max_seconds, 10'230, 100);
+}
+
 TEST_F(PlannerTest, BusiestVolumesRejoinFirstAndOneAtATime) {
   for (const double rate : {10, 3000, 100}) {
     Volume& volume = add_volume(kA, kB);
