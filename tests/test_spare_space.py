@@ -1,0 +1,43 @@
+"""Writes end within the stall bound on disks that have no unreserved space."""
+
+from harness import MIB
+from known_bugs import check_known_bug, known_bug
+from timed_export import TimedExport
+
+
+def create_reserved_cluster(create_cluster):
+    """Returns three servers, each of which is reserved to 86% by two unwritten volumes."""
+    cluster = create_cluster("--servers", 3, "--capacity", "512M")
+    cluster.run("volume", "create", "disk", "--count", 3, "--size", "170M")
+    return cluster
+
+
+def kill_buddy(cluster, name):
+    cluster.kill(cluster.get_volume(name)["buddy"])
+
+
+@known_bug("a temporary buddy takes no write beyond its disk's unreserved space")
+def test_outage_stalls_no_write_while_the_disks_are_mostly_empty(create_cluster):
+    cluster = create_reserved_cluster(create_cluster)
+    name = cluster.run_json("volume", "list")[0]["name"]
+    export = TimedExport(cluster, name)
+    assert export.write_data(0, b"a" * MIB) == "ok"
+    kill_buddy(cluster, name)
+    outcome, _ = export.fill_range(0, 80 * MIB, b"b")
+    with check_known_bug():
+        assert outcome == "ok"
+
+
+@known_bug("the members swap their roles before the write has waited long enough for ENOSPC")
+def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_cluster):
+    cluster = create_cluster("--servers", 2, "--capacity", "128M")
+    names = [f"disk{index}" for index in range(12)]
+    for name in names:
+        cluster.create_volume(name, "5M")
+        cluster.write_volume(name, b"a" * 5 * MIB)
+    for name in names:
+        cluster.run("snapshot", "create", f"{name}@first", check=False)
+    outcomes = (TimedExport(cluster, name).fill_range(0, 5 * MIB, b"b")[0] for name in names)
+    outcome = next(outcome for outcome in outcomes if outcome != "ok")
+    with check_known_bug():
+        assert outcome == "ENOSPC"
