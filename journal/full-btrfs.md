@@ -15,4 +15,4 @@ existing store keeps the bug until its server is drained and emptied.
 
 ## Test
 
-`test_deletion_frees_space_on_full_btrfs`.
+`test_deletion_frees_space_on_a_full_file_system`.

@@ -11,7 +11,11 @@ The buddy refused every prepare whose tail had data, and the tail held the [refu
 ## Fix
 
 A primary that has not restarted drops the tail that it never committed. Any other tail may use half of the
-cleaner's reserve. A larger one still waits for space or for a proposal of the full member.
+cleaner's reserve. For a larger one, the full member leaves its epoch and proposes its own log.
+
+The first version lacked that last step, so a primary that crashed before it had dropped its tail stayed unavailable.
+`FullBuddyTest` showed it. If both members restart, the volume still waits for space, because the shorter log may be that
+of an old disk. That test skips these cases as a known bug.
 
 ## Test
 

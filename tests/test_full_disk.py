@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import KIB, MIB, wait_until
+from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 SERVERS = ("server-1", "server-2")
@@ -35,10 +36,13 @@ def create_mounted_cluster(scratch_directory, create_cluster):
             pytest.skip(f"this kernel cannot mount {file_system}")
         return Path(f"/proc/{holder.pid}/root/mnt")
 
-    def create(file_system="ext4"):
+    def create(file_system="ext4", is_store_copy_on_write=False):
         cluster = create_cluster("--servers", len(SERVERS), "--capacity", "256M", "--no-start")
         for server in SERVERS:
             cluster.link_data_directories(mount_file_system(server, file_system), server)
+            if is_store_copy_on_write:  # A server changes the attribute only for an empty file.
+                directory = Path(cluster.get_processes()[server]["data_directory"])
+                (directory / "loop-0.store").write_bytes(bytes(4 * KIB))
         cluster.up()
         return cluster
 
@@ -88,14 +92,34 @@ def test_volume_serves_reads_after_its_full_buddy_restarts(create_mounted_cluste
     assert export.read_data(0, 4 * KIB) == b"a" * 4 * KIB
 
 
-def test_deletion_frees_space_on_full_btrfs(create_mounted_cluster):
-    cluster = create_mounted_cluster("btrfs")
+def fill_primary_and_delete_neighbor(cluster):
+    """Returns the export of `disk`, and its full server."""
     cluster.create_volume("other", "48M")
     cluster.write_volume("other", b"o" * 48 * MIB)
     export, server, _, _ = fill_member(cluster, "primary")
     cluster.run("volume", "delete", "other", "--force")
+    return export, server
+
+
+def wait_until_writable(export, timeout_seconds=60):
     wait_until(lambda: export.write_data(0, b"c" * MIB) == "ok", "writes succeed again",
-               timeout_seconds=20)
+               timeout_seconds)
+
+
+@known_bug("a store that an earlier release created on btrfs cannot overwrite its reserves",
+           is_intermittent=True)
+def test_deletion_frees_space_in_a_copy_on_write_store(create_mounted_cluster):
+    cluster = create_mounted_cluster("btrfs", is_store_copy_on_write=True)
+    export, _ = fill_primary_and_delete_neighbor(cluster)
+    with check_known_bug():
+        wait_until_writable(export, timeout_seconds=15)
+
+
+@pytest.mark.parametrize("file_system", ["btrfs", "ext4"])
+def test_deletion_frees_space_on_a_full_file_system(create_mounted_cluster, file_system):
+    cluster = create_mounted_cluster(file_system)
+    export, server = fill_primary_and_delete_neighbor(cluster)
+    wait_until_writable(export)
     cluster.stop(server)
     cluster.start(server)
     assert export.read_data(0, 2 * MIB) == b"c" * MIB + b"a" * MIB

@@ -15,6 +15,7 @@ def test_volume_can_be_deleted_if_its_rollback_needs_lost_data(create_cluster):
     clone = cluster.run_json("volume", "clone", "parent@base", "clone")
     cluster.run("snapshot", "create", "clone@before")
     cluster.write_volume("clone", bytes(len(SECTOR) * 8))
+    cluster.run("snapshot", "create", "clone@after")
     lost_servers = parent["primary"], parent["buddy"]
     assert {clone["primary"], clone["buddy"]} != set(lost_servers)
     cluster.kill(*lost_servers)
@@ -27,6 +28,10 @@ def test_volume_can_be_deleted_if_its_rollback_needs_lost_data(create_cluster):
                    or "Rolling back" in cluster.run("volume", "show", "clone").stdout,
                    "the rollback has started or failed")
         rollback.kill()
+
+    assert "rolled back" in cluster.run_failing("snapshot", "delete", "clone@before")
+    assert "has snapshots: after;" in cluster.run_failing("volume", "delete", "clone", "--force")
+    cluster.run("snapshot", "delete", "clone@after")
 
     def try_delete_clone():
         cluster.run("snapshot", "delete", "clone@before", check=False)

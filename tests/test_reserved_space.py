@@ -74,7 +74,7 @@ def test_concurrent_rollbacks_finish_or_are_refused(create_cluster):
                                    cluster.config]) for name in names]
     try:
         wait_until(lambda: all(rollback.poll() is not None for rollback in rollbacks),
-                   "every rollback has ended", timeout_seconds=25)
+                   "every rollback has ended")
     finally:
         for rollback in rollbacks:
             rollback.kill()

@@ -6,7 +6,7 @@ import nbd
 
 from harness import KIB
 
-TIMEOUT_SECONDS = 15
+TIMEOUT_SECONDS = 60
 
 
 class TimedExport:

@@ -451,7 +451,12 @@ void Replica::try_accept_prepare() {
   const bool may_use_reserve = condition == proto::CONDITION_FULL_DISK &&
                                prepare.is_other_member != 0 && store.can_use_reserve(data_bytes);
   if (data_bytes > 0 && !store.can_write(data_bytes) && !may_use_reserve) {
-    if (condition == proto::CONDITION_FULL_DISK) return refuse(PrepareOutcome::kRefused);
+    if (condition == proto::CONDITION_FULL_DISK) {
+      refuse(PrepareOutcome::kRefused);
+      // The proposer has left the epoch, and may be able to accept this member's shorter log.
+      if (prepare.is_other_member != 0 && get_role_epoch() == view_.epoch) end_role();
+      return;
+    }
     waiting_prepare_ = std::move(received);
     return host_.notify_when_writable(volume_);
   }

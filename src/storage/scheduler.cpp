@@ -25,6 +25,11 @@ constexpr uint64_t kMaxSmallWriteBlocks = 64 * kKiB / kBlockBytes;
 constexpr uint64_t kMaxPendingBlocksForBulkWrite = 2 * kMiB / kBlockBytes;
 constexpr uint64_t kMaxPendingBlocks = 4 * kMiB / kBlockBytes;
 
+// What must stay ready, so that a deletion can still free space.
+uint64_t get_min_reserve_blocks(const SegmentPool& pool) {
+  return pool.get_checkpoint_reserve_blocks() + pool.get_cleaning_reserve_blocks() / 2;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_progress)
@@ -36,6 +41,9 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
       checkpoint_position_(engine.superblock.log_start.position) {
   engine.device.set_background_depth(kMinBackgroundDepth);
   update_after_checkpoint();
+  // A restart must not renew an allowance for tombstones that has already taken its space.
+  if (is_using_reserves() && engine.pool.get_ready_blocks() <= get_min_reserve_blocks(engine.pool))
+    max_index_blocks_ = 1;
   // The previous process may have ended before it had merged what was due.
   for (const auto& [volume, copy] : engine.copies.get_copies()) {
     has_deferred_merges_ |= has_due_merges(*copy.shards);
@@ -272,9 +280,7 @@ bool Scheduler::can_use_reserve(uint64_t data_bytes) const {
   const uint64_t block_count =
       divide_rounding_up(data_bytes, kBlockBytes) + engine_.log.get_pending_blocks();
   const bool has_file_space = !pool.is_file_system_full() ||
-                              pool.get_ready_blocks() >= block_count +
-                                                             pool.get_checkpoint_reserve_blocks() +
-                                                             pool.get_cleaning_reserve_blocks() / 2;
+                              pool.get_ready_blocks() >= block_count + get_min_reserve_blocks(pool);
   return has_file_space && !engine_.device.is_write_waiting_for_space() &&
          pool.get_free_blocks() >= block_count + engine_.geometry.get_reserved_blocks() +
                                        engine_.cleaner.get_remaining_blocks();

@@ -107,6 +107,32 @@ TEST_P(FullFileSystemTest, TrimsLeaveSpaceForDeletion) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, AttachesAndSnapshotsLeaveSpaceForDeletion) {
+  fill_file_system();
+  for (int count = 1; count <= 5000; ++count) {
+    const Sequence sequence = store->find_copy(kGuest)->get_last_sequence() + 1;
+    store->append_entry(kGuest,
+                        {sequence, count % 80 == 0 ? EntryKind::kSnapshot : EntryKind::kAttach});
+    store->advance_watermark(kGuest, sequence);
+    wait_until_durable();
+  }
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, TrimsBetweenRestartsLeaveSpaceForDeletion) {
+  fill_file_system();
+  for (int round = 0; round < 250 && wait_until_writable(0); ++round) {
+    const Sequence sequence = commit_entry(kGuest, EntryKind::kZero, end_block_, kVolumeBlocks);
+    store->append_entry(kGuest, {sequence + 1, EntryKind::kSnapshot});
+    store->advance_watermark(kGuest, sequence + 1);
+    world.run_for(2s);
+    restart_with_probability(wait_until_writable(0) ? 0 : 1);
+  }
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FullFileSystemTest, testing::Range(0, 12));
 // The guest uses up the ready segments before the next pass has started.
 INSTANTIATE_TEST_SUITE_P(DuePass, FullFileSystemTest, testing::Values(59, 179, 264));
