@@ -63,12 +63,12 @@ def read_key(cluster, name, key):
     return call_member(cluster, name, "kv/range", key=encode_key(key))["kvs"][0]["value"]
 
 
-def find_etcd_leader(cluster):
+def find_etcd_leader(cluster, names=MEMBERS):
     def is_leader(name):
         status = get_member_status(cluster, name)
         return status.get("leader") == status["header"]["member_id"]
 
-    return wait_until(lambda: next(filter(is_leader, MEMBERS), None), "etcd has a leader")
+    return wait_until(lambda: next(filter(is_leader, names), None), "etcd has a leader")
 
 
 def transfer_etcd_leadership(cluster):

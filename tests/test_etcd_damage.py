@@ -134,6 +134,33 @@ def test_rejoin_never_copies_a_damaged_database(create_cluster):
         assert read_key(cluster, name, RECORD_KEY) == expected
 
 
+# A change of etcd's leader after the damage makes the intact member the source.
+@known_bug("etcd sends its leader's database unverified to a lagging member", is_intermittent=True)
+def test_lagging_member_never_receives_a_damaged_database(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    # A small bucket is inline in the root page, which etcd can cache and rewrites at each commit.
+    append_records(cluster, 20)
+    cluster.kill(*CONTROLLERS)
+    *current_members, lagging_member = MEMBERS
+    expected = read_key(cluster, lagging_member, RECORD_KEY)
+    cluster.pause(lagging_member)
+    try:
+        # A restart drops the entries before the Raft snapshot, as 5,000 further entries would.
+        append_raft_entries(cluster, "etcd-1", 1100)
+        cluster.kill(*current_members)
+        cluster.start(*current_members)
+        assert read_key(cluster, "etcd-1", RECORD_KEY) == expected
+        leader = find_etcd_leader(cluster, current_members)
+        wait_until(lambda: flip_record_bit(get_database_path(cluster, leader), RECORD_KEY),
+                   "the leader has synced")
+        assert read_key(cluster, leader, RECORD_KEY) != expected
+    finally:
+        cluster.resume(lagging_member)
+    value = read_key(cluster, lagging_member, RECORD_KEY)
+    with check_known_bug():
+        assert value == expected
+
+
 def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_cluster):
     cluster = create_cluster("--servers", 2)
     backup = cluster.directory / "control.backup"

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from control_plane import destroy_control_plane, restore_control_plane
+from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from harness import BUDDY, MIB, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 from test_status import get_findings
 
 
@@ -58,6 +59,32 @@ def test_divergence_is_reported_until_confirmed(create_cluster, scratch_director
                    "every server has reported")
     cluster.wait_until_healthy()
     wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
+
+
+@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=known_bug(
+    "after a rebuild, only the control log has the watermark limit of the absent copy",
+    is_intermittent=True))])
+def test_divergence_is_reported_after_a_rebuild(create_cluster, scratch_directory, is_restored):
+    cluster = create_cluster("--servers", 3)
+    backup = scratch_directory / "control.backup"
+    server = continue_from_old_store(cluster, backup)
+    cluster.run("settings", "set", "server_wait_seconds=1")
+    wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy", "the pair is rebuilt")
+    assert cluster.read_volume("disk", len(SECTOR), 19 * 4096) != SECTOR
+    if is_restored:
+        destroy_control_plane(cluster)
+        restore_control_plane(cluster, backup)
+        wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy", "the pair reports")
+    cluster.start(server)
+    if is_restored:
+        confirm_restore(cluster)
+    cluster.wait_until_healthy()
+    deadline = time.monotonic() + (10 if is_restored else 50)
+    wait_until(lambda: is_divergence_reported(cluster) or time.monotonic() > deadline,
+               "the divergence is reported, or the deadline has passed")
+    findings = get_findings(cluster.get_status())
+    with check_known_bug():
+        assert "volumes_diverged" in findings
 
 
 def expect_waiting_drain(cluster, server, reason):

@@ -3,8 +3,11 @@
 import os
 import shutil
 
+import nbd
+
 from control_plane import destroy_control_plane, restore_control_plane
 from harness import KIB, get_error, run_buddy, wait_until
+from known_bugs import check_known_bug, known_bug
 from test_old_etcd_disk import copy_data_directory
 from test_status import get_findings, wait_for_findings
 from verified_load import create_volumes
@@ -78,6 +81,36 @@ def test_only_the_named_processes_are_released(cluster):
     assert "buddy vouch" in cluster.run("status").stdout
     cluster.run("vouch", volume["buddy"])
     assert cluster.read_volume("disk", DATA_BYTES) == data
+
+
+# On a loaded machine, the primary may not have stored the write when it is killed.
+@known_bug("an unacknowledged write in a returning tail counts as possibly lost",
+           is_intermittent=True)
+def test_true_vouch_reports_no_lost_writes(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.run("settings", "set", "hold_down_seconds=1", "is_rebalance_enabled=false")
+    volume = cluster.create_volume("disk", "8M")
+    controllers = list(cluster.get_processes("controller"))
+    data = os.urandom(DATA_BYTES)
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.get_uri("disk"))
+    handle.pwrite(data, 0)
+    cluster.kill(*controllers)  # They would replace the paused buddy.
+    cluster.pause(volume["buddy"])
+    handle.aio_pwrite(os.urandom(4 * KIB), DATA_BYTES)
+    assert handle.poll(1000) == 0, "the write has a reply although the buddy is paused"
+    cluster.kill(volume["primary"], volume["buddy"], "gateway-1")
+
+    cluster.start(*controllers, volume["buddy"], "gateway-1")
+    wait_until(lambda: volume["buddy"] in cluster.run("vouch", "--dry-run", check=False).stdout,
+               "the restarted server waits")
+    cluster.run("vouch")
+    assert cluster.read_volume("disk+check", DATA_BYTES) == data
+    cluster.start(volume["primary"])
+    cluster.wait_until_healthy()
+    findings = get_findings(cluster.get_status())
+    with check_known_bug():
+        assert "writes_possibly_lost" not in findings
 
 
 def test_controller_that_cannot_lead_after_a_wrong_assertion_is_critical(cluster):
