@@ -4,6 +4,8 @@ from harness import MIB
 from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
+TIMEOUT_SECONDS = 20
+
 
 def create_reserved_cluster(create_cluster):
     """Returns three servers, each of which is reserved to 86% by two unwritten volumes."""
@@ -20,7 +22,7 @@ def kill_buddy(cluster, name):
 def test_outage_stalls_no_write_while_the_disks_are_mostly_empty(create_cluster):
     cluster = create_reserved_cluster(create_cluster)
     name = cluster.run_json("volume", "list")[0]["name"]
-    export = TimedExport(cluster, name)
+    export = TimedExport(cluster, name, TIMEOUT_SECONDS)
     assert export.write_data(0, b"a" * MIB) == "ok"
     kill_buddy(cluster, name)
     outcome, _ = export.fill_range(0, 80 * MIB, b"b")
@@ -37,7 +39,8 @@ def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_clust
         cluster.write_volume(name, b"a" * 5 * MIB)
     for name in names:
         cluster.run("snapshot", "create", f"{name}@first", check=False)
-    outcomes = (TimedExport(cluster, name).fill_range(0, 5 * MIB, b"b")[0] for name in names)
+    exports = (TimedExport(cluster, name, TIMEOUT_SECONDS) for name in names)
+    outcomes = (export.fill_range(0, 5 * MIB, b"b")[0] for export in exports)
     outcome = next(outcome for outcome in outcomes if outcome != "ok")
     with check_known_bug():
         assert outcome == "ENOSPC"

@@ -12,12 +12,13 @@ TIMEOUT_SECONDS = 60
 class TimedExport:
     """Each request's outcome is "ok", the name of an error number, or "timeout"."""
 
-    def __init__(self, cluster, name):
+    def __init__(self, cluster, name, timeout_seconds=TIMEOUT_SECONDS):
+        self.timeout_seconds = timeout_seconds
         self.handle = nbd.NBD()
         self.handle.connect_uri(cluster.get_uri(name))
 
     def wait_for_reply(self, cookie):
-        deadline = time.monotonic() + TIMEOUT_SECONDS
+        deadline = time.monotonic() + self.timeout_seconds
         try:
             while not self.handle.aio_command_completed(cookie):
                 if time.monotonic() > deadline:
