@@ -1,6 +1,9 @@
 """Writes end within the stall bound on disks that have no unreserved space."""
 
-from harness import MIB
+import contextlib
+import subprocess
+
+from harness import BUDDY, MIB, wait_until
 from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
@@ -44,3 +47,28 @@ def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_clust
     outcome = next(outcome for outcome in outcomes if outcome != "ok")
     with check_known_bug():
         assert outcome == "ENOSPC"
+
+
+@known_bug("a rollback's writes do not cause the replacement of a buddy without spare space")
+def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
+    cluster = create_cluster("--servers", 4, "--capacity", "1G", "--no-start")
+    path, line = cluster.directory / "topology.toml", 'name = "server-3"\n'
+    path.write_text(path.read_text().replace(line, line + 'capacity = "64M"\n'))
+    cluster.up()
+    volume = cluster.create_volume("disk", "64M")
+    cluster.write_volume("disk", b"a" * 64 * MIB)
+    cluster.run("snapshot", "create", "disk@first")
+    with cluster.connect("disk") as handle:
+        handle.trim(64 * MIB, 0)
+    spare, = cluster.get_servers().keys() - {volume["primary"], volume["buddy"], "server-3"}
+    cluster.kill(spare, volume["buddy"])
+    wait_until(lambda: cluster.get_volume("disk")["buddy"] == "server-3", "server-3 is the buddy")
+    cluster.start(spare)
+    with subprocess.Popen([BUDDY, "volume", "rollback", "disk@first", "--force", "--config",
+                           cluster.config]) as rollback:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            rollback.wait(TIMEOUT_SECONDS)
+        rollback.kill()
+    with check_known_bug():
+        assert rollback.returncode == 0
+    assert cluster.read_volume("disk", 64 * MIB) == b"a" * 64 * MIB
