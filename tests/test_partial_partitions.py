@@ -9,7 +9,6 @@ import nbd
 
 from gateways import Gateway
 from harness import MIB, SECTOR, connect_uri, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 from promises.private_network import ROUTER_ADDRESS, apply_rules
@@ -41,7 +40,6 @@ def list_stalled_volumes(handles, data):
     return list(cookies)
 
 
-@known_bug("the buddy replaces the primary of an idle volume", is_intermittent=True)
 @in_private_namespaces
 def test_idle_guest_keeps_a_primary_when_the_buddy_loses_both(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 6)
@@ -53,11 +51,9 @@ def test_idle_guest_keeps_a_primary_when_the_buddy_loses_both(create_cluster):
     with network.drop_packets({buddy}, {primary} | get_hosts(cluster, "gateway")):
         time.sleep(2)  # An idle pair waits 0.5 s for its link.
         stalled_names = list_stalled_volumes(handles, SECTOR)
-    with check_known_bug():
-        assert not stalled_names
+    assert not stalled_names
 
 
-@known_bug("the leader pairs the servers of its own zone", is_intermittent=True)
 @in_private_namespaces
 def test_guests_write_while_the_zone_of_the_leader_receives_no_large_packets(create_cluster):
     cluster, _ = start_partitionable_cluster(create_cluster, "--servers", 9)
@@ -71,8 +67,7 @@ def test_guests_write_while_the_zone_of_the_leader_receives_no_large_packets(cre
         while not stalled_names and time.monotonic() < end_time:
             stalled_names = list_stalled_volumes(handles, 8 * SECTOR)
             time.sleep(0.25)
-    with check_known_bug():
-        assert not stalled_names
+    assert not stalled_names
 
 
 @contextlib.contextmanager
@@ -90,7 +85,6 @@ def read_continuously(handle):
     thread.join()
 
 
-@known_bug("the complaint of a reader outweighs that of the holder", is_intermittent=True)
 @in_private_namespaces
 def test_snapshot_reader_does_not_move_the_primary_away_from_the_guest(create_cluster):
     cluster, network = start_partitionable_cluster(
@@ -112,5 +106,4 @@ def test_snapshot_reader_does_not_move_the_primary_away_from_the_guest(create_cl
                           f"ip saddr {ROUTER_ADDRESS} ip daddr {primary} drop;"
                           f"ip saddr {primary} ip daddr {ROUTER_ADDRESS} drop;")):
             is_stalled = any(list_stalled_volumes(handles, data) for _ in range(6))
-    with check_known_bug():
-        assert not is_stalled
+    assert not is_stalled

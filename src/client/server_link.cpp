@@ -125,7 +125,7 @@ void ServerLink::handle_frame(Frame& frame) {
   if (ClientPing ping; frame.type == FrameType::kClientPing && frame.decode_header(ping)) {
     return monitor_.record_echo(MonotonicTime(Duration(ping.time)));
   }
-  if (frame.type == PresenceProbe::kType) return send_ping();
+  if (frame.type == PresenceProbe::kType) return send_padded_ping(std::move(frame.payload));
   if (ReconnectNotice notice; frame.type == notice.kType && frame.decode_header(notice)) {
     const auto user = users_.find(notice.volume);
     if (user != users_.end()) user->second->handle_notice(notice);
@@ -178,9 +178,9 @@ MonotonicTime ServerLink::get_last_receive_time() const {
   return channel_ == nullptr ? MonotonicTime::min() : channel_->get_last_receive_time();
 }
 
-void ServerLink::send_ping() {
+void ServerLink::send_padded_ping(Buffer padding) {
   const ClientPing ping{monitor_.record_ping().time_since_epoch().count()};
-  if (is_ready()) channel_->send(ping, {}, Priority::kUrgent);
+  if (is_ready()) channel_->send(ping, std::move(padding), Priority::kUrgent);
 }
 
 void ServerLink::handle_health_change() {

@@ -80,7 +80,8 @@ class ServerLink final : private ChannelMonitor::Owner {
   void notify_users();
   void open_probe_channel();
   void handle_probe_timeout();
-  void send_ping() override;
+  void send_ping() override { send_padded_ping({}); }
+  void send_padded_ping(Buffer padding);
   void handle_health_change() override;
 
   Runtime& runtime_;

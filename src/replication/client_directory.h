@@ -14,11 +14,21 @@ enum class ClientPresence {
   kAbsent,
 };
 
+// In descending order of evidence that a client's writes reach this server.
+enum class ClientPath {
+  kConfirmed,
+  kActive,  // Bytes still arrive, so the answer to the probe may only be queued.
+  kSilent,
+};
+
 // The clients that have a channel to this server.
 class ClientDirectory {
  public:
   // Returns what is known, and asks the client for a frame, so kUnconfirmed never lasts.
   virtual ClientPresence probe_client(ClientId client) = 0;
+  // Confirmed once a frame of at least a block has arrived at or after `start_time`. Until then it
+  // asks the client for a padded ping.
+  virtual ClientPath probe_path(ClientId client, MonotonicTime start_time) = 0;
   // One line. A client without a channel is described by its identifier.
   virtual std::string describe_client(ClientId client) const = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;

@@ -47,7 +47,8 @@ Replica::Replica(ReplicaHost& host, VolumeId volume)
     : host_(host),
       volume_(volume),
       disk_(host.get_store().get_disk_id()),
-      requester_(host, volume) {}
+      requester_(host, volume),
+      holder_priority_(host, volume) {}
 
 bool Replica::is_disposable() const {
   if (is_member() || has_role() || waiting_prepare_) return false;
@@ -57,6 +58,7 @@ bool Replica::is_disposable() const {
 
 void Replica::handle_request(PendingRequest request) {
   const bool is_handover = request.header.operation == Operation::kHandover;
+  holder_priority_.record_request(request.client);
   if (auto* primary = find_role<Primary>(); primary != nullptr && !is_handover) {
     const bool starts_stall = !primary->has_requests() && !primary->get_link().is_reachable();
     primary->handle_request(std::move(request));
@@ -67,12 +69,13 @@ void Replica::handle_request(PendingRequest request) {
   if (proposal != nullptr && proposal->try_hold_request(request)) return;
   const ReplyStatus status = is_primary() ? ReplyStatus::kOk : ReplyStatus::kNotPrimary;
   host_.send_reply(request, {0, status, view_.epoch}, {});
-  if (is_handover && view_.buddy == disk_ && partner_link_) {
+  if (is_handover && view_.buddy == disk_ && partner_link_ &&
+      holder_priority_.accept_handover(request)) {
     const bool is_repeated =
         request.arrival_time < handover_.expiry && handover_.health != Health::kHealthy;
     handover_ = {decode_health(request.header.flags),
                  1ms * std::min<uint64_t>(request.header.length_bytes, 1h / 1ms),
-                 request.arrival_time + 2 * kHandoverInterval,
+                 request.arrival_time + kHandoverLifetime,
                  is_repeated ? handover_.echo_number : partner_link_->request_echo(volume_),
                  request.header.offset_bytes >= uint64_t{kMaxDetectionTime / 1ms}};
     poll();
@@ -109,7 +112,8 @@ void Replica::poll() {
   const Demand demand = !is_primary()                          ? Demand::kUnknown
                         : find_role<Primary>()->has_requests() ? Demand::kWaiting
                                                                : Demand::kNone;
-  if (const auto retry_time = requester_.send_request_if_due(make_report(), view_.epoch, demand)) {
+  if (const auto retry_time = requester_.send_request_if_due(make_report(), view_.epoch, demand,
+                                                             delay_report(demand))) {
     schedule_poll(*retry_time);
   }
 }
@@ -164,6 +168,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
   const bool is_deleted = view.primary == DiskId{} && view.buddy == DiskId{};
   if ((view.epoch < view_.epoch && !is_deleted) || !try_store_view(message, view)) return;
   const bool is_new_epoch = view.epoch != view_.epoch;
+  if (view_.primary == disk_ && view.buddy == disk_) holder_priority_.record_demotion();
   view_ = std::move(view);
   lineage_reporter_ = StoredLineageReporter::create(host_, volume_, view_);
   const DiskId partner = is_member() ? view_.get_partner(disk_) : DiskId{};
@@ -365,6 +370,16 @@ PairReport Replica::make_report() const {
           .has_client_backlog = is_path_slow && has_backlog,
           .age = awaits_echo ? 0s : handover.age,
           .detection_time = partner_link_ ? partner_link_->get_detection_time() : 0s};
+}
+
+MonotonicTime Replica::delay_report(Demand demand) {
+  // A restarted member may pair only with its partner.
+  const bool may_drop_complete_partner = partner_link_ && !partner_link_->is_reachable() &&
+                                         view_.is_primary_complete && view_.is_buddy_complete &&
+                                         !view_.is_partner_lost && !is_restarted_;
+  return holder_priority_.delay_report(
+      may_drop_complete_partner ? std::optional(partner_link_->get_detection_time()) : std::nullopt,
+      demand == Demand::kWaiting || host_.get_runtime().get_time() < handover_.expiry);
 }
 
 void Replica::advance_proposal(Proposal& proposal) {

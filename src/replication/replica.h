@@ -8,6 +8,7 @@
 #include "replication/lineage/snapshot_list.h"
 #include "replication/lineage/stored_lineage_reporter.h"
 #include "replication/reconfiguration/grant_requester.h"
+#include "replication/reconfiguration/holder_priority.h"
 #include "replication/reconfiguration/proposal.h"
 #include "replication/role/buddy_log.h"
 #include "replication/role/primary.h"
@@ -107,6 +108,8 @@ class Replica {
 
   // Needs nothing unless this is a member that could propose.
   PairReport make_report() const;
+  // See HolderPriority::delay_report.
+  MonotonicTime delay_report(Demand demand);
   void start_proposal(const ReceivedGrant& grant);
   void advance_proposal(Proposal& proposal);
   void refuse_held_requests(Proposal& proposal);
@@ -126,6 +129,7 @@ class Replica {
   std::variant<std::monostate, Primary, BuddyLog, Proposal> role_;
 
   GrantRequester requester_;
+  HolderPriority holder_priority_;
   std::unique_ptr<ReceivedGrant> waiting_grant_;      // For the first echo of the candidate.
   std::unique_ptr<ReceivedPrepare> waiting_prepare_;  // For space in the store.
   std::unique_ptr<Timer> poll_timer_;

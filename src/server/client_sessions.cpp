@@ -1,6 +1,7 @@
 #include "server/client_sessions.h"
 
 #include "common/log.h"
+#include "health/channel_monitor.h"
 
 namespace buddy {
 namespace {
@@ -52,6 +53,17 @@ class ClientSessions::Session final : public Connection::Handler {
                                                    : ClientPresence::kAbsent;
   }
 
+  ClientPath probe_path(MonotonicTime start_time) {
+    if (large_frame_time_ >= start_time) return ClientPath::kConfirmed;
+    if (!std::exchange(is_awaiting_large_frame_, true)) {
+      get_channel().send(PresenceProbe{}, Buffer::allocate_zeroed(ChannelMonitor::kPaddingBytes),
+                         Priority::kUrgent);
+    }
+    const Duration silence = owner_.runtime_.get_time() - get_channel().get_last_receive_time();
+    return silence < ChannelMonitor::kLimits.max_timeout ? ClientPath::kActive
+                                                         : ClientPath::kSilent;
+  }
+
   // Returns whether receiving is paused.
   bool apply_back_pressure() {
     const bool is_full = get_channel().get_unsent_bytes() > kMaxUnsentReplyBytes;
@@ -64,6 +76,10 @@ class ClientSessions::Session final : public Connection::Handler {
   void handle_frame(Connection& /*connection*/, Frame& frame) override {
     ClientRequest header;
     ClientPing ping;
+    if (frame.payload.size() >= kBlockBytes) {
+      large_frame_time_ = get_channel().get_last_receive_time();
+      is_awaiting_large_frame_ = false;
+    }
     if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
       owner_.on_request_({header, std::move(frame.payload), client_, number_,
                           get_channel().get_last_receive_time()});
@@ -88,6 +104,9 @@ class ClientSessions::Session final : public Connection::Handler {
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> probe_time_;
+  MonotonicTime large_frame_time_ = MonotonicTime::min();
+  // A client pads the first ping of a channel unasked.
+  bool is_awaiting_large_frame_ = true;
 };
 
 ClientSessions::ClientSessions(Runtime& runtime, DiskId disk,
@@ -124,6 +143,14 @@ ClientPresence ClientSessions::probe_client(ClientId client) {
     if (session->get_client() == client) presence = std::min(presence, session->probe_client());
   }
   return presence;
+}
+
+ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time) {
+  ClientPath path = ClientPath::kSilent;
+  for (const auto& [number, session] : sessions_) {
+    if (session->get_client() == client) path = std::min(path, session->probe_path(start_time));
+  }
+  return path;
 }
 
 std::string ClientSessions::describe_client(ClientId client) const {

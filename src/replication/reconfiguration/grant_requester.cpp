@@ -15,7 +15,8 @@ constexpr Duration kMinRetryDelay = 5ms;
 }  // namespace
 
 std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport report,
-                                                                 Epoch known_epoch, Demand demand) {
+                                                                 Epoch known_epoch, Demand demand,
+                                                                 MonotonicTime min_send_time) {
   Runtime& runtime = host_.get_runtime();
   const MonotonicTime now = runtime.get_time();
   const Duration client_age = std::exchange(report.age, {});
@@ -33,6 +34,10 @@ std::optional<MonotonicTime> GrantRequester::send_request_if_due(PairReport repo
       now < fault_start_time_ + kReportWindow && !is_bug_seeded("idle_volume_fails_over_at_once")) {
     finish_attempt();
     return fault_start_time_ + kReportWindow;
+  }
+  if (now < min_send_time) {
+    finish_attempt();
+    return min_send_time;
   }
   if (attempt_ == 0) {
     const bool has_changed = report != sent_report_ && !is_bug_seeded("refusal_delays_new_report");

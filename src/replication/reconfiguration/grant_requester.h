@@ -20,9 +20,11 @@ class GrantRequester {
   GrantRequester(ControlSender& host, VolumeId volume) : host_(host), volume_(volume) {}
 
   // Call it at each poll. It measures the age of `report`, unless that has no fault of its own.
-  // Returns when the next attempt may start, if that is in the future.
-  std::optional<MonotonicTime> send_request_if_due(PairReport report, Epoch known_epoch,
-                                                   Demand demand);
+  // No attempt starts before `min_send_time`. Returns when the next one may, if that is in the
+  // future.
+  std::optional<MonotonicTime> send_request_if_due(
+      PairReport report, Epoch known_epoch, Demand demand,
+      MonotonicTime min_send_time = MonotonicTime::min());
   bool is_awaiting(uint64_t attempt) const { return attempt != 0 && attempt == attempt_; }
 
   // Ends the attempt, and starts none for `delay` unless the report changes.

@@ -34,7 +34,42 @@ TEST_F(PartialPartitionTest, IdleHolderKeepsAPrimaryWhenTheBuddyLosesBoth) {
     partition_processes(*old_buddy, *old_primary);
     partition_processes(*old_buddy, get_client());
     cluster->run_for(2s);
-    check_known_stall(measure_stall(), "the buddy has replaced the primary");
+    EXPECT_LT(measure_stall() / 1ms, 100);
+  }
+}
+
+TEST_F(PartialPartitionTest, MemberThatReceivesNoLargePacketsLeavesTheFailoverToItsPartner) {
+  for (const bool is_primary : {true, false}) {
+    SCOPED_TRACE(is_primary);
+    start_cluster(make_stall_options(/*server_count=*/6));
+    cluster->run_for(3s);
+    const SimulatedServer& impaired = is_primary ? *old_primary : *old_buddy;
+    const SimulatedServer& partner = is_primary ? *old_buddy : *old_primary;
+    get_network().get_link(get_client().get_host(), impaired.get_host()).conditions = {
+        .max_segment_bytes = 1500};
+    partition_processes(impaired, partner);
+    isolate_from_controllers(partner);
+    cluster->run_for(2500ms);
+    for (const SimulatedController& controller : cluster->get_controllers()) {
+      get_network().unblock_link(partner.get_host(), controller.get_host());
+      get_network().unblock_link(controller.get_host(), partner.get_host());
+    }
+    EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
+    EXPECT_EQ(&get_primary(), &partner);
+  }
+}
+
+TEST_F(PartialPartitionTest, VolumeOfADeadHolderFailsOver) {
+  for (const bool has_waiting_client : {false, true}) {
+    SCOPED_TRACE(has_waiting_client);
+    start_cluster(make_stall_options(/*server_count=*/6));
+    cluster->run_for(3s);
+    get_client().lose_power();
+    cluster->crash_server(*old_primary);
+    if (has_waiting_client)
+      get_client(1).attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
+    const Duration timeout = (has_waiting_client ? kMaxDetectionTime : kStallBound) + 1s;
+    EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, timeout));
   }
 }
 

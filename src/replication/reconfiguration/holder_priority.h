@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/replica_host.h"
+
+namespace buddy {
+
+// A buddy forgets a client's Operation::kHandover after this time.
+inline constexpr Duration kHandoverLifetime = 2 * kHandoverInterval;
+
+// Makes the path of a volume's holder count in the choice of its pair. The controller knows no
+// holder, so a member delays each report that could move the volume away from it. Every delay is
+// bounded, because the holder may be dead, and other clients need service too.
+class HolderPriority {
+ public:
+  HolderPriority(ReplicaHost& host, VolumeId volume) : host_(host), volume_(volume) {}
+
+  void record_request(ClientId client) { last_client_ = client; }
+  // Returns whether the member should report this Operation::kHandover. That of another client
+  // neither replaces the holder's, nor reverses a swap of the roles at once.
+  bool accept_handover(const PendingRequest& request);
+  // This member was the primary, and is now the buddy.
+  void record_demotion();
+
+  // Call it at each poll. `detection_time` is set while the member could only replace a complete
+  // partner whose link is silent. That partner goes first unless the holder reaches this member.
+  // Returns when to ask again, or a time that has passed if the member may report.
+  MonotonicTime delay_report(std::optional<Duration> detection_time, bool has_waiting_request);
+
+ private:
+  // 0 if there is none.
+  ClientId find_holder() const;
+
+  ReplicaHost& host_;
+  const VolumeId volume_;
+  ClientId last_client_{};
+  MonotonicTime holder_complaint_expiry_ = MonotonicTime::min();
+  MonotonicTime hold_down_end_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> silence_start_time_;
+  // The delay of the current silence has ended.
+  bool may_report_ = false;
+};
+
+}  // namespace buddy
