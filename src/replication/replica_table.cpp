@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/seeded_bug.h"
+#include "health/stall_bound.h"
 #include "replication/copy_record.h"
 #include "replication/repair/damage_tracker.h"
 #include "replication/wire_codec.h"
@@ -89,6 +90,12 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
 }
 
 void ReplicaTable::handle_controller_message(const proto::ControllerMessage& message) {
+  if (!message.probed_disks().empty()) {
+    probed_links_.clear();
+    for (const uint64_t disk : message.probed_disks())
+      probed_links_.push_back(host_.get_link(DiskId{disk}));
+    probe_end_time_ = host_.get_runtime().get_time() + kStallBound;
+  }
   for (const auto& view : message.views()) get_replica(VolumeId{view.volume()}).handle_view(view);
   for (const auto& grant : message.grants()) {
     get_replica(VolumeId{grant.volume()}).handle_grant(grant);
@@ -145,6 +152,7 @@ void ReplicaTable::handle_store_progress() {
 }
 
 void ReplicaTable::poll() {
+  if (host_.get_runtime().get_time() >= probe_end_time_) probed_links_.clear();
   for (auto position = replicas_.begin(); position != replicas_.end();) {
     position->second.poll();
     position = position->second.is_disposable() ? replicas_.erase(position) : std::next(position);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "replication/replica.h"
 
@@ -18,7 +19,7 @@ class ReplicaTable {
   void handle_request(PendingRequest request);
   // Returns false if the frame is malformed.
   bool handle_peer_frame(const std::shared_ptr<PeerLink>& link, Frame& frame);
-  // Handles the views, grants, refusals and directives.
+  // Handles the views, grants, refusals and directives, and the requests to probe candidates.
   void handle_controller_message(const proto::ControllerMessage& message);
   // Returns whether the copy was deleted. A delayed release is refused.
   bool release_copy(VolumeId volume, Epoch number);
@@ -42,6 +43,8 @@ class ReplicaTable {
 
   ReplicaHost& host_;
   std::map<VolumeId, Replica> replicas_;
+  std::vector<std::shared_ptr<PeerLink>> probed_links_;
+  MonotonicTime probe_end_time_{};
   std::deque<std::pair<StorePosition, VolumeId>> durability_waiters_;
   // The prepares that wait for store capacity, in arrival order.
   std::deque<VolumeId> capacity_waiters_;

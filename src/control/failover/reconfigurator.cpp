@@ -32,6 +32,7 @@ Reconfigurator::Reconfigurator(LeaderContext& context, ServerSessions& sessions,
       sessions_(sessions),
       placement_(placement),
       verifier_(verifier),
+      probes_(context, sessions),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   for (size_t index = 0; index < kCauseNames.size(); ++index) context_.counts.add_causes();
 }
@@ -200,6 +201,8 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   const bool may_replace = finder.is_replacement_allowed();
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;
   if (replacement != nullptr) report.replacement = finder.rate_disk(*replacement);
+  if (replacement != nullptr && report.pair.is_stalled())
+    probes_.request_probes(sender, *replacement, message);
   report.is_network_congested = finder.is_network_congested();
   report.has_several_impaired_links = finder.has_several_impaired_links();
   report.partner_failure_rank = finder.get_failure_rank(other);

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 
+#include "control/failover/candidate_probes.h"
 #include "control/failover/overload_detector.h"
 #include "control/failover/replacement_finder.h"
 #include "control/membership/copy_verifier.h"
@@ -86,6 +87,7 @@ class Reconfigurator {
   ServerSessions& sessions_;
   Placement& placement_;
   CopyVerifier& verifier_;
+  CandidateProbes probes_;
   std::map<VolumeId, Directive> directives_;
   boost::unordered_flat_map<VolumeId, ReportPair> reports_;
   OverloadDetector overload_detector_;

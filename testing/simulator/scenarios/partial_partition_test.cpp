@@ -73,18 +73,21 @@ TEST_F(PartialPartitionTest, VolumeOfADeadHolderFailsOver) {
   }
 }
 
-TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateAmong30Servers) {
-  start_cluster(make_stall_options(/*server_count=*/30));
-  cluster->run_for(3s);
-  isolate_pair_except_from(*list_spares_in_primary_rack().back());
-  check_known_stall(measure_stall(), "servers without a link are tried in turn");
+TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateInItsOwnRack) {
+  for (const uint32_t server_count : {30U, 90U, 255U}) {
+    SCOPED_TRACE(server_count);
+    start_cluster(make_stall_options(server_count));
+    cluster->run_for(3s);
+    isolate_pair_except_from(*list_spares_in_primary_rack().back());
+    EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
+  }
 }
 
-TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateAmong90Servers) {
-  start_cluster(make_stall_options(/*server_count=*/90));
+TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateAmong300Servers) {
+  start_cluster(make_stall_options(/*server_count=*/300));
   cluster->run_for(3s);
   isolate_pair_except_from(*list_spares_in_primary_rack().back());
-  check_known_stall(measure_stall(), "servers without a link are tried in turn");
+  check_known_stall(measure_stall(), "above 256 disks, servers without a link are tried in turn");
 }
 
 TEST_F(PartialPartitionTest, SurvivorThatReachesOnlyTheStandbysGetsAFailover) {

@@ -145,6 +145,9 @@ class RestoredSnapshotTest : public SnapshotScenarioTest {
     expected_ = read_snapshot(*old_primary);
     ASSERT_TRUE(cluster->write_blocks(volume, 0));
     SimulatedServer& new_buddy = replace_buddy();
+    // Once the holder answers, it queues the report whose answer is the view without the snapshot.
+    get_network().unblock_link(get_client().get_host(), old_buddy->get_host());
+    get_network().unblock_link(old_buddy->get_host(), get_client().get_host());
     cluster->run_for(2s);
     take_backup();
     get_network().heal_partitions();
