@@ -25,6 +25,7 @@ class ControllerProcess final : public Controller {
               .get_reachable_disk_count = [this] { return monitor_.get_reachable_count(); },
               .is_leader_needed = [this] { return monitor_.is_leader_needed(); },
               .has_silent_zone = [this] { return monitor_.has_silent_zone(); },
+              .has_unanswered_report = [this] { return monitor_.has_unanswered_report(); },
               .send_heartbeat = [this] { processes_.send_leader_heartbeat(); }}),
         monitor_(
             runtime, log_.get_state(), connections_,

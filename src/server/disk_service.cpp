@@ -168,6 +168,12 @@ ControlSession::Handlers DiskService::make_control_handlers() {
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
+    heartbeat.set_has_unanswered_report(
+        heartbeat.lacks_leader() &&
+        std::ranges::any_of(replicas_.get_replicas(), [](const auto& entry) {
+          const Replica& replica = entry.second;
+          return replica.is_member() && (!replica.has_role() || !replica.has_healthy_partner());
+        }));
   };
   const auto complete_batch = [this](proto::ServerMessage& batch) {
     damage_.add_report(batch);

@@ -205,11 +205,12 @@ bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const bool has_no_other_leader =
       state.log_index == 0 ? options_.index == 0 : state.leader_name == options_.name;
   return has_no_other_leader ||
-         takeover_policy_.should_take_over(read_start_time,
-                                           {.leader_disk_count = leader_disk_count_,
-                                            .own_disk_count = handlers_.get_reachable_disk_count(),
-                                            .is_leader_needed = handlers_.is_leader_needed(),
-                                            .has_silent_zone = handlers_.has_silent_zone()});
+         takeover_policy_.should_take_over(
+             read_start_time, {.leader_disk_count = leader_disk_count_,
+                               .own_disk_count = handlers_.get_reachable_disk_count(),
+                               .is_leader_needed = handlers_.is_leader_needed(),
+                               .has_silent_zone = handlers_.has_silent_zone(),
+                               .has_unanswered_report = handlers_.has_unanswered_report()});
 }
 
 bool ReplicatedLog::contains_seen_position() const {

@@ -31,6 +31,7 @@ class ReplicatedLog {
     std::function<uint32_t()> get_reachable_disk_count;
     std::function<bool()> is_leader_needed;
     std::function<bool()> has_silent_zone;
+    std::function<bool()> has_unanswered_report;
     // To the standbys, which call record_leader_heartbeat.
     std::function<void()> send_heartbeat;
   };

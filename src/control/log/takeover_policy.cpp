@@ -16,6 +16,8 @@ constexpr Duration kMaxRecordInterval = 2 * kMaxLogLatency + kLivenessInterval;
 constexpr Duration kMinSilenceTimeout = kLivenessInterval + kLogPollInterval * 3 / 2;
 // A takeover interrupts the fills, so the shorter timeouts apply only while the leader is needed.
 constexpr Duration kIdleTimeout = 1500ms;
+// A server whose own port drops its large reports would depose every leader in turn.
+constexpr Duration kReportTakeoverInterval = 2min;
 // The leader's work in an outage delays it in proportion to the volumes. Each takeover multiplies
 // this allowance by kBackoffFactor, until a leader appends steadily for kSteadyPeriod.
 constexpr Duration kAllowancePerVolume = 1us;
@@ -85,12 +87,19 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
     return true;
   }
 
-  if (uint64_t{heartbeats.own_disk_count} * 4 <= uint64_t{heartbeats.leader_disk_count} * 5) {
+  const bool is_leader_isolated =
+      uint64_t{heartbeats.own_disk_count} * 4 > uint64_t{heartbeats.leader_disk_count} * 5;
+  const bool is_report_lost = heartbeats.has_unanswered_report &&
+                              heartbeats.own_disk_count > heartbeats.leader_disk_count &&
+                              read_time_ >= next_report_takeover_time_;
+  if (!is_leader_isolated && !is_report_lost) {
     isolation_start_time_.reset();
     return false;
   }
   if (!isolation_start_time_) isolation_start_time_ = read_time_;
-  return read_time_ - *isolation_start_time_ >= get_timeout(kIdleTimeout, is_needed);
+  if (read_time_ - *isolation_start_time_ < get_timeout(kIdleTimeout, is_needed)) return false;
+  if (!is_leader_isolated) next_report_takeover_time_ = read_time_ + kReportTakeoverInterval;
+  return true;
 }
 
 Duration TakeoverPolicy::get_poll_interval(MonotonicTime now) const {

@@ -29,13 +29,14 @@ struct HeartbeatSummary {
   // See HeartbeatMonitor.
   bool is_leader_needed = false;
   bool has_silent_zone = false;
+  bool has_unanswered_report = false;
 };
 
 // Decides when a standby replaces the leader, which is when:
 //
 // - its heartbeats and its records have stopped together;
 // - its records have stopped for longer than a slow log explains; or
-// - it hears far fewer disks than this standby.
+// - it hears far fewer disks than this standby, or any fewer while a report is unanswered.
 //
 // Safety does not depend on it: the log's compare-and-swap fences the old leader.
 class TakeoverPolicy {
@@ -72,8 +73,9 @@ class TakeoverPolicy {
   // nothing.
   std::optional<MonotonicTime> heartbeat_time_;
   HealthEstimator heartbeat_estimator_;
-  // Since when the leader has heard far fewer disks than this standby.
+  // Since when the leader has heard too few disks than this standby.
   std::optional<MonotonicTime> isolation_start_time_;
+  MonotonicTime next_report_takeover_time_ = MonotonicTime::min();
 
   size_t volume_count_ = 0;
   // The takeovers since a leader last appended steadily.

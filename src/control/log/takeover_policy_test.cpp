@@ -60,6 +60,16 @@ TEST_F(TakeoverPolicyTest, UsesTheShortTimeoutOnlyWhileTheLeaderIsNeeded) {
   EXPECT_NEAR(poll_until_takeover(kWaitingFleet), 175, 10);
 }
 
+TEST_F(TakeoverPolicyTest, ReplacesALeaderThatMissesOneDiskOnlyForAReportAndOnlyOnce) {
+  EXPECT_FALSE(append_records(100, kLivenessInterval, {8, 9, /*is_leader_needed=*/true}));
+  HeartbeatSummary heartbeats{
+      .leader_disk_count = 9, .own_disk_count = 9, .has_unanswered_report = true};
+  EXPECT_FALSE(append_records(100, kLivenessInterval, heartbeats));
+  heartbeats.leader_disk_count = 8;
+  EXPECT_TRUE(append_records(20, kLivenessInterval, heartbeats));
+  EXPECT_FALSE(append_records(1000, kLivenessInterval, heartbeats));
+}
+
 TEST_F(TakeoverPolicyTest, ToleratesSlowAppendsOfALeaderThatSendsHeartbeats) {
   is_leader_cut_from_log_ = true;
   append_records(1, kLivenessInterval);

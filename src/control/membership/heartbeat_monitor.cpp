@@ -20,6 +20,9 @@ constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kZoneTimeout = ChannelMonitor::kLimits.min_timeout;
 constexpr size_t kMinLateServerCount = 3;
 
+// After a partition: a pending connect's timeout, and the longest delay before the next.
+constexpr Duration kMaxReconnectTime = 4s;
+
 constexpr Duration kProbationDuration = 9s;
 constexpr size_t kMaxLossTimeCount = 8;
 
@@ -105,6 +108,7 @@ void HeartbeatMonitor::handle_heartbeat(ConnectionId connection,
     on_changed_(disk->id);
   }
   entry.lacks_leader = heartbeat.lacks_leader();
+  entry.has_unanswered_report = heartbeat.has_unanswered_report();
   set_reachable(entry, true);
 }
 
@@ -124,6 +128,14 @@ bool HeartbeatMonitor::is_leader_needed() const {
     if (now >= get_overdue_time(entry)) ++overdue_count;
   }
   return overdue_count * 10 > reachable_count_;
+}
+
+bool HeartbeatMonitor::has_unanswered_report() const {
+  const MonotonicTime now = runtime_.get_time();
+  return std::ranges::any_of(entries_, [now](const Entry& entry) {
+    return entry.has_unanswered_report && entry.status.is_reachable &&
+           now - entry.status.change_time >= kMaxReconnectTime;
+  });
 }
 
 bool HeartbeatMonitor::has_silent_zone() const {

@@ -28,6 +28,7 @@ class HeartbeatMonitor {
     ConnectionId connection{};
     MonotonicTime receive_time{};
     bool lacks_leader = false;
+    bool has_unanswered_report = false;
     bool is_overdue = false;
     // Its zone has been silent since its last heartbeat, which makes the next one overdue at once.
     bool is_zone_silent = false;
@@ -54,6 +55,9 @@ class HeartbeatMonitor {
   // Whether a server waits for the leader, or soon will because a tenth of the heartbeats are
   // overdue.
   bool is_leader_needed() const;
+  // Whether a disk waits for the leader's answer to a report. One that has just returned does not
+  // count, because it reconnects to the controllers in any order.
+  bool has_unanswered_report() const;
   // Whether a zone has fallen silent so recently that its disks still count as reachable.
   bool has_silent_zone() const;
 

@@ -93,9 +93,9 @@ TEST_F(PartialPartitionTest, MemberFindsItsOnlyCandidateAmong300Servers) {
 TEST_F(PartialPartitionTest, SurvivorThatReachesOnlyTheStandbysGetsAFailover) {
   start_cluster(make_stall_options(/*server_count=*/9));
   partition_processes(*old_buddy, *cluster->find_leader());
-  cluster->run_for(2s);
+  cluster->run_for(5s);
   cluster->crash_server(*old_primary);
-  check_known_stall(measure_stall(), "no standby forwards a report or takes over for one server");
+  EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
 }
 
 }  // namespace
