@@ -72,3 +72,21 @@ def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
     with check_known_bug():
         assert rollback.returncode == 0
     assert cluster.read_volume("disk", 64 * MIB) == b"a" * 64 * MIB
+
+
+@known_bug("a complete temporary buddy becomes the primary, which ignores its own spare space")
+def test_outage_of_unwritten_volumes_leaves_reserved_space(create_cluster):
+    cluster = create_cluster("--servers", 3, "--capacity", "128M")
+    size_bytes = 36 * MIB
+    cluster.run("volume", "create", "disk", "--count", 3, "--size", size_bytes)
+    volumes = cluster.run_json("volume", "list")
+    healthy_name, = (volume["name"] for volume in volumes
+                     if "server-3" not in (volume["primary"], volume["buddy"]))
+    cluster.kill("server-3")
+    exports = [TimedExport(cluster, volume["name"], timeout_seconds=8) for volume in volumes
+               if volume["name"] != healthy_name]
+    for export in exports:
+        export.fill_range(0, size_bytes, b"a")  # It may wait for space.
+    outcome, _ = TimedExport(cluster, healthy_name).fill_range(0, size_bytes, b"b")
+    with check_known_bug():
+        assert outcome == "ok"
