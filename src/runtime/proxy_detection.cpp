@@ -1,6 +1,10 @@
 #include "runtime/proxy_detection.h"
 
 #include <fnmatch.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -16,6 +20,8 @@
 #include <vector>
 
 #include <fmt/format.h>
+
+#include "runtime/file_descriptor.h"
 
 namespace buddy {
 namespace {
@@ -72,33 +78,54 @@ std::map<std::string, std::string> list_sockets(pid_t pid) {
   return sockets;
 }
 
-// Whether `is_match` is true for the fields of one of `inodes` in /proc/PID/net/`table`, or that
-// file exists and cannot be read. Removes the inodes that it finds. A table can take milliseconds.
-bool has_socket(pid_t pid, const char* table, size_t inode_index, std::set<std::string>& inodes,
-                bool (*is_match)(const Words&)) {
-  std::ifstream file(fmt::format("/proc/{}/net/{}", pid, table));
+// Whether one of `inodes` is a Unix stream socket that listens or has been accepted, or their table
+// cannot be read. Removes the inodes that it finds.
+bool has_unix_server(pid_t pid, std::set<std::string>& inodes) {
+  std::ifstream file(fmt::format("/proc/{}/net/unix", pid));
   if (!file.is_open()) return errno != ENOENT;
-  for (std::string line; std::getline(file, line);) {
+  for (std::string line; !inodes.empty() && std::getline(file, line);) {
     std::istringstream stream(line);
     const Words fields(std::istream_iterator<std::string>(stream), {});
-    if (fields.size() > inode_index && inodes.erase(fields[inode_index]) != 0 && is_match(fields)) {
+    // Only those sockets have a path, which follows the inode.
+    if (fields.size() > 6 && inodes.erase(fields[6]) != 0 && fields[4] == "0001" &&
+        fields.size() > 7) {
       return true;
     }
   }
   return false;
 }
 
-// A stream socket has a path only if it listens or has been accepted.
-bool is_unix_server(const Words& fields) {
-  return fields[4] == "0001" && fields.size() > 7;
-}
-
-// A listener's remote port is 0.
-bool is_tcp_listener_or_remote(const Words& fields) {
-  const auto get_host = [](const std::string& address) {
-    return address.substr(0, address.find(':'));
-  };
-  return fields[2].ends_with(":0000") || get_host(fields[1]) != get_host(fields[2]);
+// Whether one of `inodes` is a TCP socket of this network namespace that listens or has a remote
+// peer, or the kernel does not tell. Unlike /proc/net/tcp, the request omits the connections in
+// TIME_WAIT, of which a busy host has so many that they would block the caller for 0.1 s.
+bool has_tcp_listener_or_remote(const std::set<std::string>& inodes) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req body;
+  } request{};
+  // This type of request covers IPv4 and IPv6.
+  request.header = {.nlmsg_len = sizeof(request),
+                    .nlmsg_type = TCPDIAG_GETSOCK,
+                    .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP};
+  request.body.idiag_states = ((2U << TCP_CLOSING) - 1) & ~(1U << TCP_TIME_WAIT);
+  const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (!kernel.is_open() || send(kernel.get(), &request, sizeof(request), 0) < 0) return true;
+  alignas(nlmsghdr) std::array<char, 32768> buffer{};
+  while (true) {
+    ssize_t size = recv(kernel.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (size <= 0) return true;
+    for (auto* header = reinterpret_cast<nlmsghdr*>(buffer.data()); NLMSG_OK(header, size);
+         header = NLMSG_NEXT(header, size)) {
+      if (header->nlmsg_type == NLMSG_ERROR) return true;
+      if (header->nlmsg_type == NLMSG_DONE) return *static_cast<int*>(NLMSG_DATA(header)) != 0;
+      const auto& entry = *static_cast<inet_diag_msg*>(NLMSG_DATA(header));
+      if ((entry.idiag_state == TCP_LISTEN ||
+           !std::ranges::equal(entry.id.idiag_src, entry.id.idiag_dst)) &&
+          inodes.contains(std::to_string(entry.idiag_inode))) {
+        return true;
+      }
+    }
+  }
 }
 
 bool is_in_own_network(pid_t pid) {
@@ -106,7 +133,7 @@ bool is_in_own_network(pid_t pid) {
   return fs::equivalent(fmt::format("/proc/{}/ns/net", pid), "/proc/self/ns/net", error);
 }
 
-// For a socket that no table lists.
+// For a socket that the table of Unix sockets does not list.
 bool may_be_foreign_stream(pid_t pid, const std::string& descriptor) {
   // Older kernels give every Unix socket the protocol UNIX.
   constexpr std::array kProtocols = {"MPTCP*", "UNIX", "UNIX-STREAM", "AF_VSOCK"};
@@ -115,19 +142,18 @@ bool may_be_foreign_stream(pid_t pid, const std::string& descriptor) {
   if (getxattr(path.c_str(), "system.sockprotoname", name.data(), name.size() - 1) <= 0)
     return false;
   const std::string protocol = name.data();
-  // The tables also omit a TCP socket whose connection has ended, which a reconnecting client has.
-  return protocol.starts_with("TCP") ? !is_in_own_network(pid)
-                                     : has_matching_name(protocol, kProtocols);
+  if (protocol.starts_with("TCP")) return !is_in_own_network(pid);
+  // Any program can inherit such a socket as a standard stream.
+  return std::stoi(descriptor) > 2 && has_matching_name(protocol, kProtocols);
 }
 
-// Whether one of `inodes`, which no table lists, is a stream socket. It may be a listener of
-// another network namespace. Any program can inherit such a socket as a standard stream.
+// Whether one of `inodes` is a stream socket that this process cannot look up. It may be a listener
+// of another network namespace.
 bool has_unlisted_stream(pid_t pid, const std::set<std::string>& inodes) {
   // Another thread may have closed a socket since the first listing.
   return std::ranges::any_of(list_sockets(pid), [&](const auto& socket) {
     const auto& [descriptor, inode] = socket;
-    return std::stoi(descriptor) > 2 && inodes.contains(inode) &&
-           may_be_foreign_stream(pid, descriptor);
+    return inodes.contains(inode) && may_be_foreign_stream(pid, descriptor);
   });
 }
 
@@ -143,10 +169,9 @@ bool may_be_proxy(pid_t pid) {
   }
   std::set<std::string> inodes;
   for (const auto& [descriptor, inode] : sockets) inodes.insert(inode);
-  return inodes.size() > 1 && (has_socket(pid, "unix", 6, inodes, is_unix_server) ||
-                               has_socket(pid, "tcp", 9, inodes, is_tcp_listener_or_remote) ||
-                               has_socket(pid, "tcp6", 9, inodes, is_tcp_listener_or_remote) ||
-                               (!inodes.empty() && has_unlisted_stream(pid, inodes)));
+  if (inodes.size() == 1) return false;
+  return has_unix_server(pid, inodes) || (!inodes.empty() && (has_tcp_listener_or_remote(inodes) ||
+                                                              has_unlisted_stream(pid, inodes)));
 }
 
 }  // namespace buddy
