@@ -24,6 +24,13 @@ std::string get_error_name(ErrorCode code) {
   return kNames.contains(code) ? kNames.at(code) : std::to_string(static_cast<int>(code));
 }
 
+void write_until_success(Volume& volume) {
+  volume.write_async(0, std::array<std::byte, 512>{},
+                     [&volume](const std::optional<buddy::api::Error>& error) {
+                       if (error) write_until_success(volume);
+                     });
+}
+
 std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
                         const std::string& command, const std::string& name) {
   std::array<std::byte, 512> sector{};
@@ -41,6 +48,8 @@ std::string run_command(Client& client, std::map<std::string, Volume>& volumes,
   } else if (command == "write_async_and_detach") {
     volumes.at(name).write_async(0, sector, [](const std::optional<buddy::api::Error>&) {});
     volumes.at(name).detach();
+  } else if (command == "write_until_success") {
+    write_until_success(volumes.at(name));
   } else if (command == "start_slow_callback") {
     const auto started = std::make_shared<std::promise<void>>();
     volumes.at(name).write_async(0, sector, [started](const std::optional<buddy::api::Error>&) {

@@ -1,6 +1,7 @@
 """Single calls of the client library, around refusals and timeouts."""
 
 import contextlib
+import select
 import subprocess
 import time
 
@@ -137,3 +138,16 @@ def test_lookup_observes_io_timeout_behind_a_slow_callback(cluster, start_client
     assert client.call_method("look_up_size_bytes", "disk") == "kTimeout"
     with check_known_bug():
         assert time.monotonic() - start_time < 7
+
+
+@known_bug("the destructor waits for the requests that callbacks start, and those fail at once")
+def test_destructor_returns_although_a_callback_resubmits_after_every_error(start_client):
+    client = start_client(io_timeout_seconds=2)
+    client.attach_volume("disk")
+    wait_until(lambda: client.call_method("detach", "disk") == "ok", "the volume is detached")
+    assert client.call_method("write_until_success", "disk") == "ok"
+    print("destroy disk", file=client.process.stdin, flush=True)
+    has_output = bool(select.select([client.process.stdout], [], [], 10)[0])
+    assert client.process.poll() is None
+    with check_known_bug():
+        assert has_output
