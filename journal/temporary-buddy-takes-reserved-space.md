@@ -13,7 +13,15 @@ Placement checked the floor only when it chose an empty buddy, and a server knew
 
 Views name the copies without a reservation, and each server computes its spare space. Without any, writes to such a
 buddy wait, and it is replaced by a server that has some. Letting all writes succeed is impossible: in that case two
-servers cannot hold two copies of everything. Limiting the used bytes instead would not protect thin volumes.
+servers cannot hold two copies of everything.
+
+The first version counted unwritten reservations as taken. The model that tested the core showed that one absent server
+then stalled writes on disks that were 12% used (`test_outage_stalls_no_write_while_the_disks_are_mostly_empty`). That was
+worse than the bug, so the limit now applies only to a disk that is 95% used. Unwritten reservations therefore remain
+unprotected (`test_outage_leaves_unwritten_reservations`).
+
+That model also found that only a client's write caused the replacement, so a rollback waited
+(`test_rollback_leaves_a_buddy_without_spare_space`).
 
 ## Test
 

@@ -55,8 +55,9 @@ def test_snapshots_leave_the_space_of_other_volumes(create_cluster):
     for name in names[1:]:
         cluster.run("snapshot", "create", f"{name}@first", check=False)
     for name in names[1:]:
-        export = TimedExport(cluster, name)
-        if export.fill_range(0, 5 * MIB, b"b")[0] != "ok":
+        outcome, _ = TimedExport(cluster, name).fill_range(0, 5 * MIB, b"b")
+        assert outcome in ("ok", "ENOSPC")
+        if outcome == "ENOSPC":
             break
     assert_overwrites_succeed(cluster, names[:1], 5 * MIB)
 

@@ -21,7 +21,6 @@ def kill_buddy(cluster, name):
     cluster.kill(cluster.get_volume(name)["buddy"])
 
 
-@known_bug("a temporary buddy takes no write beyond its disk's unreserved space")
 def test_outage_stalls_no_write_while_the_disks_are_mostly_empty(create_cluster):
     cluster = create_reserved_cluster(create_cluster)
     name = cluster.run_json("volume", "list")[0]["name"]
@@ -29,11 +28,9 @@ def test_outage_stalls_no_write_while_the_disks_are_mostly_empty(create_cluster)
     assert export.write_data(0, b"a" * MIB) == "ok"
     kill_buddy(cluster, name)
     outcome, _ = export.fill_range(0, 80 * MIB, b"b")
-    with check_known_bug():
-        assert outcome == "ok"
+    assert outcome == "ok"
 
 
-@known_bug("the members swap their roles before the write has waited long enough for ENOSPC")
 def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "128M")
     names = [f"disk{index}" for index in range(12)]
@@ -45,11 +42,25 @@ def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_clust
     exports = (TimedExport(cluster, name, TIMEOUT_SECONDS) for name in names)
     outcomes = (export.fill_range(0, 5 * MIB, b"b")[0] for export in exports)
     outcome = next(outcome for outcome in outcomes if outcome != "ok")
+    assert outcome == "ENOSPC"
+
+
+@known_bug("temporary buddies may fill the part of a reservation that is still unwritten")
+def test_outage_leaves_unwritten_reservations(create_cluster):
+    cluster = create_cluster("--servers", 3, "--capacity", "128M")
+    cluster.run("volume", "create", "disk", "--count", 3, "--size", "32M")
+    volumes = cluster.run_json("volume", "list")
+    cluster.kill("server-3")
+    for volume in volumes:
+        if "server-3" in (volume["primary"], volume["buddy"]):
+            assert TimedExport(cluster, volume["name"]).fill_range(0, 32 * MIB, b"a")[0] == "ok"
+    name, = (volume["name"] for volume in volumes
+             if "server-3" not in (volume["primary"], volume["buddy"]))
+    outcome, _ = TimedExport(cluster, name, TIMEOUT_SECONDS).fill_range(0, 32 * MIB, b"b")
     with check_known_bug():
-        assert outcome == "ENOSPC"
+        assert outcome == "ok"
 
 
-@known_bug("a rollback's writes do not cause the replacement of a buddy without spare space")
 def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
     cluster = create_cluster("--servers", 4, "--capacity", "1G", "--no-start")
     path, line = cluster.directory / "topology.toml", 'name = "server-3"\n'
@@ -69,8 +80,7 @@ def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
         with contextlib.suppress(subprocess.TimeoutExpired):
             rollback.wait(TIMEOUT_SECONDS)
         rollback.kill()
-    with check_known_bug():
-        assert rollback.returncode == 0
+    assert rollback.returncode == 0
     assert cluster.read_volume("disk", 64 * MIB) == b"a" * 64 * MIB
 
 

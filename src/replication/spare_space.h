@@ -1,7 +1,7 @@
 #pragma once
 
-// A disk's *spare space* is the capacity that no copy has reserved or filled. A copy without a
-// reservation, and snapshots that have outgrown theirs, may grow only while some remains.
+// A disk has *spare space* until it is nearly full, and copies have reserved or filled the rest. A
+// copy without a reservation, and snapshots that have outgrown theirs, may grow only until then.
 
 #include "replication/volume_view.h"
 #include "storage/store.h"

@@ -14,6 +14,9 @@ namespace {
 
 // Twice the client's limit, because abandoned attempts may still be queued.
 constexpr size_t kMaxQueuedRequests = 2 * kMaxRequestsInFlight;
+// Lets the store find replaced blocks. It ends before a client complains, because the members
+// would then swap their roles, and the wait would start again.
+constexpr Duration kSnapshotSpaceTimeout = 1s;
 
 bool is_query(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kBlockStatus;
@@ -127,7 +130,18 @@ void Primary::poll() {
   }
   if (!has_requests()) return;
   advance_queues();
-  refuse_requests(host_.get_runtime().get_time() - kServerHoldTimeout, ReplyStatus::kUnavailable);
+  const MonotonicTime now = host_.get_runtime().get_time();
+  while (!append_queue_.empty() && is_limited_by_snapshots()) {
+    const PendingRequest& request = append_queue_.front();
+    if (request.header.operation != Operation::kWrite ||
+        now < request.arrival_time + kSnapshotSpaceTimeout) {
+      break;
+    }
+    send_refusal(request, ReplyStatus::kNoSpace);
+    merge_cache_.release(request.header);
+    append_queue_.pop_front();
+  }
+  refuse_requests(now - kServerHoldTimeout, ReplyStatus::kUnavailable);
 }
 
 bool Primary::has_backlog() const {

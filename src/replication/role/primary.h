@@ -27,8 +27,11 @@ class Primary {
   bool has_requests() const { return count_requests() > 0; }
   // A request has waited for its commit for kMaxDetectionTime.
   bool has_backlog() const;
-  // A write waits, because the buddy has neither a reservation nor spare space.
-  bool awaits_spare_space() const { return !append_queue_.empty() && log_.is_buddy_limited(); }
+  // A write or a rollback waits, because the buddy has neither a reservation nor spare space.
+  bool awaits_spare_space() const {
+    return (!append_queue_.empty() || fence_.get_rollback_snapshot() != 0) &&
+           log_.is_buddy_limited();
+  }
   // See PrimaryLog.
   bool is_tail_unacknowledged() const { return log_.is_tail_unacknowledged(); }
   bool is_blocked_by_full_buddy() const { return log_.find_blocking_entry() != nullptr; }
