@@ -34,7 +34,6 @@ def list_pending_flags(cluster):
 
 
 # The write precedes the snapshot only if the pair serves throughout the partition.
-@known_bug("a pending snapshot outlives its interrupted command", is_intermittent=True)
 @in_private_namespaces
 def test_interrupted_snapshot_holds_no_later_write(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 2)
@@ -55,8 +54,7 @@ def test_interrupted_snapshot_holds_no_later_write(create_cluster):
             handle.poll(-1)
     wait_until(lambda: not any(list_pending_flags(cluster)), "the snapshot is decided")
     content = list_pending_flags(cluster) and cluster.read_volume("disk@first", len(SECTOR))
-    with check_known_bug():
-        assert content != SECTOR
+    assert content != SECTOR
 
 
 @known_bug("a snapshot stays pending until both members reach the control leader",

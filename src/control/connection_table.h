@@ -38,6 +38,7 @@ class ConnectionTable {
   void send_message(ConnectionId id, FrameType type, const google::protobuf::MessageLite& message);
   void close(ConnectionId id, std::string_view reason);
 
+  bool is_open(ConnectionId id) const { return channels_.find(id) != nullptr; }
   size_t get_count() const { return channels_.size(); }
   // Connections that are accepted later have higher identifiers.
   ConnectionId get_last_id() const { return last_id_; }

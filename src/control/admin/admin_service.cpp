@@ -39,6 +39,7 @@ void AdminService::handle_request(ConnectionId connection, Request request) {
 
 void AdminService::handle_closed_connection(ConnectionId connection) {
   backups_.handle_closed_connection(connection);
+  lineages_.handle_closed_connection();
 }
 
 void AdminService::execute_waiting_calls() {
@@ -146,7 +147,7 @@ void AdminService::send_change_reply(const Call& call) {
   if (!request.has_create_snapshot() && !request.has_roll_back_volume())
     return send_changed_object(call);
   lineages_.call_when_finished(*get_changed_volume_name(request), request.request_id(),
-                               [this, call](const Result<>& result) {
+                               call.connection, [this, call](const Result<>& result) {
                                  result ? send_changed_object(call) : send_result(call, result);
                                });
 }

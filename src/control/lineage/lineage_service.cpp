@@ -14,6 +14,7 @@ namespace {
 using Snapshot = proto::VolumeSnapshot;
 
 constexpr Duration kSnapshotTimeout = 20s;
+constexpr Duration kCommandReconnectTimeout = 6s;
 constexpr Duration kWaiterCheckInterval = 1s;
 constexpr size_t kMaxListedNames = 5;
 
@@ -170,7 +171,8 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
             fmt::format("volume '{}' was not reserved for the rollback", volume_name)};
   }
   if (code == ErrorCode::kTimeout) {
-    return {code, fmt::format("volume '{}' has not served for {} s, so the snapshot is cancelled",
+    return {code, fmt::format("volume '{}' has not served for {} s, or the request's connection "
+                              "has closed, so the snapshot is cancelled",
                               volume_name, kSnapshotTimeout / 1s)};
   }
   return {code,
@@ -231,6 +233,7 @@ Result<> check_reservation(const Volume& volume, const proto::VolumeReservation&
 LineageService::LineageService(LeaderContext& context, Placement& placement)
     : context_(context),
       placement_(placement),
+      reconnect_deadline_(context.runtime.get_time() + kCommandReconnectTimeout),
       timer_(context.runtime.create_timer([this] { finish_waiters(); })) {}
 
 Result<> LineageService::create_snapshot(const Volume& volume, const proto::CreateSnapshot& request,
@@ -325,9 +328,9 @@ Result<> LineageService::check_deletable(const Volume& volume) const {
 }
 
 void LineageService::call_when_finished(const std::string& volume_name, uint64_t request_id,
-                                        Callback callback) {
-  waiters_.push_back({volume_name, request_id, context_.runtime.get_time() + kSnapshotTimeout,
-                      std::move(callback)});
+                                        ConnectionId connection, Callback callback) {
+  waiters_.push_back({volume_name, request_id, connection,
+                      context_.runtime.get_time() + kSnapshotTimeout, std::move(callback)});
   timer_->start(0s);
 }
 
@@ -345,6 +348,10 @@ void LineageService::handle_state_change() {
     const Volume* volume = context_.state.volumes.find(entry.first);
     return volume == nullptr || !has_unreplicated_change(volume->get_lineage());
   });
+  if (!waiters_.empty()) timer_->start(0s);
+}
+
+void LineageService::handle_closed_connection() {
   if (!waiters_.empty()) timer_->start(0s);
 }
 
@@ -423,6 +430,10 @@ void LineageService::decide_snapshots(const Volume& volume, const proto::Lineage
   std::vector<uint64_t> request_ids;
   for (Snapshot& snapshot : *lineage.mutable_snapshots()) {
     if (!is_pending(snapshot)) continue;
+    if (!has_connected_waiter(snapshot.request_id())) {
+      if (context_.runtime.get_time() >= reconnect_deadline_) cancel_snapshot(volume, snapshot);
+      return;  // The primary repeats its report.
+    }
     snapshot.set_sequence(sequence);
     snapshot.set_is_unreplicated(!is_bug_seeded("snapshot_is_published_before_stored"));
     // The volume may have grown, and been written there, since the request.
@@ -505,23 +516,37 @@ std::optional<Result<>> LineageService::get_outcome(const Waiter& waiter) const 
       make_failure(static_cast<ErrorCode>(record->error_code()), waiter.volume_name));
 }
 
+bool LineageService::has_connected_waiter(uint64_t request_id) const {
+  return std::ranges::any_of(waiters_, [&](const Waiter& waiter) {
+    return waiter.request_id == request_id && context_.connections.is_open(waiter.connection);
+  });
+}
+
+void LineageService::cancel_snapshot(const Volume& volume, const Snapshot& snapshot) {
+  log_event(LogLevel::kWarning, "snapshot_cancelled", "volume={} snapshot={}", volume.name,
+            snapshot.name());
+  proto::Lineage lineage = volume.get_lineage();
+  erase_snapshots(
+      lineage, [&](const Snapshot& other) { return other.request_id() == snapshot.request_id(); });
+  queue_lineage(context_, volume, std::move(lineage),
+                make_failure_entry(snapshot.request_id(), ErrorCode::kTimeout));
+}
+
 void LineageService::cancel_overdue_snapshot(const Waiter& waiter) {
+  if (context_.runtime.get_time() < waiter.deadline &&
+      (context_.connections.is_open(waiter.connection) ||
+       has_connected_waiter(waiter.request_id))) {
+    return;
+  }
   const auto entry = context_.state.volume_ids.find(waiter.volume_name);
-  if (context_.runtime.get_time() < waiter.deadline || entry == context_.state.volume_ids.end() ||
-      context_.has_pending_change(entry->second)) {
+  if (entry == context_.state.volume_ids.end() || context_.has_pending_change(entry->second)) {
     return;
   }
   const Volume& volume = *context_.state.volumes.find(entry->second);
   const Snapshot* overdue =
       find_snapshot(volume.get_lineage(), waiter.request_id, &Snapshot::request_id);
-  if (volume.is_unconfirmed || overdue == nullptr || !is_pending(*overdue)) return;
-  log_event(LogLevel::kWarning, "snapshot_cancelled", "volume={} snapshot={}", volume.name,
-            overdue->name());
-  proto::Lineage lineage = volume.get_lineage();
-  erase_snapshots(lineage,
-                  [&](const Snapshot& other) { return other.request_id() == waiter.request_id; });
-  queue_lineage(context_, volume, std::move(lineage),
-                make_failure_entry(waiter.request_id, ErrorCode::kTimeout));
+  if (!volume.is_unconfirmed && overdue != nullptr && is_pending(*overdue))
+    cancel_snapshot(volume, *overdue);
 }
 
 void LineageService::finish_waiters() {

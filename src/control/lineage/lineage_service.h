@@ -56,16 +56,20 @@ class LineageService {
   // reads from them.
   Result<> check_deletable(const Volume& volume) const;
 
-  // `callback` runs with the outcome of the recorded request once it is no longer pending.
-  void call_when_finished(const std::string& volume_name, uint64_t request_id, Callback callback);
+  // `callback` runs with the outcome of the recorded request once it is no longer pending. A
+  // snapshot is taken only while a `connection` of its request is open.
+  void call_when_finished(const std::string& volume_name, uint64_t request_id,
+                          ConnectionId connection, Callback callback);
 
   void handle_message(const Disk& sender, const proto::ServerMessage& message);
   void handle_state_change();
+  void handle_closed_connection();
 
  private:
   struct Waiter {
     std::string volume_name;
     uint64_t request_id = 0;
+    ConnectionId connection{};
     MonotonicTime deadline;  // For a snapshot.
     Callback callback;
   };
@@ -80,12 +84,16 @@ class LineageService {
   bool try_reserve_space(const Volume& volume, uint64_t growth_bytes);
   // Empty while the request is pending.
   std::optional<Result<>> get_outcome(const Waiter& waiter) const;
-  // Otherwise the snapshot would get writes from after the request's failure.
+  bool has_connected_waiter(uint64_t request_id) const;
+  void cancel_snapshot(const Volume& volume, const proto::VolumeSnapshot& snapshot);
+  // Otherwise the snapshot would get writes from after the end of its command.
   void cancel_overdue_snapshot(const Waiter& waiter);
   void finish_waiters();
 
   LeaderContext& context_;
   Placement& placement_;
+  // Until then, the commands that waited for the previous leader may repeat their requests.
+  const MonotonicTime reconnect_deadline_;
   std::list<Waiter> waiters_;
   // The members' latest reports on the volumes that have an unreplicated change.
   std::map<VolumeId, std::map<DiskId, proto::StoredLineage>> stored_lineages_;
