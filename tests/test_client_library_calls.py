@@ -117,18 +117,15 @@ def test_detached_snapshot_refuses_reads(cluster, start_client):
     assert result == "kFailedPrecondition"
 
 
-@known_bug("administrative calls ignore io_timeout while the control plane has a leader")
 def test_create_snapshot_observes_io_timeout(cluster, start_client):
     client = start_client(io_timeout_seconds=2)
     cluster.kill(*cluster.get_processes("server"))
     start_time = time.monotonic()
     assert client.call_method("create_snapshot", "disk@first") == "kTimeout"
-    with check_known_bug():
-        assert time.monotonic() - start_time < 15
+    assert time.monotonic() - start_time < 15
+    wait_until(lambda: not cluster.run_json("snapshot", "list", "disk"), "it is cancelled")
 
 
-@known_bug("a lookup's timeout starts only when the library's thread takes the call",
-           is_intermittent=True)
 def test_lookup_observes_io_timeout_behind_a_slow_callback(cluster, start_client):
     client = start_client(io_timeout_seconds=5)
     client.attach_volume("disk")
@@ -136,8 +133,7 @@ def test_lookup_observes_io_timeout_behind_a_slow_callback(cluster, start_client
     assert client.call_method("start_slow_callback", "disk") == "ok"
     start_time = time.monotonic()
     assert client.call_method("look_up_size_bytes", "disk") == "kTimeout"
-    with check_known_bug():
-        assert time.monotonic() - start_time < 7
+    assert time.monotonic() - start_time < 7
 
 
 @known_bug("the destructor waits for the requests that callbacks start, and those fail at once")

@@ -150,6 +150,7 @@ class Client {
                       std::chrono::seconds timeout = std::chrono::minutes(10));
 
   // These need the cluster key. After kTimeout, the change may still take effect.
+  // io_timeout does not limit a rollback that has begun.
 
   // Returns when the volume can be attached. `size_bytes` is a multiple of 512.
   void create_volume(const std::string& name, uint64_t size_bytes);

@@ -77,6 +77,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::connect(const std::filesystem:
 }
 
 Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duration timeout) {
+  if (!request.has_roll_back_volume()) timeout = limit_timeout(timeout);
   request.set_request_id(loop_->generate_random() | 1);
   request_ = std::move(request);
   reply_.reset();
@@ -90,11 +91,11 @@ Result<proto::AdminReply> AdminClient::call(proto::AdminRequest request, Duratio
     const MonotonicTime now = loop_->get_time();
     if (connection_->has_session()) {
       last_session_time = now;
-    } else if (now - last_session_time > leader_timeout_ ||
+    } else if (now - last_session_time > std::min(leader_timeout_, timeout) ||
                is_refusal(connection_->get_last_error())) {
       error = connection_->get_last_error();
     }
-    if (now - start_time > timeout) {
+    if (!error && now - start_time > timeout) {
       error = Error{ErrorCode::kTimeout,
                     "the leader has not answered within " + format_duration(timeout)};
     }
@@ -132,7 +133,7 @@ std::vector<proto::AdminReply> AdminClient::call_each_controller(proto::AdminReq
 Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name,
                                                          const AttachmentCommand& command,
                                                          Duration timeout) {
-  client_options_.io_timeout = timeout;
+  client_options_.io_timeout = limit_timeout(timeout);
   const std::unique_ptr<Client> client = create_client(*loop_, client_options_);
   std::optional<Result<AttachmentStatus>> status;
   client->control_attachment(name, command, [&](Result<AttachmentStatus> result) {
@@ -176,7 +177,7 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
         reserve_volume(shown->volume(), is_rollback, is_forced, generation);
     RETURN_IF_ERROR(number);
     reservation.set_number(*number);
-    if (!deadline) deadline = loop_->get_time() + kReservationRetryTimeout;
+    if (!deadline) deadline = loop_->get_time() + limit_timeout(kReservationRetryTimeout);
     Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
     if (reply || reply.error().code != ErrorCode::kFenced) return reply;
     if (loop_->get_time() >= *deadline) {
@@ -214,9 +215,11 @@ Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& vol
         "volume '{}' was used after the check for clients, so the request has changed nothing",
         name);
   };
-  const MonotonicTime deadline = loop_->get_time() + kDetachTimeout;
+  const MonotonicTime deadline = loop_->get_time() + limit_timeout(2 * kDetachTimeout) / 2;
+  const MonotonicTime epoch_deadline =
+      loop_->get_time() + limit_timeout(kDetachTimeout + kEpochChangeTimeout);
   const Duration timeout = is_forced ? kEpochChangeTimeout : kDefaultLeaderTimeout;
-  while (loop_->get_time() < deadline + kEpochChangeTimeout) {
+  while (loop_->get_time() < epoch_deadline) {
     auto status = control_attachment(name, {}, timeout);
     if (!status) return tl::unexpected(make_unchecked_error(status.error(), is_rollback));
     RETURN_IF_ERROR(check_status(*status));
@@ -240,13 +243,19 @@ Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& vol
     pause(kDetachPollInterval);
   }
   return tl::unexpected(make_unchecked_error(
-      {ErrorCode::kTimeout, fmt::format("the epoch of volume '{}' keeps changing", name)},
+      {ErrorCode::kTimeout, fmt::format("the epoch of volume '{}' has changed too recently", name)},
       is_rollback));
 }
 
 void AdminClient::pause(Duration duration) {
   wake_timer_->start(duration);
   loop_->run();
+}
+
+// Leaves every step the time for an attempt.
+Duration AdminClient::limit_timeout(Duration timeout) const {
+  if (!deadline_) return timeout;
+  return std::min(timeout, std::max<Duration>(*deadline_ - loop_->get_time(), kPollInterval));
 }
 
 void AdminClient::send_request() {

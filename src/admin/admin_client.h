@@ -25,6 +25,10 @@ class AdminClient {
   static Result<std::unique_ptr<AdminClient>> connect(
       const std::filesystem::path& config_path, Duration leader_timeout = kDefaultLeaderTimeout);
 
+  // Every later wait fails with kTimeout once `timeout` has passed, except the wait for the end of
+  // a rollback, whose duration grows with the volume.
+  void set_deadline(Duration timeout) { deadline_ = loop_->get_time() + timeout; }
+
   // Repeats the request in each new session; the controller applies it once. A refusal becomes an
   // Error.
   Result<proto::AdminReply> call(proto::AdminRequest request, Duration timeout = kReplyTimeout);
@@ -55,11 +59,13 @@ class AdminClient {
   // `generation`, and a later one fails if the volume's attach generation differs from it.
   Result<uint64_t> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
                                   bool is_forced, std::optional<uint64_t>& generation);
+  Duration limit_timeout(Duration timeout) const;
   void send_request();
   void handle_frame(const Frame& frame);
 
   ClientOptions client_options_;
   Duration leader_timeout_{};
+  std::optional<MonotonicTime> deadline_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Timer> wake_timer_;
   std::unique_ptr<ControllerConnection> connection_;

@@ -17,7 +17,10 @@ inline void schedule_tick(Timer& timer) {
 }
 
 // Deadlines are checked once per tick, so they are set early enough to fail within `timeout`.
-constexpr MonotonicTime compute_deadline(MonotonicTime now, Duration timeout) {
+// See ClientOptions for `get_submit_delay`.
+inline MonotonicTime compute_deadline(MonotonicTime now, Duration timeout,
+                                      const std::function<Duration()>& get_submit_delay = {}) {
+  if (get_submit_delay) now -= std::min(get_submit_delay(), timeout / 2);
   return now + timeout - std::min(kClientTickInterval, timeout / 10);
 }
 

@@ -22,6 +22,7 @@ RouteDirectory::RouteDirectory(Runtime& runtime, const ClientOptions& options, H
     : runtime_(runtime),
       zone_(options.zone),
       timeout_(std::min(options.io_timeout, kMaxSetupTimeout)),
+      get_submit_delay_(options.get_submit_delay),
       handlers_(std::move(handlers)),
       send_timer_(runtime.create_timer([this] { send_requests(); })),
       expiry_timer_(runtime.create_timer([this] { expire_lookups(); })),
@@ -57,14 +58,16 @@ void RouteDirectory::look_up(const std::string& name, RouteCallback callback) {
   (is_sent ? lookup->second.later_callbacks : lookup->second.callbacks)
       .push_back(std::move(callback));
   if (!is_new) return;
-  lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_);
+  lookup->second.deadline = compute_deadline(runtime_.get_time(), timeout_, get_submit_delay_);
   unsent_names_.insert(name);
   send_timer_->start(Duration::zero());
   schedule_tick(*expiry_timer_);
 }
 
 void RouteDirectory::list_names(ListCallback callback) {
-  listings_.push_back({compute_deadline(runtime_.get_time(), timeout_), std::move(callback), {}});
+  listings_.push_back({compute_deadline(runtime_.get_time(), timeout_, get_submit_delay_),
+                       std::move(callback),
+                       {}});
   send_timer_->start(Duration::zero());
   schedule_tick(*expiry_timer_);
 }

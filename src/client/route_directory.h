@@ -60,6 +60,7 @@ class RouteDirectory final : public RouteSource {
   Runtime& runtime_;
   const std::string zone_;
   const Duration timeout_;
+  const std::function<Duration()> get_submit_delay_;
   const Handlers handlers_;
 
   absl::btree_set<VolumeId> subscriptions_;

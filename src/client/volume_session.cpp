@@ -220,10 +220,7 @@ Result<> VolumeSession::validate_request(const VolumeRequest& request) const {
 
 void VolumeSession::enqueue(VolumeRequest request, Duration timeout) {
   const MonotonicTime now = context_.runtime.get_time();
-  request.deadline = compute_deadline(now, timeout);
-  if (context_.options.get_submit_delay) {
-    request.deadline -= std::min(context_.options.get_submit_delay(), timeout / 2);
-  }
+  request.deadline = compute_deadline(now, timeout, context_.options.get_submit_delay);
   request.submit_time = now;
   if (attach_.is_reader()) request.flags |= kReaderFlag;
   queue_.push(std::move(request));

@@ -92,7 +92,9 @@ void ClientThread::check_blocking_allowed() const {
 
 std::unique_ptr<AdminClient> ClientThread::connect_admin_client() const {
   check_blocking_allowed();
-  return get_value_or_throw(AdminClient::connect(config_path_, options_.io_timeout));
+  auto client = get_value_or_throw(AdminClient::connect(config_path_, options_.io_timeout));
+  client->set_deadline(options_.io_timeout);
+  return client;
 }
 
 void ClientThread::run_loop(ClientOptions options, std::promise<Result<>> started) {

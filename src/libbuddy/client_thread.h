@@ -37,7 +37,8 @@ class ClientThread {
 
   const ClientOptions& get_options() const { return options_; }
 
-  // For requests on the calling thread, so that they do not delay the volumes'. Throws Error.
+  // For one call within io_timeout, on the calling thread, so that it does not delay the volumes'
+  // requests. Throws Error.
   std::unique_ptr<AdminClient> connect_admin_client() const;
 
   // Functions that one thread posts run in order.
