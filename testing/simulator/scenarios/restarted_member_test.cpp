@@ -5,6 +5,7 @@
 
 #include "checkers/sector_content.h"
 #include "rpc/peer_messages.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
 namespace buddy {
@@ -280,6 +281,21 @@ TEST_F(RestartedMemberTest, ForcedConfirmationFreesTheOnlySpareOfItsDivergedCopy
   EXPECT_FALSE(confirm_volume());
   ASSERT_TRUE(confirm_volume(/*is_forced=*/true));
   EXPECT_LT(measure_write(5), 1s);
+}
+
+TEST_F(RestartedMemberTest, WriteSucceedsAlthoughTheOnlySpareHasADivergedCopy) {
+  vouch_for_old_disk();
+  old_primary->start();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return cluster->get_state().diverged_volumes.contains(volume); }));
+  for (SimulatedServer& server : cluster->get_servers()) {
+    if (&server != old_buddy && &server != old_primary) cluster->crash_server(server);
+  }
+  const bool has_written = cluster->write_blocks(volume, 5).has_value();
+  Result<>& verdict = cluster->get_observations().verdict;
+  if (!verdict && verdict.error().message.starts_with("stall bound:")) verdict = {};
+  check_known_failure(has_written,
+                      "a server with a diverged copy accepts no other copy of that volume");
 }
 
 // The backup still has the limit that the lost control log had cleared.

@@ -1,0 +1,167 @@
+// Faults in which a running holder can lose its volume to a client that does not use force.
+
+#include "rpc/client_messages.h"
+#include "simulator/known_miss.h"
+#include "simulator/scenarios/scenario_fixture.h"
+
+namespace buddy {
+namespace {
+
+// Its clients have no history, so they never write, and no checker judges their errors.
+class LiveHolderTest : public ScenarioTest {
+ protected:
+  struct LibraryClient {
+    SimulatedHost& host;
+    std::unique_ptr<Client> client;
+  };
+
+  // Holds the result of an asynchronous call.
+  template <typename Value>
+  struct PendingResult {
+    auto make_callback() const {
+      return [result = result](Result<Value> value) { *result = std::move(value); };
+    }
+
+    std::shared_ptr<std::optional<Result<Value>>> result =
+        std::make_shared<std::optional<Result<Value>>>();
+  };
+
+  void SetUp() override {
+    start_cluster();
+    volume = cluster->create_volume();
+    name = cluster->get_volume(volume).name;
+    holder.emplace(start_client("holder"));
+    other.emplace(start_client("other"));
+    cluster->run_for(5s);
+  }
+
+  LibraryClient start_client(const std::string& host_name) {
+    SimulatedHost& host = cluster->get_world().add_host(host_name);
+    ClientOptions options = cluster->get_client_options();
+    options.io_timeout = 30s;
+    return {host, create_client(host, options)};
+  }
+
+  template <typename Value>
+  Result<Value> wait_for_result(const PendingResult<Value>& pending) {
+    EXPECT_TRUE(cluster->run_until([&] { return pending.result->has_value(); }));
+    return pending.result->value();
+  }
+
+  // Passes a callback to `start_call`, and returns its result.
+  template <typename Value>
+  Result<Value> call_and_wait(const auto& start_call) {
+    const PendingResult<Value> pending;
+    start_call(pending.make_callback());
+    return wait_for_result(pending);
+  }
+
+  PendingResult<std::shared_ptr<AttachedVolume>> start_attach(const LibraryClient& library) {
+    PendingResult<std::shared_ptr<AttachedVolume>> pending;
+    library.client->attach_volume(name, /*is_forced=*/false, pending.make_callback());
+    return pending;
+  }
+
+  std::shared_ptr<OpenVolume> open_volume(const LibraryClient& library) {
+    return call_and_wait<std::shared_ptr<OpenVolume>>(
+               [&](auto callback) { library.client->open_volume(name, callback); })
+        .value();
+  }
+
+  WriteClaim request_claim(OpenVolume& handle) {
+    return call_and_wait<ClaimGrant>([&](auto callback) { handle.request_claim({}, callback); })
+        .value()
+        .claim;
+  }
+
+  PendingResult<void> start_attach(OpenVolume& handle, const WriteClaim& claim) {
+    PendingResult<void> pending;
+    handle.attach(claim, {}, pending.make_callback());
+    return pending;
+  }
+
+  bool is_fenced(AttachedVolume& handle) {
+    const Result<Buffer> data =
+        call_and_wait<Buffer>([&](auto callback) { handle.read(0, kBlockBytes, callback); });
+    EXPECT_TRUE(data || data.error().code == ErrorCode::kFenced);
+    return !data;
+  }
+
+  void isolate_holder_from_controllers() {
+    for (const SimulatedController& controller : cluster->get_controllers()) {
+      get_network().partition_hosts(holder->host, controller.get_host());
+    }
+  }
+
+  // The other client's first write waits for a holder that has resumed since the claim's grant.
+  // Shortly before that wait ends, the holder is cut off for 600 ms. Returns the attach's result.
+  Result<> attach_during_short_partition(bool has_failover) {
+    const auto holder_handle = open_volume(*holder);
+    const auto other_handle = open_volume(*other);
+    const WriteClaim holder_claim = request_claim(*holder_handle);
+    EXPECT_TRUE(wait_for_result(start_attach(*holder_handle, holder_claim)));
+    EXPECT_TRUE(call_and_wait<void>([&](auto callback) { holder_handle->detach(callback); }));
+    const WriteClaim other_claim = request_claim(*other_handle);
+    EXPECT_TRUE(wait_for_result(start_attach(*holder_handle, holder_claim)));
+
+    const auto attach = start_attach(*other_handle, other_claim);
+    cluster->run_for(kClientPresenceTimeout - 300ms);
+    EXPECT_FALSE(attach.result->has_value());
+    if (has_failover) {
+      const Epoch epoch = get_epoch();
+      get_primary().kill();
+      EXPECT_TRUE(cluster->run_until([&] { return get_epoch() != epoch; }, 900ms));
+    }
+    get_network().reset_connections(holder->host);
+    get_network().isolate_host(holder->host);
+    cluster->run_for(600ms);
+    get_network().heal_partitions();
+    Result<> result = wait_for_result(attach);
+    EXPECT_TRUE(result || result.error().code == ErrorCode::kAttachedElsewhere);
+    return result;
+  }
+
+  std::string name;
+  std::optional<LibraryClient> holder;
+  std::optional<LibraryClient> other;
+};
+
+TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartition) {
+  EXPECT_FALSE(attach_during_short_partition(/*has_failover=*/false));
+}
+
+TEST_F(LiveHolderTest, ResumedHolderKeepsVolumeInAShortPartitionDuringAFailover) {
+  check_known_failure(!attach_during_short_partition(/*has_failover=*/true),
+                      "the new primary takes the wait for a connected holder as its absence");
+}
+
+TEST_F(LiveHolderTest, IdleHolderWithoutRoutesKeepsVolumeAfterFirewallDropsItsConnection) {
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  isolate_holder_from_controllers();
+  cluster->run_for(5s);
+  get_network().block_connections(holder->host, get_primary().get_host());
+  const auto other_handle = wait_for_result(start_attach(*other));
+  ASSERT_TRUE(other_handle || other_handle.error().code == ErrorCode::kAttachedElsewhere);
+  check_known_failure(!is_fenced(*handle), "only a route makes an idle holder reconnect");
+}
+
+TEST_F(LiveHolderTest, StandbyWhoseAttachIsDelayedPastItsPermitDoesNotFenceTheHolder) {
+  constexpr auto kPermitTimeout = 2s;
+  const auto handle = wait_for_result(start_attach(*holder)).value();
+  ASSERT_TRUE(call_and_wait<AttachmentStatus>([&](auto callback) {
+    other->client->control_attachment(
+        name, {AttachmentCommand::Kind::kAllowHandover, kPermitTimeout}, callback);
+  }));
+  get_network().isolate_host(holder->host);
+  get_network().isolate_host(other->host);
+  const auto attach = start_attach(*other);
+  cluster->run_for(2 * kPermitTimeout);
+  get_network().heal_partitions();
+  get_network().isolate_host(holder->host);
+  const auto standby_handle = wait_for_result(attach);
+  get_network().heal_partitions();
+  check_known_failure(!is_fenced(*handle), "the attach does not say that it expects a permit");
+}
+
+}  // namespace
+}  // namespace buddy
