@@ -45,7 +45,6 @@ def test_store_with_zeroed_superblocks_is_kept_unchanged(create_cluster):
     assert [path.read_bytes() == content for path in list_quarantined_stores(store)] == [True]
 
 
-@known_bug("both copies of a page are adjacent, so one damaged range costs the whole store")
 def test_store_survives_two_adjacent_damaged_blocks(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "1G")
     server = cluster.create_volume("disk")["buddy"]
@@ -62,8 +61,7 @@ def test_store_survives_two_adjacent_damaged_blocks(create_cluster):
 
     cluster.start(server)
     assert cluster.read_volume("disk", len(data)) == data
-    with check_known_bug():
-        assert list_quarantined_stores(store) == []
+    assert list_quarantined_stores(store) == []
 
 
 @known_bug("damage to the last log batch before a crash is taken for a torn write",

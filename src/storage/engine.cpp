@@ -50,7 +50,6 @@ void Engine::log_watermarks() {
 void Engine::confirm_log() {
   log_watermarks();
   log.append_operation({.commit = Commit::kBackground}, {});
-  log.add_trailer();
 }
 
 Task<> Engine::write_superblocks() {

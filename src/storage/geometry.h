@@ -39,6 +39,9 @@ class Geometry {
   uint64_t get_remaining_blocks(Location location) const {
     return segment_blocks_ - (location & (segment_blocks_ - 1));
   }
+  // Pages fill the first half of a segment, and their second copies lie this many blocks later, so
+  // that one damaged range does not hit both.
+  uint64_t get_page_copy_distance() const { return segment_blocks_ / kMetadataCopies; }
 
   // What copies may occupy.
   uint64_t get_usable_blocks() const { return capacity_blocks_ - get_overhead_blocks(); }

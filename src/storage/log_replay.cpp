@@ -65,8 +65,8 @@ std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const
   for (uint64_t index = 0; index < block_count; ++index) {
     Buffer bytes = get_block(blocks, index);
     std::optional<BatchHeader> header = decode_header(bytes.span());
-    if (header && header->fields.batch_number == batch_number + 1) {
-      bytes = bytes.slice(header->get_encoded_bytes(), kBlockBytes - header->get_encoded_bytes());
+    while (header && header->fields.batch_number > batch_number) {
+      bytes = bytes.slice(header->get_encoded_bytes(), bytes.size() - header->get_encoded_bytes());
       header = decode_header(bytes.span());
     }
     if (!header || header->fields.batch_number != batch_number ||

@@ -9,12 +9,17 @@ namespace {
 // A batch that still has room keeps collecting operations while this many are being written.
 constexpr size_t kMaxWritesBeforeOpenBatch = 2;
 constexpr size_t kMaxWrites = 4;
-// A larger header is repeated in a trailer instead of in the next batch's header block.
-constexpr size_t kMaxCarriedHeaderBytes = kKiB;
-// A header, a data block and a trailer.
+// A header, a data block and a trailer. A batch without data is padded to this size, so that its
+// header and its trailer are not adjacent.
 constexpr uint64_t kMinBatchSpaceBlocks = 3;
 // Batches are small if they have at most this many blocks on average.
 constexpr uint64_t kSmallBatchBlocks = 16;
+
+// Includes the padding. No batch may rely on its successor for the header's second copy: it is
+// acknowledged before that exists, and a log whose last header is lost just appears to be shorter.
+uint64_t count_trailer_blocks(const BatchHeader& header) {
+  return header.checksums.empty() ? kMinBatchSpaceBlocks - 1 : 1;
+}
 
 }  // namespace
 
@@ -28,7 +33,6 @@ LogWriter::LogWriter(Runtime& runtime, Device& device, const Geometry& geometry,
 
 void LogWriter::start(const Superblock& superblock, LogCursor end,
                       std::deque<SegmentIndex> segments, Buffer last_header) {
-  closed_header_bytes_ = last_header.size();
   submitted_header_ = std::move(last_header);
   log_secret_ = superblock.log_secret;
   session_ = superblock.session;
@@ -39,7 +43,7 @@ void LogWriter::start(const Superblock& superblock, LogCursor end,
 }
 
 size_t LogWriter::get_free_bytes(const Batch& batch) {
-  return kBlockBytes - batch.previous_header_bytes - batch.header.get_encoded_bytes();
+  return kBlockBytes - batch.header.get_encoded_bytes();
 }
 
 uint64_t LogWriter::get_free_blocks(const Batch& batch) const {
@@ -59,7 +63,6 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_
     batch.header.fields = {.session = session_, .batch_number = cursor_.batch_number};
     batch.position = cursor_.position;
     has_open_batch_ = true;
-    batch.previous_header_bytes = closed_header_bytes_;
     ++appended_blocks_;
     if (!submit_timer_->is_started()) submit_timer_->start(0s);
   }
@@ -88,6 +91,7 @@ BlockPointers LogWriter::append_operation(const Operation& operation, const Buff
   }
   pending_blocks_ += block_count;
   appended_blocks_ += block_count;
+  appended_data_blocks_ += block_count;
   if (operation.commit == Commit::kMutation) batches_.back().position = ++cursor_.position;
   return pointers;
 }
@@ -97,14 +101,8 @@ LogCursor LogWriter::close_batch() {
   Batch& batch = batches_.back();
   BatchHeader& header = batch.header;
   const uint64_t remaining_blocks = geometry_.get_remaining_blocks(cursor_.location);
-  uint64_t block_count = 1 + header.checksums.size();
-  batch.has_trailer |= header.get_encoded_bytes() > kMaxCarriedHeaderBytes ||
-                       remaining_blocks < block_count + kMinBatchSpaceBlocks;
-  closed_header_bytes_ = batch.has_trailer ? 0 : header.get_encoded_bytes();
-  if (batch.has_trailer) {
-    ++block_count;
-    ++appended_blocks_;
-  }
+  const uint64_t block_count = 1 + header.checksums.size() + count_trailer_blocks(header);
+  appended_blocks_ += count_trailer_blocks(header);
   const uint64_t small_batch_count =
       std::max(geometry_.get_segment_blocks() / kSmallBatchBlocks, kSmallBatchBlocks);
   if (++segment_batch_count_ == small_batch_count) {
@@ -140,12 +138,14 @@ void LogWriter::submit_batches() {
 Task<> LogWriter::write_batch(Batch& batch) {
   batch.header.fields.durable_batch_end = durable_batch_end_;
   confirmed_position_ = durable_position_;
-  const Buffer header = encode_batch_header(batch.header, log_secret_, submitted_header_.span());
-  submitted_header_ =
-      batch.has_trailer ? Buffer() : header.slice(0, batch.header.get_encoded_bytes());
+  // The rest of the block repeats the preceding headers, which restores those of a damaged range.
+  const ByteSpan previous_headers =
+      submitted_header_.span().first(std::min(submitted_header_.size(), get_free_bytes(batch)));
+  const Buffer header = encode_batch_header(batch.header, log_secret_, previous_headers);
+  submitted_header_ = header;
   std::vector<Buffer> buffers(1, header);
   buffers.insert(buffers.end(), batch.data.begin(), batch.data.end());
-  if (batch.has_trailer) buffers.push_back(header);
+  buffers.insert(buffers.end(), count_trailer_blocks(batch.header), header);
   co_await device_.write(batch.location, std::move(buffers),
                          /*is_durable=*/!is_bug_seeded("log_write_is_not_durable"));
 

@@ -25,8 +25,6 @@ class LogWriter {
 
   // Returns where the blocks of `data` will be stored.
   BlockPointers append_operation(const Operation& operation, const Buffer& data);
-  // Gives the current batch a trailer, because no batch may follow it for long.
-  void add_trailer() { batches_.back().has_trailer = true; }
   // Ends the current batch, and returns the start of the next one. No group may be incomplete.
   LogCursor close_batch();
   Task<> wait_until_durable(LogCursor end);
@@ -45,6 +43,7 @@ class LogWriter {
   uint64_t get_pending_blocks() const { return pending_blocks_; }
   // The blocks that batches have taken since the store was opened, with their headers.
   uint64_t get_appended_blocks() const { return appended_blocks_; }
+  uint64_t get_appended_data_blocks() const { return appended_data_blocks_; }
   // The size of what recovery would replay, rounded down to whole segments.
   uint64_t get_length_blocks() const {
     return (segments_.size() - 1) * geometry_.get_segment_blocks();
@@ -56,8 +55,6 @@ class LogWriter {
     BatchHeader header;
     std::vector<Buffer> data;
     StorePosition position = 0;
-    size_t previous_header_bytes = 0;
-    bool has_trailer = false;
     bool starts_maintenance = false;
     bool is_durable = false;
   };
@@ -78,9 +75,7 @@ class LogWriter {
   LogCursor cursor_;
   std::deque<SegmentIndex> segments_;
   uint64_t segment_batch_count_ = 0;
-  // The header's size in the last closed batch, and its encoding in the last submitted one. Both
-  // are empty if that batch has a trailer.
-  size_t closed_header_bytes_ = 0;
+  // The first block of the last submitted batch.
   Buffer submitted_header_;
   // The batches from durable_batch_end_ on: first the submitted ones, last the open one.
   std::deque<Batch> batches_;
@@ -91,6 +86,7 @@ class LogWriter {
   StorePosition confirmed_position_ = 0;
   uint64_t pending_blocks_ = 0;
   uint64_t appended_blocks_ = 0;
+  uint64_t appended_data_blocks_ = 0;
   Condition batch_finished_;
   std::unique_ptr<Timer> submit_timer_;
   TaskScope tasks_;

@@ -47,15 +47,17 @@ Task<std::vector<Buffer>> PageCache::read_pages(std::vector<PageReference> refer
   std::vector<Task<std::vector<Location>>> reads;
   for (size_t first = 0, end = 1; first < references.size(); first = end++) {
     if (!pages[first].empty()) continue;
+    // Pages of version 3 alternate with their second copies. A lower location wraps around.
     while (end < references.size() && end - first < kMaxPagesPerRead && pages[end].empty() &&
-           references[end].location == references[end - 1].location + kMetadataCopies) {
+           references[end].location - references[end - 1].location <= kMetadataCopies) {
       ++end;
     }
+    const Location first_location = references[first].location;
     const Buffer blocks =
-        Buffer::allocate_aligned(((end - first - 1) * kMetadataCopies + 1) * kBlockBytes);
-    reads.push_back(device_.read(references[first].location, blocks, priority));
+        Buffer::allocate_aligned((references[end - 1].location - first_location + 1) * kBlockBytes);
+    reads.push_back(device_.read(first_location, blocks, priority));
     for (size_t index = first; index < end; ++index) {
-      pages[index] = get_block(blocks, (index - first) * kMetadataCopies);
+      pages[index] = get_block(blocks, references[index].location - first_location);
       read_indexes.push_back(index);
     }
   }
@@ -69,8 +71,12 @@ Task<std::vector<Buffer>> PageCache::read_pages(std::vector<PageReference> refer
 
 Task<> PageCache::repair_page(PageReference reference, Buffer block, IoPriority priority) {
   const uint64_t offset_bytes = reference.location * kBlockBytes;
-  // The first copy is read again, since its error may have ended.
-  const std::array<Location, kMetadataCopies> copies = {reference.location + 1, reference.location};
+  // Before version 4, the second copy directly followed the first. Only the checksum tells which
+  // layout a page has. The first copy is read again, since its error may have ended.
+  std::vector<Location> copies = {reference.location + 1, reference.location};
+  const uint64_t copy_distance = geometry_.get_page_copy_distance();
+  if (geometry_.get_remaining_blocks(reference.location) > copy_distance)
+    copies.insert(copies.begin(), reference.location + copy_distance);
   const std::function<bool(ByteSpan)> is_valid =
       std::bind_front(&PageReference::is_valid_page, reference);
   const std::optional<size_t> index =

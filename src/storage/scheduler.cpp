@@ -125,7 +125,7 @@ void Scheduler::check_fragmentation() {
 }
 
 void Scheduler::update_burst_allowance() {
-  const uint64_t log_blocks = engine_.log.get_appended_blocks();
+  const uint64_t log_blocks = engine_.log.get_appended_data_blocks();
   const MonotonicTime now = runtime_.get_time();
   engine_.geometry.record_load(log_blocks - std::exchange(burst_log_blocks_, log_blocks),
                                std::exchange(read_blocks_, 0),

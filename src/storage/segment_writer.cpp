@@ -13,32 +13,28 @@ Task<> SegmentWriter::wait_for_capacity() {
 }
 
 Location SegmentWriter::append_block(Buffer block) {
-  reserve_blocks(1);
+  const bool is_segment_full = next_location_ == end_location_;
+  if (is_segment_full || blocks_.size() >= kWriteBlocks) submit_blocks();
+  if (is_segment_full) {
+    if (end_location_ != 0) filled_segments_.push_back(geometry_.get_segment(end_location_ - 1));
+    next_location_ = geometry_.get_first_location(pool_.take_checkpoint_segment());
+    end_location_ = next_location_ + geometry_.get_segment_blocks() - copy_distance_;
+  }
   blocks_.push_back(std::move(block));
   return next_location_++;
 }
 
 BlockPointer SegmentWriter::append_page(const Buffer& page) {
-  reserve_blocks(kMetadataCopies);
-  const BlockPointer pointer{next_location_, compute_block_checksum(page.span())};
-  blocks_.insert(blocks_.end(), kMetadataCopies, page);
-  next_location_ += kMetadataCopies;
+  copy_distance_ = geometry_.get_page_copy_distance();
+  const BlockPointer pointer{append_block(page), compute_block_checksum(page.span())};
   cache_.erase_page(pointer.location);
   return pointer;
-}
-
-void SegmentWriter::reserve_blocks(uint64_t block_count) {
-  const bool is_segment_full = next_location_ + block_count > end_location_;
-  if (is_segment_full || blocks_.size() >= kWriteBlocks) submit_blocks();
-  if (!is_segment_full) return;
-  if (end_location_ != 0) filled_segments_.push_back(geometry_.get_segment(end_location_ - 1));
-  next_location_ = geometry_.get_first_location(pool_.take_checkpoint_segment());
-  end_location_ = next_location_ + geometry_.get_segment_blocks();
 }
 
 void SegmentWriter::submit_blocks() {
   if (blocks_.empty()) return;
   const Location location = next_location_ - blocks_.size();
+  if (copy_distance_ != 0) tasks_.adopt(write_blocks(location + copy_distance_, blocks_));
   tasks_.adopt(write_blocks(location, std::exchange(blocks_, {})));
 }
 

@@ -7,6 +7,7 @@ namespace buddy::storage {
 
 // Writes a checkpoint's pages, or its relocated data blocks, to segments of their own, in writes
 // that are small and few enough not to delay the log. The writes are not durable until a sync.
+// One writer appends only pages or only blocks.
 class SegmentWriter {
  public:
   SegmentWriter(Device& device, const Geometry& geometry, SegmentPool& pool, PageCache& cache)
@@ -23,7 +24,6 @@ class SegmentWriter {
   std::vector<SegmentIndex> take_filled_segments() { return std::exchange(filled_segments_, {}); }
 
  private:
-  void reserve_blocks(uint64_t block_count);
   void submit_blocks();
   Task<> write_blocks(Location location, std::vector<Buffer> blocks);
 
@@ -31,7 +31,9 @@ class SegmentWriter {
   const Geometry& geometry_;
   SegmentPool& pool_;
   PageCache& cache_;
-  // The next block's location, and the end of its segment. Both are 0 before the first append.
+  uint64_t copy_distance_ = 0;  // In blocks. 0 for data blocks, which have no second copy.
+  // The next block's location, and the end of the first copies in its segment. Both are 0 before
+  // the first append.
   Location next_location_ = 0;
   Location end_location_ = 0;
   std::vector<Buffer> blocks_;  // Unsubmitted; they end at next_location_.

@@ -45,9 +45,16 @@ class StoreDamageTest : public StoreTestBase {
 
   void corrupt_location(Location location) { get_file().corrupt_byte(location * kBlockBytes + 30); }
 
+  Location get_second_copy(Location page) { return page + read_superblock().segment_blocks / 2; }
+
   void corrupt_both_copies(Location location) {
     corrupt_location(location);
-    corrupt_location(location + 1);
+    corrupt_location(get_second_copy(location));
+  }
+
+  void zero_locations(Location first, uint64_t block_count) {
+    get_file().write(first * kBlockBytes, {Buffer::allocate_zeroed(block_count * kBlockBytes)},
+                     /*is_durable=*/true);
   }
 
   // The second copy can be damaged too once the first has been restored from it.
@@ -202,7 +209,7 @@ TEST_F(StoreDamageTest, ProbeFindsFileOverwrittenWithOldContent) {
 }
 
 TEST_F(StoreDamageTest, DamagedBatchHeaderIsRestored) {
-  expect_recovery_from_either_copy(find_batch(1), find_batch(2));
+  expect_recovery_from_either_copy(find_batch(1), find_batch(1) + 2);
 }
 
 TEST_F(StoreDamageTest, LastHeaderOfEarlierSessionGetsSecondCopy) {
@@ -212,6 +219,22 @@ TEST_F(StoreDamageTest, LastHeaderOfEarlierSessionGetsSecondCopy) {
   corrupt_location(find_batch(2));
   restart_after_power_loss();
   EXPECT_EQ(store->get_position(), position);
+}
+
+TEST_F(StoreDamageTest, HeaderOfUnconfirmedBatchHasSecondCopy) {
+  const StorePosition position = store->get_position();
+  zero_locations(find_batch(2), 1);
+  restart_after_power_loss();
+  EXPECT_EQ(store->get_position(), position);
+}
+
+TEST_F(StoreDamageTest, LaterBatchRestoresHeadersOfDamagedRange) {
+  world.run_for(2s);
+  const StorePosition position = store->get_position();
+  zero_locations(find_batch(0), find_batch(2) - find_batch(0));
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  EXPECT_EQ(store->get_position(), position);
+  EXPECT_EQ(read_blocks(kVolume, 0, 3).damaged_blocks.size(), 2U);
 }
 
 TEST_F(StoreDamageTest, EveryHeaderOfLongLogHasSecondCopy) {
@@ -239,16 +262,21 @@ TEST_F(StoreDamageTest, EveryHeaderOfLongLogHasSecondCopy) {
 
 TEST_F(StoreDamageTest, LostBatchHeaderFailsOpening) {
   world.run_for(2s);
-  corrupt_location(find_batch(1));
-  corrupt_location(find_batch(2));
+  // The first copy, the trailer, and what the two later batches carry.
+  const Location header_location = find_batch(1);
+  zero_locations(header_location, 3);
+  const uint64_t log_secret = read_superblock().log_secret;
+  for (Location location = header_location; location < header_location + 9; ++location) {
+    if (const auto header = decode_batch_header(read_location(location).span(), log_secret))
+      get_file().corrupt_byte(location * kBlockBytes + header->get_encoded_bytes());
+  }
   expect_open_failure(ErrorCode::kDamaged, "durable log batch");
 }
 
 TEST_F(StoreDamageTest, LostLastBatchOfEarlierSessionFailsOpening) {
   restart_after_power_loss();
   world.run_for(1ms);
-  // The new session's first batch and its trailer hold the second copies.
-  for (const uint64_t offset : {0, 2, 3}) corrupt_location(find_batch(2) + offset);
+  for (const uint64_t offset : {0, 2}) corrupt_location(find_batch(2) + offset);
   expect_open_failure(ErrorCode::kDamaged, "durable log batch");
 }
 
@@ -265,19 +293,19 @@ TEST_F(StoreDamageTest, LostSuperblocksFailOpeningInsteadOfFormatting) {
 TEST_F(StoreDamageTest, DamagedManifestIsRestored) {
   run_checkpoint();
   const Location location = read_superblock().manifest.location;
-  expect_recovery_from_either_copy(location, location + 1);
+  expect_recovery_from_either_copy(location, get_second_copy(location));
 }
 
 TEST_F(StoreDamageTest, DamagedSegmentTableIsRestored) {
   run_checkpoint();
   const Location location = read_manifest().table_pages.at(0).location;
-  expect_recovery_from_either_copy(location, location + 1);
+  expect_recovery_from_either_copy(location, get_second_copy(location));
 }
 
 TEST_F(StoreDamageTest, DamagedIndexPageIsRestored) {
   run_checkpoint();
   const Location location = find_index_page();
-  expect_recovery_from_either_copy(location, location + 1);
+  expect_recovery_from_either_copy(location, get_second_copy(location));
 }
 
 TEST_F(StoreDamageTest, LostIndexPageFailsStore) {
@@ -309,6 +337,36 @@ TEST_F(StoreDamageTest, SurvivesDamageToAnySingleBlock) {
       EXPECT_LE(read_blocks(kVolume, 0, 4).damaged_blocks.size(), 1U);
     }
   }
+}
+
+TEST_F(StoreDamageTest, SurvivesDamageToAnyTwoAdjacentBlocks) {
+  run_checkpoint();
+  for (uint64_t block = 3; block < 10; ++block) {
+    commit_entry(kVolume, EntryKind::kZero, block, 1);
+    wait_until_durable();
+    write_blocks(kVolume, block, 1);
+    wait_until_durable();
+  }
+  world.run_for(2s);
+  const StorePosition position = store->get_position();
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  for (const uint64_t offset_bytes : get_file().find_blocks([](ByteSpan) { return true; })) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    zero_locations(offset_bytes / kBlockBytes, 2);
+    ASSERT_TRUE(open_store()) << offset_bytes;
+    EXPECT_EQ(store->get_position(), position);
+    EXPECT_LE(read_blocks(kVolume, 0, 10).damaged_blocks.size(), 2U);
+  }
+}
+
+TEST_F(StoreDamageTest, PagesSurviveDamageToHalfTheirSegment) {
+  format_store(kGiB);
+  write_blocks(kVolume, 0, 3);
+  run_checkpoint();
+  zero_locations(find_index_page(), 512 * kKiB / kBlockBytes);
+  ASSERT_NO_FATAL_FAILURE(restart_after_power_loss());
+  expect_blocks(kVolume, 0, 3, 1);
 }
 
 }  // namespace

@@ -117,7 +117,7 @@ TEST_F(StoreLoadTest, LoneWritesKeepSmallStoreSmall) {
       max_file_bytes = std::max(max_file_bytes, get_file().get_allocated_bytes());
   };
   measure_amplification(get_block_count(), write_alone);
-  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 4.5);
+  EXPECT_LT(measure_amplification(get_block_count() / 2, write_alone), 5.6);
   EXPECT_LT(max_file_bytes * 1.0 / (get_block_count() * kBlockBytes), 1.55);
 }
 
