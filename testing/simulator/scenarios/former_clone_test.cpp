@@ -60,6 +60,8 @@ class FormerCloneTest : public ScenarioTest {
     const StorePosition position = member.list_stores().front()->get_durable_position();
     for (SimulatedServer& server : cluster->get_servers()) isolate_from_controllers(server);
     cluster->roll_back_server(member, old_disk);
+    // A rejoin does not make this disk intact, because no fill sends the parent's blocks again.
+    cluster->get_observations().rolled_back_disks.clear();
     member.start();
     cluster->run_for(2s);
     Store& store = *member.list_stores().front();
