@@ -64,7 +64,7 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t header_bytes, uint64_t block_
     batch.position = cursor_.position;
     has_open_batch_ = true;
     ++appended_blocks_;
-    if (!submit_timer_->is_started()) submit_timer_->start(0s);
+    schedule_submission();
   }
   return batches_.back();
 }
@@ -122,6 +122,10 @@ LogCursor LogWriter::close_batch() {
   return cursor_;
 }
 
+void LogWriter::schedule_submission() {
+  if (submitted_count_ < batches_.size() && !submit_timer_->is_started()) submit_timer_->start(0s);
+}
+
 void LogWriter::submit_batches() {
   while (submitted_count_ < std::min(batches_.size(), kMaxWrites)) {
     if (has_open_batch_ && submitted_count_ + 1 == batches_.size()) {
@@ -129,6 +133,7 @@ void LogWriter::submit_batches() {
       const bool continues_group =
           !batches_.back().header.checksums.empty() && batches_.back().header.operations.empty();
       if (submitted_count_ >= kMaxWritesBeforeOpenBatch && !continues_group) return;
+      if (is_deferred_()) return;
       close_batch();
     }
     tasks_.adopt(write_batch(batches_[submitted_count_++]));
@@ -160,11 +165,12 @@ Task<> LogWriter::write_batch(Batch& batch) {
     --submitted_count_;
   }
   on_durable_();
-  if (submitted_count_ < batches_.size() && !submit_timer_->is_started()) submit_timer_->start(0s);
+  schedule_submission();
   batch_finished_.notify_all();
 }
 
 Task<> LogWriter::wait_until_durable(LogCursor end) {
+  if (submitted_count_ == 0) schedule_submission();
   while (durable_batch_end_ < end.batch_number) co_await batch_finished_.wait();
 }
 

@@ -25,6 +25,12 @@ class LogWriter {
 
   // Returns where the blocks of `data` will be stored.
   BlockPointers append_operation(const Operation& operation, const Buffer& data);
+  // While `is_deferred` returns true, a batch is written only once it is full or closed. Call
+  // schedule_submission when the result may have changed.
+  void set_deferral_condition(std::function<bool()> is_deferred) {
+    is_deferred_ = std::move(is_deferred);
+  }
+  void schedule_submission();
   // Ends the current batch, and returns the start of the next one. No group may be incomplete.
   LogCursor close_batch();
   Task<> wait_until_durable(LogCursor end);
@@ -69,6 +75,7 @@ class LogWriter {
   const Geometry& geometry_;
   SegmentPool& pool_;
   std::function<void()> on_durable_;
+  std::function<bool()> is_deferred_ = [] { return false; };
   uint64_t log_secret_ = 0;
   uint64_t session_ = 0;
   // The location and number of the open batch, or else of the next one, and the latest position.

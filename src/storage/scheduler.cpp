@@ -40,6 +40,13 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
       pacing_timer_(runtime.create_timer(on_progress_)),
       checkpoint_position_(engine.superblock.log_start.position) {
   engine.device.set_background_depth(kMinBackgroundDepth);
+  // Mutations without data need no admission, and must not take the space of a running checkpoint.
+  engine.log.set_deferral_condition([this] {
+    const SegmentPool& pool = engine_.pool;
+    return is_checkpoint_running_ && pool.is_file_system_full() &&
+           pool.get_ready_blocks() <
+               pool.get_checkpoint_reserve_blocks() + engine_.cleaner.get_reserved_ready_blocks();
+  });
   update_after_checkpoint();
   // A restart must not renew an allowance for tombstones that has already taken its space.
   if (is_using_reserves() && engine.pool.get_ready_blocks() <= get_min_reserve_blocks(engine.pool))
@@ -184,6 +191,7 @@ Task<> Scheduler::run_checkpoints() {
     has_deferred_merges_ = co_await write_checkpoint(engine_, policy);
     update_after_checkpoint();
     ++checkpoint_count_;
+    engine_.log.schedule_submission();
     on_progress_();
   } while (needs_checkpoint());
   is_checkpoint_running_ = false;

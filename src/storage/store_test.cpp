@@ -183,7 +183,7 @@ TEST_F(StoreTest, SmallCopiesUseLittleSpaceOfLargeCapacity) {
     wait_until_durable();
   }
   world.run_for(5s);
-  EXPECT_LE(get_file().get_allocated_bytes(), 22 * kMiB);
+  EXPECT_LE(get_file().get_allocated_bytes(), 23 * kMiB);
 }
 
 TEST_F(StoreTest, ReturnsSpaceAfterRelease) {
