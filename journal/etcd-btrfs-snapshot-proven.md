@@ -19,6 +19,8 @@ vouch`, unless they can commit.
 Adding the subvolume's identity would miss a rollback in place, as ZFS does it, and a restored btrfs image whose new
 mount gets the old mount's number.
 
+The fingerprint was later removed: see `etcd-reverted-blocks-proven.md`.
+
 ## Test
 
 `test_btrfs_snapshot_is_not_proven` in `tests/test_etcd_damage.py`.

@@ -17,7 +17,7 @@ can check by reading it.
 | With a healthy majority, always rejoin under a new identity | Chosen. One path covers intact, old, empty, damaged and moved members. It costs a copy of the database at each restart. |
 | Without one, wait for all members and start the most recent logs first | Chosen. Safe with one bad disk, and a whole-cluster restart needs no operator. |
 | The same, but start all three once all have answered | Wrong: the old and the lagging member could still win the election. Only a bare majority may start. |
-| Fingerprint the directory, and start at once if it is the same | Added. Without it, killing one member while another's zone is away would stop the control plane until that zone returned. |
+| Fingerprint the directory, and start at once if it is the same | Added, and later removed (`etcd-reverted-blocks-proven.md`). Without it, killing one member while another's zone is away would stop the control plane until that zone returned. |
 
 A member with a proven disk must advertise itself as running while it is still in the launcher.
 Otherwise an old disk could rank above it, start, and be joined by it.

@@ -16,6 +16,8 @@ The last segment of the write-ahead log must end in the unwritten extent that et
 not reproduce. The launcher refuses etcd 3.5.0 to 3.5.2. A virtual machine that is rolled back with its memory, and
 a tool that writes back only changed blocks, still pass: nothing on that machine differs.
 
+The fingerprint was later removed: see `etcd-reverted-blocks-proven.md`.
+
 ## Test
 
 `test_files_overwritten_in_place_are_not_proven` in `tests/test_etcd_damage.py`, and

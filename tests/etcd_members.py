@@ -97,12 +97,6 @@ def append_raft_entries(cluster, name, count):
                        "etcd commits")
 
 
-def invalidate_fingerprints(cluster, *names):
-    """Has the effect of a reboot."""
-    for name in names:
-        (get_data_directory(cluster, name) / "etcd/member/fingerprint").unlink()
-
-
 def find_consistent_indexes(database):
     """Returns the offsets of the value in the current page and in free ones."""
     return [match.end() for match in re.finditer(b"consistent_index", database)]

@@ -1,6 +1,7 @@
 """One damaged or old etcd disk never outvotes or blocks the two intact ones."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -8,11 +9,9 @@ import pytest
 from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_records,
                           find_etcd_leader, flip_record_bit, get_consistent_index,
                           get_data_directory, get_database_path, get_finding_messages,
-                          get_member_status, invalidate_fingerprints, read_key, read_log,
-                          replace_consistent_index, transfer_etcd_leadership,
-                          wait_for_control_leader)
+                          get_member_status, read_key, read_log, replace_consistent_index,
+                          transfer_etcd_leadership, wait_for_control_leader)
 from harness import SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 
 RECORD_KEY = f"buddy/v1/records/{1:020}"
@@ -25,7 +24,6 @@ def stop_with_ranked_logs(cluster):
     append_raft_entries(cluster, "etcd-3", 1)
     cluster.kill("etcd-2")
     cluster.kill("etcd-3")
-    invalidate_fingerprints(cluster, *MEMBERS)
 
 
 def copy_database(cluster, name):
@@ -134,31 +132,46 @@ def test_rejoin_never_copies_a_damaged_database(create_cluster):
         assert read_key(cluster, name, RECORD_KEY) == expected
 
 
-# A change of etcd's leader after the damage makes the intact member the source.
-@known_bug("etcd sends its leader's database unverified to a lagging member", is_intermittent=True)
-def test_lagging_member_never_receives_a_damaged_database(create_cluster):
-    cluster = create_cluster("--servers", 2)
+def compact_raft_logs(cluster, name):
+    """etcd takes a snapshot every 1,000 entries and keeps 5,000 before it. 512 can be in flight."""
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda count: append_raft_entries(cluster, name, count), [450] * 16))
+
+
+def damage_leader_of_lagging_member(cluster):
+    """Leaves etcd-3 paused behind the leader's log. Returns the leader and RECORD_KEY's value."""
     # A small bucket is inline in the root page, which etcd can cache and rewrites at each commit.
     append_records(cluster, 20)
     cluster.kill(*CONTROLLERS)
-    *current_members, lagging_member = MEMBERS
-    expected = read_key(cluster, lagging_member, RECORD_KEY)
-    cluster.pause(lagging_member)
-    try:
-        # A restart drops the entries before the Raft snapshot, as 5,000 further entries would.
-        append_raft_entries(cluster, "etcd-1", 1100)
-        cluster.kill(*current_members)
-        cluster.start(*current_members)
-        assert read_key(cluster, "etcd-1", RECORD_KEY) == expected
-        leader = find_etcd_leader(cluster, current_members)
-        wait_until(lambda: flip_record_bit(get_database_path(cluster, leader), RECORD_KEY),
-                   "the leader has synced")
-        assert read_key(cluster, leader, RECORD_KEY) != expected
-    finally:
-        cluster.resume(lagging_member)
-    value = read_key(cluster, lagging_member, RECORD_KEY)
-    with check_known_bug():
-        assert value == expected
+    expected = read_key(cluster, "etcd-3", RECORD_KEY)
+    cluster.pause("etcd-3")
+    compact_raft_logs(cluster, "etcd-1")
+    leader = find_etcd_leader(cluster, ["etcd-1", "etcd-2"])
+    wait_until(lambda: flip_record_bit(get_database_path(cluster, leader), RECORD_KEY),
+               "the leader has synced")
+    assert read_key(cluster, leader, RECORD_KEY) != expected
+    return leader, expected
+
+
+def test_lagging_member_never_receives_a_damaged_database(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    _, expected = damage_leader_of_lagging_member(cluster)
+    cluster.resume("etcd-3")
+    assert read_key(cluster, "etcd-3", RECORD_KEY) == expected
+
+
+def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    leader, expected = damage_leader_of_lagging_member(cluster)
+    intact_member, = set(MEMBERS) - {leader, "etcd-3"}
+    cluster.kill(intact_member)
+    cluster.resume("etcd-3")
+    wait_until(lambda: "etcd_received_database_refused" in read_log(cluster, "etcd-3"),
+               "etcd-3 refuses the database")
+    # The intact member then needs etcd-3 for a majority, so no third member confirms its database.
+    cluster.kill(leader)
+    cluster.start(leader, intact_member)
+    assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
 
 
 def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_cluster):
@@ -186,7 +199,6 @@ def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_clust
     cluster.kill(*CONTROLLERS, *MEMBERS)
     shutil.rmtree(directory)
     old_directory.rename(directory)
-    invalidate_fingerprints(cluster, *MEMBERS)
     cluster.start(*MEMBERS)
     assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
     assert cluster_identifier != status["header"]["cluster_id"]
@@ -248,11 +260,7 @@ def write_changed_blocks(path, content, block_bytes=4096):
                 file.write(block)
 
 
-# A pause inside one of etcd's writes can leave a copy that the launcher refuses.
-@known_bug("a rollback that changes no metadata passes the fingerprint", is_intermittent=True)
 def test_files_with_reverted_blocks_are_not_proven(create_cluster):
     cluster = create_cluster("--servers", 2)
     roll_back_in_place(cluster, write_changed_blocks)
-    decision = restart_and_get_decision(cluster, "etcd-1")
-    with check_known_bug():
-        assert "etcd_member_waiting" in decision
+    assert "etcd_member_waiting" in restart_and_get_decision(cluster, "etcd-1")

@@ -129,6 +129,7 @@ def test_etcd_restarts_without_the_first_nameserver(create_cluster, scratch_dire
     nameservers[0].send_signal(signal.SIGSTOP)
     cluster.kill(member, *get_zone_processes(cluster, lost_zone))
     cluster.start(member)
+    cluster.run("vouch", member)
     for name in VOLUME_NAMES:
         cluster.write_volume(name, SECTOR)
 

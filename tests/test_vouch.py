@@ -16,11 +16,8 @@ DATA_BYTES = 64 * KIB
 
 
 def power_off(cluster, names):
-    """Leaves the processes' disks as a reboot does, after which no fingerprint is valid."""
     cluster.pause(*names)
     cluster.kill(*names)
-    for name in names:
-        (cluster.directory / "data" / name / "etcd/member/fingerprint").unlink(missing_ok=True)
 
 
 def get_member_names(result):

@@ -382,10 +382,6 @@ def vouch_while_zone_stays_down(testbed):
         with testbed.log_fault("every process is down or waits for a peer", testbed.volumes,
                                errors=["timeout", "closed"]):
             kill_cluster(testbed)
-            # As after a reboot, no etcd member can tell that its disk is current.
-            for name in testbed.select_processes(role="etcd"):
-                (testbed.get_data_directory(name) / "etcd/member/fingerprint").unlink(
-                    missing_ok=True)
             testbed.cluster.start(*(testbed.processes.keys() - absent))
             testbed.guest_gateway.start()
             released = testbed.cluster.run_json("vouch")

@@ -32,17 +32,22 @@ class ConfirmingClientTest : public EtcdClusterFixture {
     }));
     append_record("second");
     wait_until_all_serve();
+    // The read adds a Raft entry that member 2 lacks, so the other two start from their disks.
+    kill_member(2);
+    ASSERT_TRUE(run_until([&] {
+      return read_last_index(create_client({0}).get_https_client(), /*is_ordered=*/true, 4s)
+          .has_value();
+    }));
     const uint64_t index = boost::endian::native_to_big(
         std::stoul(call_member(0, "maintenance/status").value()["raftIndex"].get<std::string>()));
-    for (size_t member = 0; member < 3; ++member) signal_member(member, SIGKILL);
-    for (size_t member = 0; member < 3; ++member) kill_member(member);
+    for (size_t member = 0; member < 2; ++member) signal_member(member, SIGKILL);
+    for (size_t member = 0; member < 2; ++member) kill_member(member);
     for (size_t offset = 0; (offset = database.find(key, offset)) != std::string::npos;) {
       std::memcpy(&database[offset += key.size()], &index, sizeof(index));
     }
     ASSERT_TRUE(replace_file(path, database));
-    for (size_t member = 0; member < 2; ++member) start_member(member);
+    for (size_t member = 0; member < 3; ++member) start_member(member);
     ASSERT_EQ(read_page(*create_log({0}), 1).head, (LogHead{1, 1}));
-    start_member(2);
     expect_all_records(*create_log({2}));
   }
 };

@@ -1,10 +1,6 @@
 #include "etcd/launcher/etcd_files.h"
 
 #include <fcntl.h>
-#include <linux/fiemap.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
@@ -23,7 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kSectorBytes = 512;
-constexpr size_t kPreallocatedSegmentBytes = 64'000'000;
 
 bool is_zero(ByteSpan bytes) {
   return bytes.empty() || (bytes[0] == std::byte{0} &&
@@ -163,28 +158,6 @@ class WriteAheadLogReader {
   std::set<RaftPosition> snapshots_;
 };
 
-// A tool that restores a file and its modification time leaves a later change time.
-bool was_last_changed_by_write(const fs::path& path) {
-  struct stat status {};
-  return stat(path.c_str(), &status) == 0 && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
-         status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
-}
-
-// etcd preallocates a segment, so its end is an unwritten extent. A tool that overwrites the file
-// in place leaves zeros or a hole there. tmpfs has no extents.
-bool has_preallocated_end(const fs::path& path) {
-  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
-  auto* const request = reinterpret_cast<fiemap*>(storage.data());
-  request->fm_start = kPreallocatedSegmentBytes - 1;
-  request->fm_length = 1;
-  request->fm_flags = FIEMAP_FLAG_SYNC;
-  request->fm_extent_count = 1;
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (ioctl(file.get(), FS_IOC_FIEMAP, request) != 0) return errno == EOPNOTSUPP;
-  return request->fm_mapped_extents == 1 &&
-         (request->fm_extents[0].fe_flags & FIEMAP_EXTENT_UNWRITTEN) != 0;
-}
-
 std::set<fs::path> list_segments(const fs::path& directory) {
   std::set<fs::path> segments;
   std::error_code ignored;
@@ -197,22 +170,18 @@ std::set<fs::path> list_segments(const fs::path& directory) {
 Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
                                            WriteAheadLogReader& reader) {
   using Ending = WriteAheadLogReader::Ending;
-  bool is_last_segment_unmodified = false;
   for (const fs::path& path : segments) {
     const Buffer segment = read_file_or_empty(path);
     const Ending ending = reader.read_segment(segment.span());
     if (ending == Ending::kDamaged || (ending != Ending::kClean && path != *segments.rbegin())) {
       return make_error(ErrorCode::kDamaged, "{} has an invalid record", path.string());
     }
-    is_last_segment_unmodified = ending == Ending::kClean &&
-                                 segment.size() >= kPreallocatedSegmentBytes &&
-                                 was_last_changed_by_write(path) && has_preallocated_end(path);
   }
   if (reader.get_position().index == 0) {
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
   return WriteAheadLogSummary{reader.get_position(), reader.find_committed_snapshot(),
-                              reader.get_cluster_identifier(), is_last_segment_unmodified};
+                              reader.get_cluster_identifier()};
 }
 
 }  // namespace

@@ -14,8 +14,6 @@ struct WriteAheadLogSummary {
   RaftPosition position;
   RaftPosition snapshot_position;  // Of the snapshot that etcd would start from, or zeros.
   uint64_t cluster_identifier = 0;
-  // The log ends as a killed etcd leaves it, and nothing else has touched its last file.
-  bool is_last_segment_unmodified = false;
 };
 
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.

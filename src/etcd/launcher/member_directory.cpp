@@ -1,10 +1,7 @@
 #include "etcd/launcher/member_directory.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <fstream>
 
@@ -30,32 +27,9 @@ Result<> remove_path(const fs::path& path) {
   return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(), error.message());
 }
 
-// Unlike replace_file, it always creates a new inode, which the fingerprint depends on.
 Result<> recreate_file(const fs::path& path, std::string_view content) {
   RETURN_IF_ERROR(remove_path(path));
   return create_private_file(path, content);
-}
-
-// Differs after the file system has been mounted again, which a block-level rollback requires. The
-// sysfs directory of a mounted ext4 or XFS identifies it across mount namespaces. Fails for file
-// systems such as btrfs and ZFS, whose snapshots keep inodes and change times, and need no remount.
-Result<std::string> get_mount_identity(const fs::path& path, const struct statx& status) {
-  std::error_code ignored;
-  const fs::path device = fs::read_symlink(
-      fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor), ignored);
-  for (const fs::path type : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
-    struct stat entry {};
-    if (!device.empty() && stat((type / device.filename()).c_str(), &entry) == 0) {
-      return fmt::format("sysfs:{}", entry.st_ino);
-    }
-  }
-  struct statfs file_system {};
-  if (statfs(path.c_str(), &file_system) == 0 &&
-      (file_system.f_type == TMPFS_MAGIC || file_system.f_type == OVERLAYFS_SUPER_MAGIC)) {
-    return fmt::format("mount:{}", status.stx_mnt_id);
-  }
-  return make_error(ErrorCode::kNotFound, "the file system of {} can be rolled back unnoticed",
-                    path.string());
 }
 
 }  // namespace
@@ -93,11 +67,7 @@ Result<WriteAheadLogSummary> MemberDirectory::verify_files() const {
 MemberReport MemberDirectory::inspect() const {
   const Result<WriteAheadLogSummary> log = verify_files();
   if (log) {
-    const Result<std::string> recorded = read_private_file(get_fingerprint_path());
-    const Result<std::string> actual = compute_fingerprint();
-    const bool is_proven =
-        log->is_last_segment_unmodified && recorded && actual && *recorded == *actual;
-    return {.state = is_proven ? MemberState::kProven : MemberState::kUnproven,
+    return {.state = MemberState::kUnproven,
             .position = log->position,
             .cluster_identifier = log->cluster_identifier};
   }
@@ -151,29 +121,25 @@ Result<> MemberDirectory::prepare_start(const std::string& certificate) const {
   RETURN_IF_ERROR(remove_path(get_authorization_path()));
   RETURN_IF_ERROR(create_private_directory(get_etcd_path()));
   RETURN_IF_ERROR(create_private_directory(get_member_path()));
-  RETURN_IF_ERROR(recreate_file(get_anchor_path(), ""));
-  return recreate_file(get_fingerprint_path(), compute_fingerprint().value_or(""));
+  return remove_received_databases();
 }
 
-// No copy or restore can reproduce a change time. That of the root changes when it or one of its
-// entries is renamed, and with every launch; that of the anchor when files are overwritten in
-// place.
-Result<std::string> MemberDirectory::compute_fingerprint() const {
-  std::string fingerprint;
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> fingerprint)) {
-    return make_error(ErrorCode::kNotFound, "the boot identifier is unavailable");
+Result<std::vector<fs::path>> MemberDirectory::list_received_databases() const {
+  const fs::path directory = get_database_path().parent_path();
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("tmp")) paths.push_back(entry->path());
   }
-  for (const fs::path& path : {root_, get_anchor_path()}) {
-    struct statx status {};
-    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_MNT_ID, &status) != 0) {
-      return make_error(ErrorCode::kNotFound, "{}: {}", path.string(), describe_errno(errno));
-    }
-    const Result<std::string> mount_identity = get_mount_identity(path, status);
-    RETURN_IF_ERROR(mount_identity);
-    fingerprint += fmt::format(" {}/{}/{}.{:09}", *mount_identity, status.stx_ino,
-                               status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
-  }
-  return fingerprint;
+  if (!error || error == std::errc::no_such_file_or_directory) return paths;
+  return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory.string(), error.message());
+}
+
+Result<> MemberDirectory::remove_received_databases() const {
+  const auto paths = list_received_databases();
+  RETURN_IF_ERROR(paths);
+  for (const fs::path& path : *paths) RETURN_IF_ERROR(remove_path(path));
+  return {};
 }
 
 }  // namespace buddy

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "etcd/launcher/etcd_files.h"
@@ -16,13 +17,14 @@ class MemberDirectory {
   // etcd's --data-dir.
   std::filesystem::path get_etcd_path() const { return root_ / "etcd"; }
   std::filesystem::path get_certificate_path() const { return root_ / "member.pem"; }
+  std::filesystem::path get_database_path() const { return get_member_path() / "snap/db"; }
 
   // Creates the directory, and locks it for the life of the process, also across exec.
   Result<> acquire_lock() const;
   // Reports the state and position, without a name.
   MemberReport inspect() const;
 
-  // Fails if the file system is read-only or full. Leaves the fingerprint valid.
+  // Fails if the file system is read-only or full.
   Result<> check_writable() const;
 
   // `token` is MemberReport::bootstrap_token.
@@ -31,17 +33,17 @@ class MemberDirectory {
   Result<> commit_all_entries() const;
   // Moves etcd's data aside, in place of any that was moved aside earlier.
   Result<> discard_data() const;
+  // The temporary files in which etcd receives its leader's database.
+  Result<std::vector<std::filesystem::path>> list_received_databases() const;
+  Result<> remove_received_databases() const;
   // The last step before etcd starts. Stores its certificate, consumes the bootstrap authorization,
-  // and records the fingerprint by which the next launch recognizes this very directory.
+  // and removes the files of interrupted transfers.
   Result<> prepare_start(const std::string& certificate) const;
 
  private:
   std::filesystem::path get_member_path() const { return get_etcd_path() / "member"; }
   std::filesystem::path get_authorization_path() const { return root_ / "bootstrap-authorized"; }
-  std::filesystem::path get_fingerprint_path() const { return get_member_path() / "fingerprint"; }
-  std::filesystem::path get_anchor_path() const { return get_member_path() / "fingerprint-anchor"; }
   Result<WriteAheadLogSummary> verify_files() const;
-  Result<std::string> compute_fingerprint() const;
 
   std::filesystem::path root_;
 };

@@ -10,6 +10,8 @@
 #include "etcd/launcher/launcher_endpoint.h"
 #include "etcd/launcher/member_directory.h"
 #include "etcd/launcher/member_peers.h"
+#include "etcd/launcher/received_database.h"
+#include "etcd/launcher/rename_hook.h"
 #include "runtime/daemon_log.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/host_cache.h"
@@ -176,8 +178,7 @@ class MemberLauncher {
 
   // A running peer would keep the old membership, and could form a second cluster.
   Result<StartPlan> plan_sole_survivor(MemberPeers& peers) const {
-    const MemberState state = endpoint_.get_report().state;
-    if (state != MemberState::kProven && state != MemberState::kUnproven) {
+    if (endpoint_.get_report().state != MemberState::kUnproven) {
       return make_error(ErrorCode::kFailedPrecondition, "{} holds no usable etcd data",
                         options_.data_directory);
     }
@@ -265,6 +266,9 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   if (!self) return self.error();
   const Result<EtcdProgram> program = inspect_etcd_program(options.etcd_program);
   if (!program) return program.error();
+  const Result<> hook =
+      install_rename_hook([&] { return remove_unverified_databases(options, *self); });
+  if (!hook) return hook.error();
   Result<std::vector<std::string>> arguments =
       MemberLauncher(options, *program, *self).prepare_start();
   if (!arguments) return arguments.error();

@@ -35,11 +35,6 @@ class MemberLauncherTest : public EtcdClusterFixture {
     fs::rename(get_path("saved"), get_data_path(index));
   }
 
-  // As after a reboot.
-  void remove_fingerprint(size_t index) {
-    fs::remove(get_data_path(index) + "/etcd/member/fingerprint");
-  }
-
   // Overwrites the file, apart from its first bytes, for 1 MiB.
   void damage_file(size_t index, const std::string& name, size_t intact_bytes) {
     std::fstream file(get_data_path(index) + "/etcd/member/" + name);
@@ -106,7 +101,7 @@ TEST_F(MemberLauncherTest, UnsupportedVersionChangesNeitherDiskNorMembership) {
     kill_member(0);
   }
   EXPECT_EQ(list_members(), members);
-  EXPECT_EQ(inspect_state(0), MemberState::kProven);
+  EXPECT_EQ(inspect_state(0), MemberState::kUnproven);
 }
 
 TEST(EtcdProgramTest, JoinsNoClusterOfALaterVersion) {
@@ -118,29 +113,24 @@ TEST(EtcdProgramTest, JoinsNoClusterOfALaterVersion) {
 }
 
 TEST_F(MemberLauncherTest, OldDiskWaitsWhileTheLeaderIsDownAndTheThirdMemberLags) {
-  for (const bool is_rebooted : {false, true}) {
-    const size_t leader = find_leader();
-    const size_t old = (leader + 1) % 3;
-    const size_t lagging = (leader + 2) % 3;
-    save_disk(old);
-    kill_member(lagging);
-    append_record("on two disks");
-    kill_all_members();
-    restore_disk(old);
-    if (is_rebooted)
-      std::ranges::for_each(std::array{leader, lagging},
-                            [&](size_t index) { remove_fingerprint(index); });
+  const size_t leader = find_leader();
+  const size_t old = (leader + 1) % 3;
+  const size_t lagging = (leader + 2) % 3;
+  save_disk(old);
+  kill_member(lagging);
+  append_record("on two disks");
+  kill_all_members();
+  restore_disk(old);
 
-    start_member(lagging);
-    start_member(old);
-    ASSERT_TRUE(wait_for_output(old, "etcd_member_waiting"));
-    const auto is_serving = [&] {
-      return await_call<LogPage>([&](auto done) { log_->read(1, done); }).has_value();
-    };
-    EXPECT_FALSE(run_until(is_serving, 2s));
-    start_member(leader);
-    wait_until_all_serve();
-  }
+  start_member(lagging);
+  start_member(old);
+  ASSERT_TRUE(wait_for_output(old, "etcd_member_waiting"));
+  const auto is_serving = [&] {
+    return await_call<LogPage>([&](auto done) { log_->read(1, done); }).has_value();
+  };
+  EXPECT_FALSE(run_until(is_serving, 2s));
+  start_member(leader);
+  wait_until_all_serve();
 }
 
 TEST_F(MemberLauncherTest, RepeatedPowerLossWithOneDamagedDiskLosesNothing) {
@@ -148,7 +138,6 @@ TEST_F(MemberLauncherTest, RepeatedPowerLossWithOneDamagedDiskLosesNothing) {
   kill_all_members();
   damage_file(0, "wal/0000000000000000-0000000000000000.wal", 200);
   EXPECT_EQ(inspect_state(0), MemberState::kEmpty);
-  for (size_t index = 0; index < 3; ++index) remove_fingerprint(index);
   start_all_members();
 
   kill_all_members();
@@ -157,19 +146,14 @@ TEST_F(MemberLauncherTest, RepeatedPowerLossWithOneDamagedDiskLosesNothing) {
   start_all_members();
 
   kill_all_members();
-  for (size_t index = 0; index < 3; ++index) remove_fingerprint(index);
   start_all_members();
 }
 
-TEST_F(MemberLauncherTest, TwoMembersRestartWithoutTheThirdIfTheirDisksAreProvenOrVouched) {
+TEST_F(MemberLauncherTest, MemberRestartsWithoutTheThirdOnlyIfVouched) {
   append_record("first");
-  kill_all_members();
-  EXPECT_EQ(inspect_state(0), MemberState::kProven);
-  save_disk(1);
-  restore_disk(1);
-  EXPECT_EQ(inspect_state(1), MemberState::kUnproven);
+  kill_member(2);
+  kill_member(1);
 
-  start_member(0);
   const auto monitor = EtcdMonitor::create({.endpoints = {members_[1].client_address},
                                             .tls = get_tls_files(get_path("tls"))})
                            .value();

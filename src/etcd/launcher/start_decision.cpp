@@ -85,8 +85,6 @@ uint64_t choose_bootstrap_token(const MemberReport& self, const std::vector<Memb
 
 StartDecision decide_start(const MemberReport& self, const std::vector<MemberReport>& peers) {
   switch (self.state) {
-    case MemberState::kProven:
-      return {StartAction::kRestart, "the disk is known to be current"};
     case MemberState::kUnproven:
       return decide_unproven_restart(self, peers);
     case MemberState::kEmptyAuthorized:

@@ -29,7 +29,7 @@ enum class MemberState {
   kEmptyAuthorized,
   // Has data that may have been rolled back.
   kUnproven,
-  // Has data that is known to be current. It starts without asking, so it counts as running.
+  // Only a launcher of an earlier release reports it. It starts at once, so it counts as running.
   kProven,
   // etcd runs, but its cluster has not yet had a majority.
   kBootstrapping,

@@ -24,6 +24,7 @@ MemberReport make_authorized(const std::string& name, uint64_t token) {
 void start_members(Members& members, size_t first_index) {
   for (size_t step = first_index; step < first_index + 9; ++step) {
     MemberReport& member = members[step % 3];
+    if (member.state == kProven) member.state = kRunning;  // A launcher of an earlier release.
     if (member.state == kUnreachable || member.state == kRunning) continue;
     if (decide_for_member(members, step % 3) == StartAction::kRestart) member.state = kRunning;
   }

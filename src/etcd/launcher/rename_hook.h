@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+#include "common/result.h"
+
+namespace buddy {
+
+// Suspends every later renameat of the calling thread, and of the program that it executes, until
+// `hook` has returned in a child process. The system call fails if `hook` fails or the child has
+// died. The child ends with the calling thread. No thread but the daemon log's may exist.
+Result<> install_rename_hook(const std::function<Result<>()>& hook);
+
+}  // namespace buddy
