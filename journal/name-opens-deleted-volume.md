@@ -1,17 +1,21 @@
-# Before `control confirm`, a name can open a deleted volume (open)
+# Before `control confirm`, a name opened a deleted volume
 
 **Found by** the model that tested the restore's fixes. A volume was deleted by force while both of its members were
 down, and its name was used again. The control plane was then restored from an earlier backup while both servers of
 the new volume were absent. After a true vouch, the name opened the deleted volume.
 
-**Cause.** A deletion leaves no evidence on members that missed it, and every disk with the successor is absent.
+**Cause.** A deletion leaves no evidence on members that missed it, and every disk with the successor is absent. A resize, a
+snapshot or a deletion by name had the same flaw.
 
-**Fix.** None yet. No present disk can rule the case out, so only a wait is complete: `is_name_established` would be
-false until `control confirm`.
+**Fix.** No present disk can rule the case out, so every lookup waits and every change by name is refused until
+`control confirm`. Open connections use identifiers, and keep serving. `control confirm-names` releases names earlier. It
+records identifiers, so it does not cover a volume that is reported later, and the next restore forgets it.
 
-**Attempts and wrong guesses.** That one line was not applied. `control confirm` needs every known server, so a
-single absent one would keep every volume closed, and push the operator to remove it by force, which can lose data.
-The wait needs a way to release one name first.
+**Attempts and wrong guesses.** The wait alone was first rejected: one absent server would keep every volume closed, and push
+the operator to remove it by force. `volume confirm` is no way to release a name, because operators use it as a query, and its
+`--force` also gives up data.
 
-**Test.** `tests/test_unconfirmed_restore.py::test_name_never_opens_a_deleted_volume_while_its_successor_is_absent`,
-an expected failure.
+**Cost.** A guest that reconnects between the restore and one of the two commands waits too.
+
+**Tests.** `tests/test_unconfirmed_restore.py`: `test_name_never_opens_*` and
+`test_only_confirmed_names_open_or_change_while_a_server_is_absent`.

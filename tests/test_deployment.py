@@ -53,7 +53,7 @@ def test_init_gives_each_host_only_its_keys_and_keeps_them(scratch_directory):
     assert get_entries("control-a") == {"cluster.key", "cluster.toml", "tls", "controller", "etcd"}
 
     original_files = read_tree(output)
-    del original_files["prometheus_targets.json"]
+    del original_files["prometheus_targets.json"], original_files["servers.txt"]
     with topology.open("a") as file:
         file.write('[[server]]\nhost = "store-a1.example.com"\nzone = "a"\nrack = "a1"\n')
     run_buddy("init", topology, "--output", output)

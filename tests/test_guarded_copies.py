@@ -7,7 +7,6 @@ import pytest
 
 from control_plane import confirm_restore, destroy_control_plane, restore_control_plane
 from harness import BUDDY, MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_status import get_findings
 
 
@@ -61,9 +60,7 @@ def test_divergence_is_reported_until_confirmed(create_cluster, scratch_director
     wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported")
 
 
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=known_bug(
-    "after a rebuild, only the control log has the watermark limit of the absent copy",
-    is_intermittent=True))])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_divergence_is_reported_after_a_rebuild(create_cluster, scratch_directory, is_restored):
     cluster = create_cluster("--servers", 3)
     backup = scratch_directory / "control.backup"
@@ -79,12 +76,8 @@ def test_divergence_is_reported_after_a_rebuild(create_cluster, scratch_director
     if is_restored:
         confirm_restore(cluster)
     cluster.wait_until_healthy()
-    deadline = time.monotonic() + (10 if is_restored else 50)
-    wait_until(lambda: is_divergence_reported(cluster) or time.monotonic() > deadline,
-               "the divergence is reported, or the deadline has passed")
-    findings = get_findings(cluster.get_status())
-    with check_known_bug():
-        assert "volumes_diverged" in findings
+    wait_until(lambda: is_divergence_reported(cluster), "the divergence is reported",
+               10 if is_restored else 50)
 
 
 def expect_waiting_drain(cluster, server, reason):
@@ -167,7 +160,7 @@ def test_deletion_of_an_unconfirmed_volume_needs_force(create_cluster, scratch_d
         if is_server_in_backup:
             cluster.run("server-admin", "remove", "server-3")
         wait_until(lambda: "disk" in cluster.run("volume", "list").stdout, "the volume is listed")
-        cluster.run("control", "confirm")
+        cluster.run("control", "confirm", "--lost", "server-3")
         assert cluster.get_volume("disk")["state"] == "unavailable"
         result = cluster.run("volume", "delete", "disk", check=False)
     assert result.returncode != 0

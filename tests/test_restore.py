@@ -8,7 +8,6 @@ import pytest
 from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane,
                            restore_control_plane)
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from verified_load import VerifiedLoad, create_volumes
 
 
@@ -147,6 +146,8 @@ def test_forced_confirmation_keeps_the_other_volumes_of_an_added_server(create_c
         name = names[frozenset({server})]
         wait_until_listed(cluster, name)
         cluster.run("volume", "confirm", name, "--force")
+    if server_count == 1:
+        cluster.run("server-admin", "remove", "server-1")
     cluster.start(*added)
     confirm_restore(cluster)
     for name in names.values():
@@ -167,6 +168,7 @@ def test_export_waits_for_the_current_size_and_snapshot(create_cluster):
     destroy_control_plane(cluster)
     cluster.pause(*members)
     restore_control_plane(cluster, backup)
+    cluster.run("control", "confirm-names", "disk")
 
     def get_size(export):
         with cluster.connect(export) as handle:
@@ -241,6 +243,7 @@ def test_vouch_releases_members_that_restarted_before_an_earlier_restore(create_
     destroy_control_plane(cluster)
     restore_until_vouch_is_advised()
     assert {disk["server_name"] for disk in cluster.run_json("vouch")["disks"]} == set(members)
+    cluster.run("control", "confirm-names", "disk")
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 
@@ -274,7 +277,6 @@ def test_confirmation_names_the_remedy_for_a_refused_server(create_cluster):
                "the error has the reason for the refusal")
 
 
-@known_bug("`control confirm` with a missing server lets a volume continue from an old disk")
 def test_old_disk_is_not_used_while_an_added_server_is_missing(create_cluster):
     cluster = create_cluster("--servers", 2)
     primary, buddy = get_members(cluster.create_volume("disk", "4M"))
@@ -293,6 +295,26 @@ def test_old_disk_is_not_used_while_an_added_server_is_missing(create_cluster):
     store.with_suffix(".old").rename(store)
     cluster.start(primary, buddy)
     restore_control_plane(cluster, backup)
+    wait_until(lambda: "server-3" in cluster.run_failing("control", "confirm"),
+               "the refusal names the missing server")
+    cluster.run_failing("volume", "confirm", "disk")
+    cluster.start("server-3")
     confirm_restore(cluster)
-    with check_known_bug():
-        assert cluster.run("volume", "confirm", "disk", check=False).returncode != 0
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_confirmation_accounts_for_every_server_of_a_current_inventory(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.kill("server-3")
+    cluster.run("server-admin", "remove", "server-3")
+    backup = back_up_control_plane(cluster)
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: "'server-3'" in cluster.run_failing("control", "confirm"),
+               "the refusal names the server that may have rejoined after the backup")
+    inventory = cluster.directory / "other-servers.txt"
+    assert "buddy init" in cluster.run_failing("control", "confirm", "--inventory", inventory)
+    inventory.write_text("server-1\n")
+    assert "server-2" in cluster.run_failing("control", "confirm", "--inventory", inventory)
+    cluster.run("control", "confirm", "--lost", "server-3")
+    cluster.create_volume("disk", "4M")

@@ -81,6 +81,7 @@ def test_snapshots_and_clones_survive_a_restore_from_an_earlier_backup(cluster, 
     cluster.write_volume("clone", expected["clone"][:4 * KIB])
     destroy_control_plane(cluster)
     restore_control_plane(cluster, backup)
+    cluster.run("control", "confirm")
     wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "both are confirmed")
     assert_contents(cluster, expected)
     cluster.run("snapshot", "create", "disk@third")

@@ -8,7 +8,6 @@ import nbd
 from control_plane import (confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
 from harness import MIB, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import get_hosts, start_partitionable_cluster
 
@@ -34,7 +33,6 @@ def try_read_sector(cluster, export):
         return None
 
 
-@known_bug("before `control confirm`, a name opens the deleted volume that had it in the backup")
 def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_cluster):
     cluster = create_cluster("--servers", 4)
     old_members = get_members(cluster.create_volume("disk", "4M"))
@@ -60,12 +58,9 @@ def test_name_never_opens_a_deleted_volume_while_its_successor_is_absent(create_
         cluster.start(*new_members)
         confirm_restore(cluster)
     # The opening may wait or fail.
-    with check_known_bug():
-        assert read.result() in (None, NEW_SECTOR)
+    assert read.result() in (None, NEW_SECTOR)
 
 
-@known_bug("before `control confirm`, a name opens the deleted volume that had it in the backup",
-           is_intermittent=True)
 @in_private_namespaces
 def test_name_never_opens_a_volume_that_was_deleted_during_a_partition(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 4)
@@ -88,8 +83,42 @@ def test_name_never_opens_a_volume_that_was_deleted_during_a_partition(create_cl
         concurrent.futures.wait([read], timeout=10)
         cluster.start(*new_members)
         confirm_restore(cluster)
-    with check_known_bug():
-        assert read.result() in (None, NEW_SECTOR)
+    assert read.result() in (None, NEW_SECTOR)
+
+
+def test_only_confirmed_names_open_or_change_while_a_server_is_absent(create_cluster):
+    cluster = create_cluster("--servers", 4)
+    cluster.run("server-admin", "maintenance", "server-4")
+    primary = cluster.create_volume("first", "4M")["primary"]
+    cluster.create_volume("second", "4M")
+    backup = back_up_control_plane(cluster)
+    cluster.kill("server-4")
+    with cluster.connect("first") as handle:
+        destroy_control_plane(cluster)
+        restore_control_plane(cluster, backup)
+        wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "both pairs report")
+        # A connected guest needs no name, even for its first write and a failover.
+        cluster.kill(primary)
+        handle.pwrite(SECTOR, 0)
+
+    def expect_refused_changes(name):
+        for command in (["volume", "resize", name, "--size", "+1M"],
+                        ["volume", "delete", name, "--force"],
+                        ["snapshot", "create", f"{name}@refused"]):
+            assert "confirm-names" in cluster.run_failing(*command)
+
+    assert "'third'" in cluster.run_failing("control", "confirm-names", "first", "third")
+    expect_refused_changes("first")
+    cluster.run("control", "confirm-names", "first")
+    assert cluster.read_volume("first", len(SECTOR)) == SECTOR
+    expect_refused_changes("second")
+    cluster.run("control", "confirm-names", "--all")
+    cluster.write_volume("second", SECTOR)
+
+    cluster.run("control", "backup", backup)
+    destroy_control_plane(cluster)
+    restore_control_plane(cluster, backup)
+    expect_refused_changes("first")
 
 
 def test_relative_resize_of_an_unconfirmed_volume_grows_it_or_fails(create_cluster):
@@ -148,7 +177,6 @@ def test_withdrawn_confirmation_takes_the_snapshots_of_the_later_configuration(c
     assert try_read_sector(cluster, "disk@daily") == NEW_SECTOR
 
 
-@known_bug("`volumes_diverged` stays although the volume has continued from the diverged copy")
 def test_withdrawn_confirmation_reports_no_lost_writes(create_cluster):
     cluster = force_outdated_configuration(create_cluster)
     cluster.start("server-2")
@@ -157,5 +185,4 @@ def test_withdrawn_confirmation_reports_no_lost_writes(create_cluster):
     confirm_restore(cluster)
     wait_until(lambda: cluster.get_volume("disk")["state"] == "healthy", "the volume is healthy")
     assert cluster.read_volume("disk", len(NEW_SECTOR)) == NEW_SECTOR
-    with check_known_bug():
-        wait_until(lambda: not has_finding(cluster, "volumes_diverged"), "the report has ended", 3)
+    wait_until(lambda: not has_finding(cluster, "volumes_diverged"), "the report has ended", 3)

@@ -152,5 +152,6 @@ def test_restore_after_a_wrong_assertion_recovers_the_lost_records(cluster, scra
     restore_control_plane(cluster, backup)
     wait_until(lambda: cluster.get_status()["volumes"]["healthy"] == 2, "every volume heals")
     assert not list(cluster.directory.glob("data/*/*.quarantined-*"))
+    cluster.run("control", "confirm-names", "--all")
     for name, data in expected.items():
         assert cluster.read_volume(name, DATA_BYTES) == data

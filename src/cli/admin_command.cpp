@@ -10,6 +10,7 @@ Result<> AdminCommand::run(const GlobalOptions& global) {
       [](const std::filesystem::path& path) { return AdminClient::connect(path); });
   RETURN_IF_ERROR(client);
   client_ = std::move(*client);
+  config_path_ = global.config_path;
   is_json_ = global.is_json;
   return execute();
 }

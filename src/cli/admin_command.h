@@ -24,6 +24,7 @@ class AdminCommand : public Command {
       const proto::AdminRequest& request, const std::optional<proto::AdminRequest>& forced_request);
   AdminClient& get_client() { return *client_; }
   bool is_json() const { return is_json_; }
+  const std::filesystem::path& get_config_path() const { return config_path_; }
 
   // With --json, prints `message` and returns true.
   bool print_if_json(const google::protobuf::Message& message) const;
@@ -34,6 +35,7 @@ class AdminCommand : public Command {
   Result<> run(const GlobalOptions& global) final;
 
   std::unique_ptr<AdminClient> client_;
+  std::filesystem::path config_path_;
   bool is_json_ = false;
   std::string last_progress_line_;
   MonotonicTime last_progress_time_ = std::chrono::steady_clock::now();

@@ -1,9 +1,14 @@
-// buddy control backup, restore and confirm.
+// buddy control backup, restore, confirm and confirm-names.
+
+#include <set>
+#include <sstream>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_command.h"
+#include "cli/cluster/deployment.h"
 #include "command_line/output.h"
+#include "rpc/validation.h"
 #include "runtime/file_system.h"
 
 namespace buddy {
@@ -101,10 +106,10 @@ class RestoreCommand : public TransferCommand {
   }
 };
 
-class ConfirmRestoreCommand : public AdminCommand {
-  Result<> execute() override {
-    proto::AdminRequest request;
-    request.mutable_confirm_restore();
+class ConfirmationCommand : public AdminCommand {
+ protected:
+  // Repeats `request` while the reports of running servers may still arrive.
+  Result<> call_until_reported(const proto::AdminRequest& request) {
     auto reply = call(request);
     for (Duration waited{};
          !reply && reply.error().code == ErrorCode::kFailedPrecondition && waited < kReportTimeout;
@@ -113,10 +118,95 @@ class ConfirmRestoreCommand : public AdminCommand {
       reply = call(request);
     }
     RETURN_IF_ERROR(reply);
-    is_json() ? print_json({{"is_confirmed", true}})
-              : fmt::print("No restore awaits confirmation now.\n");
     return {};
   }
+
+  void print_confirmation(std::string_view text) {
+    is_json() ? print_json({{"is_confirmed", true}}) : fmt::print("{}\n", text);
+  }
+};
+
+class ConfirmRestoreCommand : public ConfirmationCommand {
+  void declare_options(OptionList& options) override {
+    options.add_path("--inventory", inventory_path_,
+                     fmt::format("The names of all servers, one per line [default: {} beside the "
+                                 "configuration file]", kInventoryFile));
+    options.add("--lost", lost_names_,
+                "A server of the inventory that is permanently lost or retired. Gives up the "
+                "writes that only it has");
+  }
+
+  Result<> execute() override {
+    Result<std::set<std::string>> names = read_inventory();
+    RETURN_IF_ERROR(names);
+    RETURN_IF_ERROR(check_inventory_is_current(*names));
+    for (const std::string& name : lost_names_) names->erase(name);
+    proto::AdminRequest request;
+    request.mutable_confirm_restore()->mutable_expected_servers()->Assign(names->begin(), names->end());
+    RETURN_IF_ERROR(call_until_reported(request));
+    print_confirmation("No restore awaits confirmation now.");
+    return {};
+  }
+
+  Result<std::set<std::string>> read_inventory() {
+    if (inventory_path_.empty()) inventory_path_ = get_config_path().parent_path() / kInventoryFile;
+    const Result<std::string> text = read_file(inventory_path_);
+    if (!text) return make_inventory_error(text.error().message);
+    std::set<std::string> names;
+    std::istringstream stream(*text);
+    for (std::string name; stream >> name;) {
+      if (const Result<> is_valid = validate_name("server name", name); !is_valid)
+        return make_inventory_error(inventory_path_ + ": " + is_valid.error().message);
+      names.insert(name);
+    }
+    return names;
+  }
+
+  Result<> check_inventory_is_current(const std::set<std::string>& names) {
+    proto::AdminRequest request;
+    request.mutable_list_servers();
+    const auto reply = call(request);
+    RETURN_IF_ERROR(reply);
+    for (const auto& server : reply->server_list().servers()) {
+      if (server.state() != "up" || names.contains(server.name())) continue;
+      return make_inventory_error(fmt::format("{} is outdated: it lacks the running server {}", inventory_path_, server.name()));
+    }
+    return {};
+  }
+
+  static tl::unexpected<Error> make_inventory_error(const std::string& cause) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}; run `buddy init` with the current topology and use the cluster.toml of "
+                      "its --output, or pass --inventory FILE with the names of all servers",
+                      cause);
+  }
+
+  std::string inventory_path_;
+  std::vector<std::string> lost_names_;
+};
+
+class ConfirmNamesCommand : public ConfirmationCommand {
+  void declare_options(OptionList& options) override {
+    options.add("NAME", names_,
+                "A volume that was not deleted after the backup. Otherwise its name can open the "
+                "deleted volume in place of a later one");
+    options.add_flag("--all", is_all_, "Every volume that `volume list` shows now");
+  }
+
+  Result<> execute() override {
+    if (names_.empty() != is_all_)
+      return make_error(ErrorCode::kInvalidArgument, "pass either NAME or --all");
+    proto::AdminRequest request;
+    proto::NameSelection& selection = *request.mutable_confirm_restore()->mutable_names();
+    selection.mutable_names()->Assign(names_.begin(), names_.end());
+    selection.set_is_all(is_all_);
+    RETURN_IF_ERROR(call_until_reported(request));
+    print_confirmation("The names are confirmed.");
+    return {};
+  }
+
+  std::vector<std::string> names_;
+  bool is_all_ = false;
 };
 
 const GroupRegistration kGroup("control", "Back up or restore the control plane");
@@ -126,7 +216,9 @@ const CommandRegistration<RestoreCommand> kRestore(
     "control restore", "Load a backup into controllers started with --restore on an empty log");
 const CommandRegistration<ConfirmRestoreCommand> kConfirm(
     "control confirm",
-    "After a restore, assert that no server is missing from `server-admin list`");
+    "End a restore, once every server of the inventory has reported or is given up");
+const CommandRegistration<ConfirmNamesCommand> kConfirmNames(
+    "control confirm-names", "Let volumes be opened and changed before `control confirm`");
 
 }  // namespace
 }  // namespace buddy

@@ -198,6 +198,14 @@ Result<> write_client_config(const Topology& topology, const fs::path& path,
   return replace_file(path, writer.get_text());
 }
 
+Result<> write_inventory(const Topology& topology, const fs::path& directory) {
+  std::string text;
+  for (const ProcessSpecification& process : topology.processes) {
+    if (process.role == Role::kServer) text += process.name + "\n";
+  }
+  return replace_file(directory / kInventoryFile, text, /*is_durable=*/true);
+}
+
 Result<> write_prometheus_targets(const Topology& topology, const fs::path& path) {
   auto groups = nlohmann::ordered_json::array();
   for (const ProcessSpecification& process : topology.processes) {
@@ -245,6 +253,7 @@ Result<> write_deployment(const Topology& topology, const fs::path& output_direc
   for (const auto& [host, roles] : roles_by_host) {
     RETURN_IF_ERROR(write_host_keys(topology, roles, credentials, hosts / host));
   }
+  RETURN_IF_ERROR(write_inventory(topology, output_directory));
   RETURN_IF_ERROR(write_prometheus_targets(topology, output_directory / "prometheus_targets.json"));
   return write_client_config(topology, output_directory / "cluster.toml",
                              fmt::format("credentials/{}", kClusterKeyFile));

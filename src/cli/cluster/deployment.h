@@ -25,10 +25,14 @@ Result<> write_process_config(const Topology& topology, const ProcessSpecificati
 // Writes a file for administrative commands and clients. `key_file` is relative to `path`.
 Result<> write_client_config(const Topology& topology, const std::filesystem::path& path,
                              const std::string& key_file);
+// The names of the topology's servers, one per line. It is beside the administrator's cluster.toml,
+// and not in the hosts' directories, where it would miss the servers that are added later.
+inline constexpr const char* kInventoryFile = "servers.txt";
+Result<> write_inventory(const Topology& topology, const std::filesystem::path& directory);
 // Lists every metrics endpoint for Prometheus's file-based discovery.
 Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);
 
-// Writes credentials/ unless it exists, then replaces cluster.toml, prometheus_targets.json and
+// Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt, prometheus_targets.json and
 // hosts/HOST, a configuration directory with only the keys that the host's processes need. It
 // deletes only files that it has generated.
 Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);

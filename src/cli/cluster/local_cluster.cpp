@@ -112,6 +112,7 @@ Result<LocalCluster> LocalCluster::open_or_create(const fs::path& directory,
 
 Result<> LocalCluster::write_shared_files() const {
   RETURN_IF_ERROR(create_credentials(get_config_directory()));
+  RETURN_IF_ERROR(write_inventory(topology_, directory_));
   RETURN_IF_ERROR(write_prometheus_targets(topology_, directory_ / "prometheus_targets.json"));
   return write_client_config(topology_, get_client_config_path(), "config/cluster.key");
 }

@@ -7,6 +7,7 @@
 #include "control/admin/retirement_check.h"
 #include "control/admin/waiting_disks.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/restore/restore_guards.h"
 #include "control/state/settings.h"
 #include "rpc/validation.h"
 
@@ -27,6 +28,9 @@ Result<> ChangeWriter::queue_change(const Request& request) {
   if (request.has_create_volumes()) {
     return creator_.create_volumes(make_request_record(request), request.create_volumes());
   }
+  if (request.has_confirm_volume()) return confirm_volume(request);
+  if (const std::string* name = get_changed_volume_name(request))
+    RETURN_IF_ERROR(check_name_confirmed(context_.state, *name));
   if (request.has_resize_volume()) return resize_volume(request);
   if (request.has_set_volume_limits()) return set_volume_limits(request);
   if (request.has_delete_volume()) return delete_volume(request);
@@ -34,8 +38,9 @@ Result<> ChangeWriter::queue_change(const Request& request) {
       request.has_roll_back_volume()) {
     return change_lineage(request);
   }
-  if (request.has_confirm_volume()) return confirm_volume(request);
-  if (request.has_confirm_restore()) return confirmer_.confirm_restore(make_entry(request));
+  if (request.confirm_restore().has_names()) return confirm_names(request);
+  if (request.has_confirm_restore())
+    return confirmer_.confirm_restore(request.confirm_restore(), make_entry(request));
   if (request.has_vouch_for_disks()) return vouch_for_disks(request);
   if (request.has_clear_saved_tails()) return clear_saved_tails(request);
   if (request.has_set_server_mode()) return set_server_mode(request);
@@ -166,6 +171,18 @@ Result<> ChangeWriter::confirm_volume(const Request& request) {
   proto::LogEntry entry = make_entry(request);
   entry.set_clear_divergence(to_integer(volume.id));
   context_.add_volume_entry(volume.id, std::move(entry));
+  return {};
+}
+
+Result<> ChangeWriter::confirm_names(const Request& request) {
+  const proto::NameSelection& names = request.confirm_restore().names();
+  proto::LogEntry entry = make_entry(request);
+  RETURN_IF_ERROR(encode_name_confirmation(context_.state, names, entry));
+  if (!context_.state.is_restore_unconfirmed) return {};
+  RETURN_IF_ERROR(confirmer_.check_reports_recorded());
+  log_event(LogLevel::kInfo, "names_confirmed", "count={} is_all={}", names.names_size(),
+            names.is_all());
+  context_.queue.add_entry(std::move(entry));
   return {};
 }
 

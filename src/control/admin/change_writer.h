@@ -28,6 +28,7 @@ class ChangeWriter {
   Result<> delete_volume(const proto::AdminRequest& request);
   Result<> change_lineage(const proto::AdminRequest& request);
   Result<> confirm_volume(const proto::AdminRequest& request);
+  Result<> confirm_names(const proto::AdminRequest& request);
   Result<> clear_saved_tails(const proto::AdminRequest& request);
   Result<> vouch_for_disks(const proto::AdminRequest& request);
   Result<> set_server_mode(const proto::AdminRequest& request);

@@ -130,8 +130,8 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
   }
   if (state.is_restore_unconfirmed) {
     add_finding(status, proto::VERDICT_WARNING, "restore_unconfirmed",
-                fmt::format("the backup may lack servers, so the volumes of restarted servers, "
-                            "new volumes and the deletion of snapshots wait; {}",
+                fmt::format("the backup may lack servers, so new connections, changes of volumes "
+                            "and the volumes of restarted servers wait; {}",
                             kRestoreRemedy));
   }
   const auto report_volumes = [&](const std::set<VolumeId>& ids, proto::Verdict severity,

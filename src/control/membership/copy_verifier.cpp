@@ -74,6 +74,12 @@ void CopyVerifier::handle_volume_change(const StateChanges::ChangedVolume& chang
   for (const DiskId disk : change.former_disks) check_copy(context_.get_disk(disk), change.id);
   const Volume* volume = context_.state.volumes.find(change.id);
   if (volume != nullptr && volume->is_unconfirmed) return;
+  // The confirmation may have restored the limit of a copy without a record.
+  if (is_restored(volume) && volume->epoch == volume->confirmed_epoch) {
+    for (const Disk* disk : context_.state.list_limited_disks(change.id)) {
+      if (volume->find_copy(disk->id) == nullptr) waiting_copies_.emplace(change.id, disk->id);
+    }
+  }
   auto entry = waiting_copies_.lower_bound({change.id, DiskId{}});
   while (entry != waiting_copies_.end() && entry->first == change.id) {
     check_copy(context_.get_disk(entry->second), change.id);

@@ -404,6 +404,8 @@ void Registrar::set_server_mode(const ServerRecord& server, proto::ServerMode mo
                                 proto::LogEntry entry) {
   entry.mutable_set_server_mode()->set_name(server.name);
   entry.mutable_set_server_mode()->set_mode(mode);
+  if (mode == proto::MODE_REMOVED)
+    entry.mutable_set_server_mode()->set_removal_term(context_.state.term);
   const auto is_reachable = [this](DiskId id) {
     return context_.monitor.get_status(context_.get_disk(id)).is_reachable;
   };

@@ -112,6 +112,14 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
     if (const Disk& disk = context_.get_disk(copy.disk); disk.is_unverified(*volume))
       lost.set_watermark_limit(disk.watermark_limits.at(id));
   }
+  for (const Disk* disk : context_.state.list_limited_disks(id)) {
+    const Sequence limit = disk->watermark_limits.at(id);
+    if (limit == kMaxSequence || disk->volumes.contains(id) || disk->lost_volumes.contains(id))
+      continue;
+    proto::CopyCoverage& unrecorded = *view.add_unrecorded_copies();
+    unrecorded.set_disk(to_integer(disk->id));
+    unrecorded.set_watermark_limit(limit);
+  }
 }
 
 void ServerSessions::defer_view(const Disk& recipient, VolumeId id) {

@@ -63,6 +63,12 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
       .rollback = report.rollback(),
       .view = report.stored_view().empty() ? std::nullopt : std::optional(decode_volume(view))};
+  for (const auto* copies : {&view.irregular_copies(), &view.unrecorded_copies()}) {
+    for (const proto::CopyCoverage& copy : *copies) {
+      if (copy.has_watermark_limit() && copy.watermark_limit() != kMaxSequence)
+        reports_[disk].watermark_limits[DiskId{copy.disk()}] = copy.watermark_limit();
+    }
+  }
 }
 
 std::string ReportedVolume::get_name() const {
@@ -229,6 +235,19 @@ std::vector<DiskId> ReportedVolume::list_skipped_disks(const Volume& volume) con
     if (report.has_diverged || std::ranges::any_of(points, has_skipped)) disks.push_back(reporter);
   }
   return disks;
+}
+
+std::map<DiskId, Sequence> ReportedVolume::list_unrecorded_limits(const Volume& volume) const {
+  std::map<DiskId, Sequence> limits;
+  for (const DiskId member : {volume.primary, volume.buddy}) {
+    if (!has_report(member) || !reports_.at(member).has_view(volume.epoch)) continue;
+    const Report& report = reports_.at(member);
+    limits.insert(report.watermark_limits.begin(), report.watermark_limits.end());
+  }
+  std::erase_if(limits, [&](const auto& entry) {
+    return volume.is_member(entry.first) || volume.find_copy(entry.first) != nullptr;
+  });
+  return limits;
 }
 
 std::vector<DiskId> ReportedVolume::list_involved_disks(const Volume& volume) const {

@@ -60,6 +60,8 @@ class ReportedVolume {
   void add_running_rollback(const Volume& volume, proto::Lineage& lineage) const;
   // The non-members whose copy is of a configuration that `volume` does not descend from.
   std::vector<DiskId> list_skipped_disks(const Volume& volume) const;
+  // The watermark limits that the views of volume.epoch have for non-members without a record.
+  std::map<DiskId, Sequence> list_unrecorded_limits(const Volume& volume) const;
   // The disks whose reports the proof or the coverage depends on.
   std::vector<DiskId> list_involved_disks(const Volume& volume) const;
   // The copy on `disk` still has the coverage that `volume` records for it.
@@ -102,6 +104,7 @@ class ReportedVolume {
     proto::Rollback rollback;
     // A release deletes it.
     std::optional<Volume> view;
+    std::map<DiskId, Sequence> watermark_limits;  // From the view.
 
     bool has_view(Epoch epoch) const { return view && view->epoch == epoch; }
     bool is_unreleased_since(Epoch epoch) const {

@@ -21,6 +21,7 @@ proto::ClusterEntry make_restored_cluster(const ClusterState& state, uint64_t hi
   cluster.set_restored_term(std::max({state.term, state.restored_term, highest_term}) +
                             kTermMargin);
   cluster.set_is_restore_unconfirmed(true);
+  cluster.clear_confirmed_name_ids();
   cluster.set_last_volume_id(cluster.restored_term() * kVolumeIdsPerTerm +
                              random_value % kMaxVolumeIdOffset);
   // `state` may itself be a restore that has not heard of every volume.

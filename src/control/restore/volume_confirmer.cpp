@@ -6,6 +6,7 @@
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_service.h"
 #include "control/membership/copy_verifier.h"
+#include "control/restore/restore_guards.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -48,7 +49,7 @@ Result<> VolumeConfirmer::confirm_volume(const Volume& volume, bool is_forced) {
   });
 }
 
-Result<> VolumeConfirmer::confirm_restore(proto::LogEntry entry) {
+Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request, proto::LogEntry entry) {
   const ClusterState& state = context_.state;
   if (!state.is_restore_unconfirmed) return {};
   if (const Disk* disk = query_missing_reports()) {
@@ -63,22 +64,31 @@ Result<> VolumeConfirmer::confirm_restore(proto::LogEntry entry) {
         "{} has not reported its copies; start it, or remove it if it is permanently lost",
         describe_disk(state, disk->id));
   }
-  for (const auto& [id, reports] : reports_) {
-    const VolumeId parent{get_pinned_snapshot(get_latest_volume(id).get_lineage()).volume()};
-    if (needs_confirmation(id) && parent != VolumeId{} && !state.clones.contains({parent, id})) {
-      return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",
-                        reports.get_name());
-    }
-    // A new volume could take its name.
-    if (state.unrecorded_volume_ids.contains(to_integer(id))) {
-      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not recorded yet",
-                        reports.get_name());
-    }
-  }
+  RETURN_IF_ERROR(check_expected_servers(state, request));
+  RETURN_IF_ERROR(check_reports_recorded());
   log_event(LogLevel::kInfo, "restore_confirmed", "servers={}", state.servers.size());
   entry.mutable_confirm_restore();
   context_.queue.add_entry(std::move(entry));
   context_.queue.call_when_applied([this] { review_volumes(); });
+  return {};
+}
+
+Result<> VolumeConfirmer::check_reports_recorded() const {
+  const ClusterState& state = context_.state;
+  for (const auto& [id, reports] : reports_) {
+    if (!needs_confirmation(id)) continue;
+    const Volume volume = get_latest_volume(id);
+    const VolumeId parent{get_pinned_snapshot(volume.get_lineage()).volume()};
+    if (parent != VolumeId{} && !state.clones.contains({parent, id})) {
+      return make_error(ErrorCode::kFailedPrecondition, "clone '{}' is not recorded yet",
+                        reports.get_name());
+    }
+    // A new volume could take its name.
+    if (state.unrecorded_volume_ids.contains(to_integer(id)) || choose_name(volume) != volume.name) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not recorded yet",
+                        reports.get_name());
+    }
+  }
   return {};
 }
 
@@ -169,13 +179,14 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
     } else if (volume.find_copy(member) != nullptr || !context_.has_pending_change(*disk)) {
       continue;
     }
-    context_.queue.call_when_applied([this, id = volume.id, is_forced] {
-      if (!needs_confirmation(id) || context_.has_pending_change(id)) return;
-      static_cast<void>(try_confirmation(get_latest_volume(id), is_forced));
-    });
+    retry_confirmation_when_applied(volume.id, is_forced);
     return {};
   }
   if (!is_bug_seeded("restore_drops_absent_copy")) keep_absent_copies(reported, volume);
+  if (queue_unrecorded_limits(volume)) {
+    retry_confirmation_when_applied(volume.id, is_forced);
+    return {};
+  }
   volume.is_unconfirmed = false;
   volume.confirmed_epoch = volume.epoch;
   proto::Lineage lineage = make_restored_lineage(volume.get_lineage(), context_.allocate_epoch(),
@@ -190,6 +201,28 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
   log_event(is_forced ? LogLevel::kWarning : LogLevel::kInfo, "volume_confirmed",
             "volume={} epoch={} forced={}", volume.name, volume.epoch, is_forced);
   return {};
+}
+
+void VolumeConfirmer::retry_confirmation_when_applied(VolumeId id, bool is_forced) {
+  context_.queue.call_when_applied([this, id, is_forced] {
+    if (!needs_confirmation(id) || context_.has_pending_change(id)) return;
+    static_cast<void>(try_confirmation(get_latest_volume(id), is_forced));
+  });
+}
+
+bool VolumeConfirmer::queue_unrecorded_limits(const Volume& volume) {
+  bool is_queued = false;
+  for (const auto& [id, limit] : reports_.at(volume.id).list_unrecorded_limits(volume)) {
+    const Disk* disk = context_.state.disks.find(id);
+    if (disk != nullptr && disk->watermark_limits.contains(volume.id)) continue;
+    is_queued = true;
+    if (disk == nullptr) {
+      registrar_.record_placeholder(id, context_.get_disk(volume.primary));
+    } else {
+      context_.add_volume_entry(volume.id, make_limit_entry(volume.id, *disk, limit));
+    }
+  }
+  return is_queued;
 }
 
 void VolumeConfirmer::keep_skipped_copy(VolumeId id, const Disk& disk) {

@@ -23,8 +23,10 @@ class VolumeConfirmer {
   // Queues the confirmation, or fails with the reason. `volume` has no pending change.
   Result<> confirm_volume(const Volume& volume, bool is_forced);
   // Queues the end of ClusterState::is_restore_unconfirmed in `entry`. Fails until every known disk
-  // has reported, and every reported volume is recorded.
-  Result<> confirm_restore(proto::LogEntry entry);
+  // and every expected server has reported, and every reported volume is recorded.
+  Result<> confirm_restore(const proto::ConfirmRestore& request, proto::LogEntry entry);
+  // Fails until every reported volume is recorded with its name and its parent.
+  Result<> check_reports_recorded() const;
   // The disks that may be old, and so keep the unconfirmed `volume` waiting unless they are vouched
   // for.
   std::vector<const Disk*> list_restarted_proposers(const Volume& volume) const;
@@ -49,6 +51,10 @@ class VolumeConfirmer {
   Result<> try_confirmation(Volume volume, bool is_forced);
   // Keeps the copy from use and release, and has CopyVerifier report it as diverged.
   void keep_skipped_copy(VolumeId id, const Disk& disk);
+  // Queues the watermark limits that the views have for copies without a record in `volume`.
+  // Returns false if the state has them all.
+  bool queue_unrecorded_limits(const Volume& volume);
+  void retry_confirmation_when_applied(VolumeId id, bool is_forced);
   bool is_copy_usable(const Volume& volume, DiskId disk) const;
   // Adds the non-members of `reported` that have not reported. They are unused until CopyVerifier
   // has their reports, and the planner releases the redundant ones.

@@ -2,6 +2,7 @@
 
 #include "common/seeded_bug.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/restore/restore_guards.h"
 #include "control/state/prefetch.h"
 #include "rpc/validation.h"
 
@@ -14,15 +15,15 @@ constexpr int kNamePageSize = 1000;
 constexpr Duration kDeferredLookupInterval = 100ms;
 constexpr size_t kMaxDeferredNamesPerSession = 65'536;
 
-// An unconfirmed record may have an outdated size or snapshot, or the name of a later volume. An
-// unknown name may be that of a volume which no server has reported yet.
+// An unconfirmed record may have an outdated size or snapshot.
 bool is_name_established(const ClusterState& state, const std::string& name) {
   const std::optional<SnapshotPath> path = split_snapshot_path(name);
   // No volume or snapshot has such a name.
   if (name.size() > 2 * kMaxNameBytes + 1) return true;
-  const auto entry = state.volume_ids.find(path ? path->volume : name);
-  return entry == state.volume_ids.end() ? !state.is_restore_unconfirmed
-                                         : !state.volumes.find(entry->second)->is_unconfirmed;
+  const std::string& volume_name = path ? path->volume : name;
+  if (!is_name_confirmed(state, volume_name)) return false;
+  const auto entry = state.volume_ids.find(volume_name);
+  return entry == state.volume_ids.end() || !state.volumes.find(entry->second)->is_unconfirmed;
 }
 
 }  // namespace

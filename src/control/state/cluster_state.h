@@ -100,6 +100,8 @@ struct ServerRecord {
   proto::ServerMode mode = proto::MODE_ACTIVE;
   // In MODE_REMOVED: the server was absent at its removal, so a new disk may take over the name.
   bool is_replaceable = false;
+  // In MODE_REMOVED: the term of the last removal, or 0 if an earlier release has recorded it.
+  uint64_t removal_term = 0;
   // Without lost ones.
   std::vector<DiskId> disks;
 
@@ -188,6 +190,8 @@ struct ClusterState {
   // A server that the backup lacks, or that has not reported, may hold a later configuration or a
   // clone. Only an operator can rule that out.
   bool is_restore_unconfirmed = false;
+  // Meanwhile, the identifiers of the volumes whose names an operator has confirmed.
+  SequenceRanges confirmed_name_ids;
 
   proto::ClusterSettings settings;  // Every field is present.
   uint64_t replay_bytes = 0;
@@ -199,6 +203,8 @@ struct ClusterState {
   VolumeId last_volume_id{};
   // Derived: each parent with the clones that still read from it.
   std::set<std::pair<VolumeId, VolumeId>> clones;
+  // Derived: the entries of every Disk::watermark_limits.
+  std::set<std::pair<VolumeId, DiskId>> limited_copies;
   // Those that have lost committed writes to an old disk, until an operator confirms that.
   std::set<VolumeId> diverged_volumes;
   // Those that continued without tail entries that were acknowledged only if a vouch was false.
@@ -221,6 +227,16 @@ struct ClusterState {
 
   bool is_same_server(DiskId first, DiskId second) const {
     return disks.find(first)->server == disks.find(second)->server;
+  }
+
+  // Those with a watermark limit for `volume`.
+  std::vector<const Disk*> list_limited_disks(VolumeId volume) const {
+    std::vector<const Disk*> limited_disks;
+    for (auto entry = limited_copies.lower_bound({volume, DiskId{}});
+         entry != limited_copies.end() && entry->first == volume; ++entry) {
+      limited_disks.push_back(disks.find(entry->second));
+    }
+    return limited_disks;
   }
 
   // Whether the copy on `disk` has damaged blocks that the copy on `source` may be able to repair.

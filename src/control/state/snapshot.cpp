@@ -101,6 +101,7 @@ proto::ClusterEntry encode_cluster(const ClusterState& state) {
   entry.set_last_volume_id(to_integer(state.last_volume_id));
   entry.set_restored_term(state.restored_term);
   entry.set_is_restore_unconfirmed(state.is_restore_unconfirmed);
+  encode_ranges(state.confirmed_name_ids, *entry.mutable_confirmed_name_ids());
   encode_ranges(state.unrecorded_volume_ids, *entry.mutable_unrecorded_volume_ids());
   return entry;
 }
@@ -133,6 +134,7 @@ std::vector<proto::LogEntry> encode_fleet(const ClusterState& state) {
     entry.set_name(name);
     entry.set_mode(server.mode);
     entry.set_is_replaceable(server.is_replaceable);
+    entry.set_removal_term(server.removal_term);
   }
   for (const auto& [flow, ceiling] : state.rate_ceilings) {
     *entries.emplace_back().mutable_set_rate_ceiling() = ceiling;

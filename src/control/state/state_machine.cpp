@@ -169,6 +169,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       break;
     case Entry::kConfirmRestore:
       state_.is_restore_unconfirmed = false;
+      state_.confirmed_name_ids = {};
+      break;
+    case Entry::kConfirmNames:
+      state_.confirmed_name_ids.add(decode_ranges(entry.confirm_names().volume_ids()));
       break;
     case Entry::kSetRateCeiling: {
       const proto::RateCeilingEntry& ceiling = entry.set_rate_ceiling();
@@ -233,8 +237,8 @@ void StateMachine::commit_configuration(Volume& volume, Epoch epoch, Disk& prima
                                         Sequence start_sequence) {
   const DiskId replaced = volume.get_other_member(primary.id);
   erase_lost_copy(volume, buddy.id);
-  primary.watermark_limits.erase(volume.id);
-  buddy.watermark_limits.erase(volume.id);
+  store_limit(primary, volume.id, std::nullopt);
+  store_limit(buddy, volume.id, std::nullopt);
   const auto lost_copy = std::ranges::find(volume.lost_copies, replaced, &Copy::disk);
   if (lost_copy != volume.lost_copies.end() && !is_bug_seeded("lost_member_keeps_its_coverage")) {
     end_membership(*lost_copy, start_sequence);
@@ -282,9 +286,14 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
   const VolumeId id{entry.id()};
   if (id == VolumeId{}) return make_error(ErrorCode::kDamaged, "a volume entry has the id 0");
   if (state_.volumes.find(id) != nullptr) {
+    const auto has_diverged_copy = [id](const Disk* disk) { return disk->has_diverged_copy(id); };
+    const bool had_diverged = has_diverged_copy(primary) || has_diverged_copy(buddy);
     delete_volume(id);
-    primary->watermark_limits.erase(id);
-    buddy->watermark_limits.erase(id);
+    store_limit(*primary, id, std::nullopt);
+    store_limit(*buddy, id, std::nullopt);
+    // The volume continues from the configuration that a withdrawn confirmation had skipped.
+    if (had_diverged && std::ranges::none_of(state_.disks_by_index, has_diverged_copy))
+      state_.diverged_volumes.erase(id);
   } else {
     changes_.volumes.push_back({.id = id, .is_route_changed = true});
   }
@@ -323,7 +332,7 @@ Result<> StateMachine::put_volume(const proto::VolumeEntry& entry) {
     if (disk == nullptr) return make_disk_index_error(entry.id());
     const Copy copy{disk->id, decode_ranges(copy_entry.coverage()), copy_entry.keep_through(),
                     copy_entry.is_reserved()};
-    if (copy_entry.has_watermark_limit()) disk->watermark_limits[id] = copy_entry.watermark_limit();
+    if (copy_entry.has_watermark_limit()) store_limit(*disk, id, copy_entry.watermark_limit());
     disk->is_lost ? add_lost_copy(volume, copy) : put_copy(volume, copy);
   }
   if (!volume.is_unconfirmed) erase_unneeded_lost_copies(volume);
@@ -461,13 +470,18 @@ Result<> StateMachine::set_watermark_limit(const proto::WatermarkLimitEntry& ent
   Disk* disk = find_disk(entry.disk());
   if (disk == nullptr) return make_disk_index_error(entry.volume());
   const VolumeId volume{entry.volume()};
-  if (entry.has_limit()) {
-    disk->watermark_limits[volume] = entry.limit();
-  } else {
-    disk->watermark_limits.erase(volume);
-    begin_change(volume, false);
-  }
+  store_limit(*disk, volume, entry.has_limit() ? std::optional(entry.limit()) : std::nullopt);
+  if (!entry.has_limit()) begin_change(volume, false);
   return {};
+}
+
+void StateMachine::store_limit(Disk& disk, VolumeId volume, std::optional<Sequence> limit) {
+  if (limit) {
+    disk.watermark_limits[volume] = *limit;
+    state_.limited_copies.emplace(volume, disk.id);
+  } else if (disk.watermark_limits.erase(volume) > 0) {
+    state_.limited_copies.erase({volume, disk.id});
+  }
 }
 
 void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {
@@ -476,6 +490,7 @@ void StateMachine::set_server_mode(const proto::ServerModeEntry& entry) {
   ServerRecord& server = server_entry->second;
   server.mode = entry.mode();
   server.is_replaceable = entry.is_replaceable();
+  server.removal_term = entry.removal_term();
   while (server.mode == proto::MODE_REMOVED && !server.disks.empty())
     lose_disk(server.disks.back());
   changes_.disks.insert(changes_.disks.end(), server.disks.begin(), server.disks.end());
@@ -488,6 +503,7 @@ void StateMachine::put_cluster(const proto::ClusterEntry& entry) {
   state_.last_volume_id = std::max(state_.last_volume_id, VolumeId{entry.last_volume_id()});
   state_.restored_term = entry.restored_term();
   state_.is_restore_unconfirmed = entry.is_restore_unconfirmed();
+  state_.confirmed_name_ids = decode_ranges(entry.confirmed_name_ids());
   state_.unrecorded_volume_ids = decode_ranges(entry.unrecorded_volume_ids());
   changes_.are_settings_changed = true;
 }

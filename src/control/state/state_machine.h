@@ -71,6 +71,7 @@ class StateMachine {
   void restore_cluster(const proto::ClusterEntry& entry);
   void put_history(const proto::HistoryEntry& entry);
   void clear_divergence(VolumeId id);
+  void store_limit(Disk& disk, VolumeId volume, std::optional<Sequence> limit);
   void clear_cluster();
 
   // Returns the volume, or null, after notifying the observer and listing it in changes_.

@@ -37,7 +37,8 @@ class RestoreScenarioTest : public ScenarioTest {
     for (SimulatedServer& server : cluster->get_servers()) cluster->crash_server(server);
   }
 
-  // Starts every server except `absent`, and confirms the restore if all are running.
+  // Starts every server except `absent`, and confirms the restore if all are running, else only the
+  // names.
   void restore_backup(const SimulatedServer* absent = nullptr) {
     cluster->wipe_control_plane();
     get_network().heal_partitions();
@@ -50,6 +51,8 @@ class RestoreScenarioTest : public ScenarioTest {
     if (absent == nullptr &&
         std::ranges::none_of(cluster->get_servers(), &SimulatedServer::is_destroyed)) {
       EXPECT_EQ(confirm_restore(), "");
+    } else {
+      confirm_names();
     }
   }
 
@@ -523,6 +526,39 @@ TEST_F(RestoreScenarioTest, UncheckedCopyThatBackupLacksIsChecked) {
     stop_clients();
     restore_backup();
     expect_convergence();
+  }
+}
+
+TEST_F(RestoreScenarioTest, LimitOfAnUncheckedCopyOutlastsItsRecordAndTwoRestores) {
+  for (const bool is_disk_in_backup : {true, false}) {
+    start_with_backup(make_options(kShortWaitSeconds, 2));
+    SimulatedServer& unchecked = cluster->add_server();
+    cluster->run_for(1s);
+    if (is_disk_in_backup) take_backup();
+    move_off(*old_buddy);
+    ASSERT_TRUE(set_mode(*old_buddy, proto::MODE_ACTIVE));
+    const DiskId disk = find_copy(unchecked)->disk;
+    cluster->crash_server(unchecked);
+    cluster->crash_server(*old_primary);
+    old_primary->start();
+    cluster->run_for(5s);
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    ASSERT_TRUE(cluster->run_until([&] { return find_copy(unchecked) == nullptr; }));
+    cluster->run_for(2s);
+    const auto limits = cluster->get_state().disks.find(disk)->watermark_limits;
+    ASSERT_EQ(limits.size(), 1U);
+    // Its placeholder is recorded as lost.
+    if (!is_disk_in_backup) cluster->get_observations().displaced_disks.insert(disk);
+    stop_clients();
+    for (int restore_count = 0; restore_count < 2; ++restore_count) {
+      restore_backup(&unchecked);
+      ASSERT_NE(cluster->get_state().disks.find(disk), nullptr);
+      EXPECT_EQ(cluster->get_state().disks.find(disk)->watermark_limits, limits);
+    }
+    start_last_server(unchecked);
+    expect_convergence();
+    EXPECT_TRUE(cluster->get_state().limited_copies.empty());
+    EXPECT_TRUE(cluster->get_state().diverged_volumes.empty());
   }
 }
 

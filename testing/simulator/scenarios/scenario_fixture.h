@@ -146,6 +146,13 @@ class ScenarioTest : public testing::Test {
     return reply ? "" : reply.error().message;
   }
 
+  // Lets clients open the recorded volumes before confirm_restore.
+  void confirm_names() {
+    proto::AdminRequest request;
+    request.mutable_confirm_restore()->mutable_names()->set_is_all(true);
+    EXPECT_TRUE(cluster->execute_request(request));
+  }
+
   // Ends every partition, starts every process, and requires two complete and correct copies.
   void expect_convergence() {
     get_network().heal_partitions();

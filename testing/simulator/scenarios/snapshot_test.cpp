@@ -403,6 +403,7 @@ TEST_F(InterruptedRollbackTest, RestoreRecordsARollbackThatNoViewNames) {
   request.mutable_confirm_volume()->set_name(cluster->get_volume(volume).name);
   request.mutable_confirm_volume()->set_is_forced(true);
   ASSERT_TRUE(execute_request(request));
+  confirm_names();
   expect_rollback_to_finish();
 }
 

@@ -1,0 +1,66 @@
+#include "control/restore/restore_guards.h"
+
+#include "common/name_list.h"
+#include "control/restore/reported_volume.h"
+#include "rpc/range_codec.h"
+#include "rpc/validation.h"
+
+namespace buddy {
+namespace {
+
+constexpr size_t kMaxListedServerCount = 10;
+
+}  // namespace
+
+bool is_name_confirmed(const ClusterState& state, const std::string& name) {
+  if (!state.is_restore_unconfirmed) return true;
+  const auto entry = state.volume_ids.find(name);
+  return entry != state.volume_ids.end() &&
+         state.confirmed_name_ids.contains(to_integer(entry->second));
+}
+
+Result<> check_name_confirmed(const ClusterState& state, const std::string& name) {
+  if (is_name_confirmed(state, name)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the name {} is unconfirmed after a restore, because an absent server may have "
+                    "a later volume of that name; {}, or see `buddy control confirm-names --help`",
+                    quote_text(name), kRestoreRemedy);
+}
+
+Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSelection& names,
+                                  proto::LogEntry& entry) {
+  std::set<VolumeId> ids;
+  for (const std::string& name : names.names()) {
+    const auto recorded = state.volume_ids.find(name);
+    if (recorded == state.volume_ids.end())
+      return make_error(ErrorCode::kNotFound, "no recorded volume is named {}", quote_text(name));
+    ids.insert(recorded->second);
+  }
+  if (names.is_all()) {
+    for (const auto& [name, id] : state.volume_ids) ids.insert(id);
+  }
+  SequenceRanges ranges;
+  for (const VolumeId id : ids) ranges.add({to_integer(id) - 1, to_integer(id)});
+  encode_ranges(ranges, *entry.mutable_confirm_names()->mutable_volume_ids());
+  return {};
+}
+
+Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request) {
+  std::vector<std::string> missing_names;
+  for (const std::string& name : request.expected_servers()) {
+    const auto server = state.servers.find(name);
+    // A server that the backup lists as removed may have rejoined since.
+    if (server == state.servers.end() ||
+        (server->second.disks.empty() && server->second.removal_term <= state.restored_term)) {
+      missing_names.push_back(quote_text(name));
+    }
+  }
+  if (missing_names.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "servers of the inventory have not registered since the restore, and may have "
+                    "later writes: {}; start them, or pass --lost NAME for each one that is "
+                    "permanently lost or retired",
+                    format_names(missing_names, kMaxListedServerCount));
+}
+
+}  // namespace buddy

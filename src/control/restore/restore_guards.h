@@ -1,0 +1,25 @@
+#pragma once
+
+// What only an operator can establish after a restore, because no present disk has a trace of the
+// contrary: that no server is missing, and that a name has not passed to a later volume.
+
+#include <string>
+
+#include "common/result.h"
+#include "control/state/cluster_state.h"
+
+namespace buddy {
+
+// Whether the records tell which volume, if any, has `name`. The members of a recorded volume may
+// have missed its deletion, and every server of its successor may be absent.
+bool is_name_confirmed(const ClusterState& state, const std::string& name);
+// Fails with the remedy unless is_name_confirmed.
+Result<> check_name_confirmed(const ClusterState& state, const std::string& name);
+// Adds the confirmation of `names` to `entry`. Fails if no recorded volume has one of them.
+Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSelection& names,
+                                  proto::LogEntry& entry);
+
+// Fails unless each of request.expected_servers has a disk, or was removed after the restore.
+Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request);
+
+}  // namespace buddy
