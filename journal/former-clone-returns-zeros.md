@@ -1,13 +1,19 @@
-# An old disk of a clone from release 0.2.0 returns zeros
+# An old disk of a clone from release 0.2.0 returned zeros
 
-**Found by** the model that listed the known bugs, from [clone-completeness.md](clone-completeness.md). **Open.**
+**Found by** the model that listed the known bugs, from [clone-completeness.md](clone-completeness.md).
 
-**How it shows.** In the simulator, the control log is rewritten without `has_copied_parent`, and a member returns with
-a disk from before the copy of the parent. Its store position normally reveals it. If that has passed the recorded one, the
-member is accepted, and returns zeros once its partner fails. With the flag, the same steps return the data.
+**How it showed.** In the simulator, the control log is rewritten without `has_copied_parent`, and a member returns with
+a disk from before the copy of the parent. Its store position normally reveals it. If that had passed the recorded one, the
+member was accepted, and returned zeros once its partner failed.
 
-**Why it is not fixed.** Only the copy's own stored view tells that it was a dependent clone, and an intact copy that
-missed a view and then received a replay looks the same. A check would catch only a copy without any other fill, and a
-mistake in it would quarantine intact disks during an upgrade. No program of 0.2.0 was at hand to test that.
+**Cause.** Only that flag made a member look for the evidence of the parent's blocks.
 
-**Test.** `FormerCloneTest.UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros`, an expected failure.
+**Fix.** A member also looks for it if its own stored view has named a parent, as a restore already did. The copy's record
+remembers that, because a replaced member stores a later view before it rejoins.
+
+**Cost, and why this was first rejected.** An intact copy that missed the view of its independence under the first 0.2.0 release, and
+whose last fill under that release was another one, looks the same. Its disk is now quarantined and rebuilt. The first attempt
+preferred the risk of zeros to that. No program of 0.2.0 was at hand, so only the simulator has tested this.
+
+**Tests.** `FormerCloneTest.UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros` and
+`IntactMemberThatMissedAnEarlierReleasesLastViewIsKept`.

@@ -8,5 +8,10 @@
 | A deleted clone returned as healthy, and its reads waited for a deleted snapshot | The clone's health ignored its parent | It is unavailable, and the remedy is its deletion | `RestoreScenarioTest.ReturnedCloneOfADeletedSnapshotIsReportedAsUnavailable` |
 | `control confirm` said to start a server that was running but refused | The error ignored refusals | It gives the refusal, which names the remedy | `tests/test_restore.py::test_confirmation_names_the_remedy_for_a_refused_server` |
 
-**Still open.** The volume waits if the copy with the longest log lacks older data that only a shorter one has. Reads of
+**The longest log may lack older data that only a shorter one has.** After `control confirm`, `--force` now continues from the
+shorter log alone. The advice names the writes that this gives up, and the longer copy is kept as diverged. Combining the two was
+rejected, because no report shows that the shorter one's tail was committed. A copy that has received a later fill is still refused,
+because it may have block versions beyond its log (`UnstoredSuccessorTest.CanBeForcedIfTheLongestLogLacksOlderData`).
+
+**Still open.** Reads of
 the returned clone wait until it is deleted: deleting it automatically would rest on an inference about a lost record.

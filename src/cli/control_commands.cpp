@@ -130,7 +130,8 @@ class ConfirmRestoreCommand : public ConfirmationCommand {
   void declare_options(OptionList& options) override {
     options.add_path("--inventory", inventory_path_,
                      fmt::format("The names of all servers, one per line [default: {} beside the "
-                                 "configuration file]", kInventoryFile));
+                                 "configuration file]",
+                                 kInventoryFile));
     options.add("--lost", lost_names_,
                 "A server of the inventory that is permanently lost or retired. Gives up the "
                 "writes that only it has");
@@ -142,7 +143,8 @@ class ConfirmRestoreCommand : public ConfirmationCommand {
     RETURN_IF_ERROR(check_inventory_is_current(*names));
     for (const std::string& name : lost_names_) names->erase(name);
     proto::AdminRequest request;
-    request.mutable_confirm_restore()->mutable_expected_servers()->Assign(names->begin(), names->end());
+    request.mutable_confirm_restore()->mutable_expected_servers()->Assign(names->begin(),
+                                                                          names->end());
     RETURN_IF_ERROR(call_until_reported(request));
     print_confirmation("No restore awaits confirmation now.");
     return {};
@@ -169,7 +171,8 @@ class ConfirmRestoreCommand : public ConfirmationCommand {
     RETURN_IF_ERROR(reply);
     for (const auto& server : reply->server_list().servers()) {
       if (server.state() != "up" || names.contains(server.name())) continue;
-      return make_inventory_error(fmt::format("{} is outdated: it lacks the running server {}", inventory_path_, server.name()));
+      return make_inventory_error(fmt::format("{} is outdated: it lacks the running server {}",
+                                              inventory_path_, server.name()));
     }
     return {};
   }

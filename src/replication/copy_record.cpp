@@ -34,6 +34,13 @@ void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& desti
   *destination.mutable_skipped_ranges() = source.skipped_ranges();
   *destination.mutable_filled_ranges() = source.filled_ranges();
   destination.set_has_parent_blocks(source.has_parent_blocks());
+  destination.set_is_former_clone(source.is_former_clone());
+}
+
+// record.is_former_clone outlasts the stored view that has named the parent.
+bool is_former_clone(const proto::VolumeView& record, const proto::Lineage& lineage) {
+  return needs_parent_blocks(lineage, record.lineage()) ||
+         (record.is_former_clone() && !lineage.has_parent());
 }
 
 }  // namespace
@@ -50,6 +57,7 @@ void store_view(Store& store, const proto::VolumeView& view) {
   if (view.epoch() < stored.epoch()) return;
   proto::VolumeView record = view;
   copy_local_fields(stored, record);
+  record.set_is_former_clone(is_former_clone(stored, view.lineage()));
   if (Epoch{view.epoch()} == copy->promise && is_complete_member(view, store.get_disk_id())) {
     record.clear_skipped_ranges();
     record.clear_filled_ranges();
@@ -115,7 +123,7 @@ bool has_parent_blocks(const CopyState& copy) {
 }
 
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage) {
-  return lineage.has_copied_parent() && !has_parent_blocks(copy);
+  return is_former_clone(decode_record(copy), lineage) && !has_parent_blocks(copy);
 }
 
 }  // namespace buddy

@@ -37,7 +37,7 @@ SequenceRanges list_missing_ranges(const CopyState& copy);
 // outside the log, so neither the promise nor the watermark shows that an old disk lacks them.
 bool has_parent_blocks(const CopyState& copy);
 // Whether `copy` would return zeros for the parent's blocks if it served a volume with `lineage`.
-// False for a former clone of release 0.2.0, where a later fill may have replaced the evidence.
+// A former clone of release 0.2.0 is known only to a copy that has not stored its independence.
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage);
 
 }  // namespace buddy

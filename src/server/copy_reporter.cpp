@@ -33,6 +33,7 @@ void CopyReporter::encode_copy(VolumeId volume, proto::CopyReport& report) const
   report.set_promise(to_integer(copy->promise));
   report.set_last_sequence(copy->get_last_sequence());
   report.set_watermark(copy->watermark);
+  report.set_has_later_fill(copy->fill_fence > copy->promise);
   report.set_stored_view(load_view(*copy));
   report.set_has_parent_blocks(has_parent_blocks(*copy));
   report.set_last_snapshot_sequence(find_last_snapshot(*copy));

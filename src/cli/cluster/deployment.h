@@ -32,9 +32,9 @@ Result<> write_inventory(const Topology& topology, const std::filesystem::path& 
 // Lists every metrics endpoint for Prometheus's file-based discovery.
 Result<> write_prometheus_targets(const Topology& topology, const std::filesystem::path& path);
 
-// Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt, prometheus_targets.json and
-// hosts/HOST, a configuration directory with only the keys that the host's processes need. It
-// deletes only files that it has generated.
+// Writes credentials/ unless it exists, then replaces cluster.toml, servers.txt,
+// prometheus_targets.json and hosts/HOST, a configuration directory with only the keys that the
+// host's processes need. It deletes only files that it has generated.
 Result<> write_deployment(const Topology& topology, const std::filesystem::path& output_directory);
 
 }  // namespace buddy

@@ -3,7 +3,6 @@
 #include "control/state/snapshot.h"
 #include "control/state/view_codec.h"
 #include "control/testing/fake_cluster.h"
-#include "simulator/known_miss.h"
 
 namespace buddy::control_testing {
 namespace {
@@ -444,9 +443,15 @@ TEST_F(UnstoredSuccessorTest, CanBeForcedIfTheLongestLogLacksOlderData) {
   send(find_other_server(),
        "copy_reports <volume: 1 promise: {} watermark: 900 last_sequence: 951>", epoch_ + 1);
   finish_reports();
-  ASSERT_TRUE(get_volume().is_unconfirmed);
-  check_known_failure(confirm_volume(true).empty(),
-                      "a forced confirmation does not combine two later logs");
+  ASSERT_EQ(call("confirm_restore <>").error_message(), "");
+  send(candidate_, "copy_reports <volume: 1 promise: {} last_sequence: 950 has_later_fill: true>",
+       epoch_);
+  EXPECT_NE(confirm_volume(true), "");
+  report_prepare(candidate_, epoch_, 0);
+  EXPECT_NE(confirm_volume(false).find("give up those writes"), std::string::npos);
+  expect_forced_confirmation(0);
+  EXPECT_TRUE(
+      get_state().disks.find(find_other_server().get_disk())->has_diverged_copy(get_volume().id));
 }
 
 TEST_F(UnstoredSuccessorTest, CandidateOfLostProposerMustHaveTheLongestLogAndCoverTheHistory) {

@@ -58,6 +58,7 @@ void ReportedVolume::add_report(DiskId disk, const proto::CopyReport& report) {
       .has_parent_blocks = report.has_parent_blocks(),
       .is_restarted = report.is_restarted(),
       .has_diverged = view.has_diverged(),
+      .has_later_fill = report.has_later_fill(),
       .missing_ranges = decode_ranges(report.missing_ranges()),
       .filled_ranges = decode_ranges(report.filled_ranges()),
       .proposal = {Epoch{report.proposed_epoch()}, disk, DiskId{report.proposed_candidate()}},
@@ -326,6 +327,11 @@ bool ReportedVolume::apply_proposed_successor(const ClusterState& state, Volume&
     return apply_proposal(state, *proposal, volume);
   const std::vector<Proposal> proposals = infer_lost_proposals(state, volume);
   for (const Proposal& proposal : proposals) {
+    if (reports_.at(proposal.candidate).last_sequence <
+        reports_.at(proposals.front().candidate).last_sequence) {
+      if (apply_shorter_proposal(state, proposal, volume)) return true;
+      continue;
+    }
     Volume successor = volume;
     const auto is_intact = [&](const Copy& copy) { return is_copy_intact(successor, copy.disk); };
     if (apply_proposal(state, proposal, successor) && is_history_covered(successor, is_intact)) {
@@ -335,6 +341,33 @@ bool ReportedVolume::apply_proposed_successor(const ClusterState& state, Volume&
   }
   // The confirmation then names the missing history.
   return !proposals.empty() && apply_proposal(state, proposals.front(), volume);
+}
+
+// No report shows that its tail agrees with a longer log, so the two are not combined.
+bool ReportedVolume::apply_shorter_proposal(const ClusterState& state, const Proposal& proposal,
+                                            Volume& volume) const {
+  Volume successor = volume;
+  // Until the confirmation, an absent server may complete the history of a longer log.
+  if (state.is_restore_unconfirmed || reports_.at(proposal.candidate).has_later_fill ||
+      !apply_proposal(state, proposal, successor) || !successor.is_complete(proposal.candidate)) {
+    return false;
+  }
+  boost::remove_erase_if(successor.copies,
+                         [&](const Copy& copy) { return copy.disk != proposal.candidate; });
+  volume = std::move(successor);
+  return true;
+}
+
+std::vector<DiskId> ReportedVolume::list_longer_logs(const Volume& volume) const {
+  if (has_report(volume.primary) || !has_report(volume.buddy)) return {};
+  std::vector<DiskId> disks;
+  for (const auto& [reporter, report] : reports_) {
+    if (report.last_sequence > reports_.at(volume.buddy).last_sequence &&
+        volume.find_copy(reporter) == nullptr) {
+      disks.push_back(reporter);
+    }
+  }
+  return disks;
 }
 
 bool ReportedVolume::apply_proposal(const ClusterState& state, const Proposal& proposal,
@@ -451,16 +484,13 @@ std::vector<ReportedVolume::Proposal> ReportedVolume::infer_lost_proposals(
   const Disk* disk = state.disks.find(proposer);
   if (disk == nullptr || !disk->is_lost) return {};
   std::vector<Proposal> proposals;
-  Sequence last_sequence = 0;
   for (const auto& [reporter, report] : reports_) {
     if (report.is_missing || report.promise <= volume.epoch) continue;
     proposals.push_back({report.promise, proposer, reporter});
-    last_sequence = std::max(last_sequence, report.last_sequence);
   }
-  std::erase_if(proposals, [&](const Proposal& proposal) {
-    return reports_.at(proposal.candidate).last_sequence < last_sequence;
+  std::ranges::stable_sort(proposals, std::greater(), [&](const Proposal& proposal) {
+    return std::pair(reports_.at(proposal.candidate).last_sequence, proposal.epoch);
   });
-  std::ranges::stable_sort(proposals, std::greater(), &Proposal::epoch);
   return proposals;
 }
 

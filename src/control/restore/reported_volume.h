@@ -76,6 +76,8 @@ class ReportedVolume {
   // If a member was released after the other's last proposal, whose candidate is lost or still has
   // that prepare, gives `volume` the proposed configuration and returns true.
   bool apply_proposed_successor(const ClusterState& state, Volume& volume) const;
+  // The copies whose longer logs the result of apply_proposed_successor gives up.
+  std::vector<DiskId> list_longer_logs(const Volume& volume) const;
   // Fails if a copy without a view may have entries of a successor whose proposer's disk is old or
   // lost.
   Result<> check_no_later_writes(const ClusterState& state, const Volume& volume) const;
@@ -98,6 +100,7 @@ class ReportedVolume {
     bool has_parent_blocks = false;
     bool is_restarted = false;
     bool has_diverged = false;
+    bool has_later_fill = false;
     SequenceRanges missing_ranges;
     SequenceRanges filled_ranges;
     Proposal proposal;
@@ -120,9 +123,12 @@ class ReportedVolume {
   void remove_missing_ranges(Volume& volume) const;
   void remove_missing_parent_blocks(Volume& volume) const;
   std::optional<Proposal> find_last_proposal(const Volume& volume) const;
-  // A lost member's proposals, latest first, from the copies that have accepted a later prepare.
-  // Omits each whose log is shorter than another's.
+  // A lost member's proposals, by descending log length and then epoch, from the copies that have
+  // accepted a later prepare.
   std::vector<Proposal> infer_lost_proposals(const ClusterState& state, const Volume& volume) const;
+  // Continues from the candidate alone, if that has the whole history up to the end of its log.
+  bool apply_shorter_proposal(const ClusterState& state, const Proposal& proposal,
+                              Volume& volume) const;
   bool apply_proposal(const ClusterState& state, const Proposal& proposal, Volume& volume) const;
 
   std::map<DiskId, Report> reports_;

@@ -49,7 +49,8 @@ Result<> VolumeConfirmer::confirm_volume(const Volume& volume, bool is_forced) {
   });
 }
 
-Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request, proto::LogEntry entry) {
+Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request,
+                                          proto::LogEntry entry) {
   const ClusterState& state = context_.state;
   if (!state.is_restore_unconfirmed) return {};
   if (const Disk* disk = query_missing_reports()) {
@@ -84,7 +85,8 @@ Result<> VolumeConfirmer::check_reports_recorded() const {
                         reports.get_name());
     }
     // A new volume could take its name.
-    if (state.unrecorded_volume_ids.contains(to_integer(id)) || choose_name(volume) != volume.name) {
+    if (state.unrecorded_volume_ids.contains(to_integer(id)) ||
+        choose_name(volume) != volume.name) {
       return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not recorded yet",
                         reports.get_name());
     }
@@ -136,7 +138,19 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
                       "delete it again");
   }
   const ReportedVolume& reports = reports_.at(volume.id);
-  if (awaited_disk_ == nullptr && reports.apply_proposed_successor(state, volume) && !is_forced) {
+  const bool is_inferred =
+      awaited_disk_ == nullptr && reports.apply_proposed_successor(state, volume);
+  const std::vector<DiskId> longer_logs =
+      is_inferred ? reports.list_longer_logs(volume) : std::vector<DiskId>();
+  if (!longer_logs.empty() && !is_forced) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} has later writes than {}, but no view and not the whole history; start "
+        "every server, then pass --force to give up those writes, which may have been "
+        "acknowledged",
+        describe_disk(state, longer_logs.front()), describe_disk(state, volume.buddy));
+  }
+  if (is_inferred && !is_forced) {
     RETURN_IF_ERROR(reports.check_no_later_writes(state, volume));
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -161,7 +175,8 @@ Result<> VolumeConfirmer::try_confirmation(Volume volume, bool is_forced) {
 
   retire_old_members(volume);
   const Volume reported = volume;
-  const std::vector<DiskId> skipped_disks = reports.list_skipped_disks(volume);
+  std::vector<DiskId> skipped_disks = reports.list_skipped_disks(volume);
+  skipped_disks.insert(skipped_disks.end(), longer_logs.begin(), longer_logs.end());
   boost::remove_erase_if(volume.copies, [&](const Copy& copy) {
     return !is_copy_usable(reported, copy.disk) || std::ranges::count(skipped_disks, copy.disk) > 0;
   });

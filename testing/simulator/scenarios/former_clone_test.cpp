@@ -103,8 +103,18 @@ TEST_F(FormerCloneTest, UnrevealedOldDiskReturnsNoZeros) {
 TEST_F(FormerCloneTest, UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros) {
   const SimulatedDisk::Snapshot old_disk = copy_parent();
   remove_copied_parent_flags();
-  check_known_failure(has_parent_data(start_unrevealed_old_disk(old_disk)),
-                      "only has_copied_parent makes a member check its copy");
+  EXPECT_TRUE(has_parent_data(start_unrevealed_old_disk(old_disk)));
+}
+
+TEST_F(FormerCloneTest, IntactMemberThatMissedAnEarlierReleasesLastViewIsKept) {
+  Store& store = *get_buddy().list_stores().front();
+  const std::string dependent_record = store.find_copy(volume)->record;
+  copy_parent();
+  remove_copied_parent_flags();
+  store.set_copy_record(volume, dependent_record);
+  const DiskId disk = store.get_disk_id();
+  EXPECT_TRUE(has_parent_data(get_buddy()));
+  EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
 }
 
 TEST_F(FormerCloneTest, ReadOfAReturnedCloneWithoutItsSnapshotFails) {
