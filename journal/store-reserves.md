@@ -31,9 +31,24 @@ The same steps now leave 596 MiB free and writes succeed. Before the first error
 - The checkpoint's reserve counted index pages only. A tombstone of eight blocks adds ten bytes to its run's filter, so
   an index of 6,820 blocks counted as 3,232, and a cleaning pass waited for space forever.
 
-## Limits
+## Later bugs
 
-A pass on a full file system moves only what the reserve holds, but reads the whole index. So a guest that writes at
-full speed can overtake the cleaner and get `ENOSPC` while garbage remains. Writes wait instead only for a pass that
-frees at least the cleaning reserve. A store that was already full under an earlier release has no reserves.
-Each restart renews the index's allowance, and snapshots and attaches are admitted without a limit.
+The model that built the reserves had inferred these, and the model that ported known bugs to tests reproduced most.
+
+| symptom | cause | fix | test in `FullFileSystemTest` |
+| --- | --- | --- | --- |
+| Overwrites at full speed got `ENOSPC` while garbage remained, in 10 of 12 seeds | Writes waited only for a pass that freed the cleaning reserve by itself | They also wait while further passes will | `OverwritesAtFullSpeedWaitForTheCleaner` |
+| Attaches stopped the log for good, once each took three blocks | The log took the segments of the checkpoint that would have freed it | The open batch waits for that checkpoint | `AttachesAndSnapshotsLeaveSpaceForDeletion`, 80 seeds |
+| A deletion freed nothing beside 300 volumes with 256 client records each | The reserve assumed 2 KiB of manifest per shard | It follows the last manifest's size | `LargeManifestLeavesSpaceForDeletion` |
+
+## Open
+
+Each has an expected failure. The first two end once the file system gets some free space, which their tests assert.
+
+- Client records that grow after the file system has filled can still use up the reserves
+  (`ClientRecordsOfManyVolumesLeaveSpaceForDeletion`). Reserving their maximum would take about 100 KiB per copy. The
+  alternative is to refuse attaches on a full disk, which would also stop its reads. Neither was built.
+- A store that an early release filled has no reserves (`DeletionFreesSpaceInAStoreWithoutReserves`). It has no free block for
+  the deletion's record or its checkpoint, and overwriting a used one would not survive a crash.
+- Repeated crashes during one checkpoint bring the log to its limit. Writes then wait for that checkpoint, 24 device
+  operations instead of 6 in `CheckpointOfFullRecoveredLogStallsNoWrite`. Admitting them would remove the bound on recovery.

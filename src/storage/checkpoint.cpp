@@ -98,6 +98,7 @@ Task<std::vector<BlockPointer>> write_manifest(Engine& engine, const Manifest& m
 void count_manifest_references(Engine& engine, const Manifest& manifest,
                                std::vector<BlockPointer> pages) {
   pages.insert(pages.end(), manifest.table_pages.begin(), manifest.table_pages.end());
+  engine.geometry.set_manifest_blocks(pages.size() * kMetadataCopies);
   engine.table.set_manifest_references(pages, manifest.tail_blocks);
 }
 

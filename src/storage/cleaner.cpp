@@ -49,7 +49,7 @@ bool Cleaner::needs_pass(StorePosition log_position) const {
 
 bool Cleaner::is_refilling_reserve() const {
   const uint64_t min_gain_blocks = pool_.get_cleaning_reserve_blocks();
-  if (is_pass_running_) return gain_blocks_ >= min_gain_blocks;
+  if (is_pass_running_ && gain_blocks_ >= min_gain_blocks) return true;
   return may_free_space() && get_missing_blocks() >= min_gain_blocks;
 }
 

@@ -27,7 +27,7 @@ class Cleaner {
   // The arguments are LogWriter's position and appended blocks, and the size of all runs.
   Task<> start_pass(StorePosition log_position, uint64_t log_blocks, uint64_t index_page_count);
   bool is_pass_running() const { return is_pass_running_; }
-  // Whether the running or due pass frees so much that writes should wait instead of failing.
+  // Whether the running or due passes free so much that writes should wait instead of failing.
   bool is_refilling_reserve() const;
   // Free space that the pass still needs.
   uint64_t get_remaining_blocks() const { return remaining_blocks_; }

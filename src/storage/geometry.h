@@ -59,6 +59,10 @@ class Geometry {
     index_blocks_ = block_count;
     shard_count_ = shard_count;
   }
+  // The checkpoint reserve's extra segment of pages covers a small manifest.
+  void set_manifest_blocks(uint64_t block_count) {
+    manifest_blocks_ = block_count > segment_blocks_ / 2 ? block_count : 0;
+  }
   // The cleaner runs below this much free space, which must admit the largest mutation.
   uint64_t get_low_free_blocks() const {
     const uint64_t mutation_blocks = std::min(5 * kMiB / kBlockBytes, get_overhead_blocks() / 2);
@@ -122,8 +126,8 @@ class Geometry {
   // pages that it rewrites or adds, the manifest, and one more segment each of pages and of log.
   uint64_t get_checkpoint_reserve_blocks() const {
     const uint64_t rewritten_blocks = std::min(index_blocks_, 3 * get_max_checkpoint_blocks());
-    return std::max(rewritten_blocks, kMetadataCopies * shard_count_) + shard_count_ / 2 +
-           get_floor_blocks();
+    return std::max(rewritten_blocks, kMetadataCopies * shard_count_) +
+           std::max(manifest_blocks_, shard_count_ / 2) + get_floor_blocks();
   }
   // Free space to keep allocated for the cleaner's moves, and once more for writes.
   uint64_t get_pool_blocks(uint64_t live_blocks) const {
@@ -156,6 +160,7 @@ class Geometry {
   uint64_t max_page_records_ = 0;
   uint64_t index_blocks_ = 0;
   uint64_t shard_count_ = 0;
+  uint64_t manifest_blocks_ = 0;
   uint64_t burst_blocks_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Sustained load on stores that are full or aged, and whose index exceeds their cache.
 
+#include "simulator/known_miss.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy::storage {
@@ -76,19 +77,33 @@ TEST_F(StoreLoadTest, ScatteredTrimsOfFullStoreStallNoWrite) {
   EXPECT_GT(get_metric("checkpoints_total") - checkpoint_count, 50'000U / 1024);
 }
 
-TEST_F(StoreLoadTest, CheckpointOfLongRecoveredLogStallsNoWrite) {
-  options.cache_bytes = 2 * kMiB;
-  options.max_index_page_records = 16;
-  fill_store(512 * kMiB, 0.5);
-  // A checkpoint starts at 4 MiB of log, and writes stop at 10 MiB. Restarts keep it from
-  // finishing.
-  for (uint64_t count = 0; get_metric("log_bytes") < 8 * kMiB; ++count) {
-    ASSERT_LT(count, get_block_count());
-    if (count % 32 == 0 && get_metric("log_bytes") >= 4 * kMiB) restart_after_power_loss();
-    write_random_block();
+class RecoveredLogTest : public StoreLoadTest {
+ protected:
+  void recover_log(uint64_t log_bytes) {
+    options.cache_bytes = 2 * kMiB;
+    options.max_index_page_records = 16;
+    fill_store(512 * kMiB, 0.5);
+    // A checkpoint starts at 4 MiB of log, and writes stop at 10 MiB. Restarts keep it from
+    // finishing.
+    for (uint64_t count = 0; get_metric("log_bytes") < log_bytes; ++count) {
+      ASSERT_LT(count, get_block_count());
+      if (count % 32 == 0 && get_metric("log_bytes") >= 4 * kMiB) restart_after_power_loss();
+      write_random_block();
+    }
+    restart_after_power_loss();
+    ASSERT_GE(get_metric("log_bytes"), log_bytes);
   }
-  restart_after_power_loss();
-  ASSERT_GE(get_metric("log_bytes"), 8 * kMiB);
+};
+
+TEST_F(RecoveredLogTest, CheckpointOfFullRecoveredLogStallsNoWrite) {
+  ASSERT_NO_FATAL_FAILURE(recover_log(10 * kMiB));
+  check_known_miss<uint64_t>(measure_longest_wait(2048, [this] { write_random_block(); }), 6,
+                             /*max_ratio=*/10,
+                             "a log at its limit admits no write until its checkpoint ends");
+}
+
+TEST_F(RecoveredLogTest, CheckpointOfLongRecoveredLogStallsNoWrite) {
+  ASSERT_NO_FATAL_FAILURE(recover_log(8 * kMiB));
   // A checkpoint reports no progress during its last four device operations.
   EXPECT_LE(measure_longest_wait(2048, [this] { write_random_block(); }), 6);
 }

@@ -1,5 +1,7 @@
 // A store whose file system has no space left.
 
+#include "rpc/client_record.h"
+#include "simulator/known_miss.h"
 #include "storage/testing/store_fixture.h"
 
 namespace buddy::storage {
@@ -10,6 +12,8 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
   static constexpr VolumeId kGuest{1};
   static constexpr VolumeId kSpare{2};
   static constexpr uint64_t kVolumeBlocks = 8192;
+  static constexpr uint64_t kFirstSmallVolume = 100;
+  static constexpr uint64_t kEndSmallVolume = 400;
 
   FullFileSystemTest() : StoreFixture(GetParam()) {
     options.capacity_bytes = (128 * kMiB) << random_.generate_below(4);
@@ -34,6 +38,11 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
     return version != 0;
   }
 
+  bool try_wait_until_durable() {
+    return world.run_until(
+        [this] { return store->get_durable_position() == store->get_position(); }, kTimeout);
+  }
+
   void restart_with_probability(double probability) {
     wait_until_durable();
     if (!random_.generate_bool(probability)) return;
@@ -48,6 +57,21 @@ class FullFileSystemTest : public testing::TestWithParam<int>, public StoreFixtu
       while (write_guest_block(end_block_)) ++end_block_;
       restart_with_probability(0.3);
       world.run_for(random_.generate_between(0s, 5s));
+    }
+  }
+
+  void create_small_copies() {
+    for (uint64_t id = kFirstSmallVolume; id < kEndSmallVolume; ++id)
+      store->record_promise(VolumeId{id}, Epoch{1}, {});
+  }
+
+  // Gives each small copy the most client records, until the log waits for space.
+  void append_client_records() {
+    LogEntry entry{1, EntryKind::kAttach};
+    entry.attachment.client_records.resize(kMaxClientRecords * sizeof(ClientRecord));
+    for (uint64_t id = kFirstSmallVolume; id < kEndSmallVolume && try_wait_until_durable(); ++id) {
+      store->append_entry(VolumeId{id}, entry);
+      store->advance_watermark(VolumeId{id}, entry.sequence);
     }
   }
 
@@ -130,6 +154,54 @@ TEST_P(FullFileSystemTest, TrimsBetweenRestartsLeaveSpaceForDeletion) {
     restart_with_probability(wait_until_writable(0) ? 0 : 1);
   }
   store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, OverwritesAtFullSpeedWaitForTheCleaner) {
+  fill_file_system();
+  store->release_copy(kSpare, Epoch{2});
+  // This uses half of the freed space.
+  ASSERT_NO_FATAL_FAILURE(expect_space_is_freed());
+  for (uint64_t count = 0; count < 2 * kVolumeBlocks; ++count) {
+    ASSERT_TRUE(write_guest_block(random_.generate_below(kVolumeBlocks)))
+        << "count=" << count << " garbage_bytes=" << get_metric("garbage_bytes");
+  }
+}
+
+TEST_P(FullFileSystemTest, LargeManifestLeavesSpaceForDeletion) {
+  create_small_copies();
+  append_client_records();
+  run_checkpoint();
+  fill_file_system();
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
+TEST_P(FullFileSystemTest, ClientRecordsOfManyVolumesLeaveSpaceForDeletion) {
+  create_small_copies();
+  fill_file_system();
+  append_client_records();
+  store->release_copy(kSpare, Epoch{2});
+  world.run_for(kTimeout);
+  check_known_failure(!is_full(), "attach entries have used up the reserves");
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes() + 32 * kMiB});
+  expect_space_is_freed();
+}
+
+// Early releases kept no reserves. Writes that ignore can_write leave the file in that state.
+TEST_P(FullFileSystemTest, DeletionFreesSpaceInAStoreWithoutReserves) {
+  fill_file_system();
+  do {
+    const Sequence sequence = store->find_copy(kGuest)->get_last_sequence() + 1;
+    store->append_entry(kGuest, make_write(sequence, end_block_++, 1));
+    store->advance_watermark(kGuest, sequence);
+  } while (try_wait_until_durable());
+  lose_power();
+  ASSERT_TRUE(open_store());
+  store->release_copy(kSpare, Epoch{2});
+  world.run_for(kTimeout);
+  check_known_failure(!is_full(), "the checkpoint that frees the segments needs space itself");
+  get_disk().set_conditions({.max_file_bytes = get_file().get_allocated_bytes() + 8 * kMiB});
   expect_space_is_freed();
 }
 
