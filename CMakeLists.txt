@@ -36,8 +36,8 @@ if(BUDDY_SEEDED_BUGS)
   add_compile_definitions(BUDDY_SEEDED_BUGS)
 endif()
 if(BUDDY_FUZZ)
-  # Clang 14 cannot compile coroutines with the function sanitizer.
-  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize=function)
+  # In libstdc++ 12, stable_sort uses a deprecated function.
+  add_compile_options(-fsanitize=fuzzer-no-link -Wno-deprecated-declarations)
 endif()
 
 find_package(Boost 1.81 REQUIRED)

@@ -27,6 +27,8 @@ function(add_component name)
     elseif(BUDDY_BUILD_TESTS)
       # Only compiled, so that it keeps up with the code under test.
       add_library(${fuzzer} OBJECT ${source})
+      # For fuzzer/FuzzedDataProvider.h.
+      target_compile_options(${fuzzer} PRIVATE -idirafter/usr/lib/llvm-22/lib/clang/22/include)
       add_dependencies(unit_tests ${fuzzer})
     else()
       continue()

@@ -18,7 +18,7 @@ test_packages=(
 )
 test_packages+=(chromium-driver dnsmasq-base python3-selenium)
 model_packages=(gcc spin)
-fuzz_packages=(clang libclang-rt-dev)
+fuzz_packages=(clang-22 libclang-rt-22-dev)
 
 install_missing_packages() {
   local package missing=() sudo=()
