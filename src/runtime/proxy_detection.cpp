@@ -5,7 +5,9 @@
 #include <linux/netlink.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -98,7 +100,8 @@ bool has_unix_server(pid_t pid, std::set<std::string>& inodes) {
 // Whether one of `inodes` is a TCP socket of this network namespace that listens or has a remote
 // peer, or the kernel does not tell. Unlike /proc/net/tcp, the request omits the connections in
 // TIME_WAIT, of which a busy host has so many that they would block the caller for 0.1 s.
-bool has_tcp_listener_or_remote(const std::set<std::string>& inodes) {
+// Removes the inodes that it finds.
+bool has_tcp_listener_or_remote(std::set<std::string>& inodes) {
   struct {
     nlmsghdr header;
     inet_diag_req body;
@@ -119,21 +122,30 @@ bool has_tcp_listener_or_remote(const std::set<std::string>& inodes) {
       if (header->nlmsg_type == NLMSG_ERROR) return true;
       if (header->nlmsg_type == NLMSG_DONE) return *static_cast<int*>(NLMSG_DATA(header)) != 0;
       const auto& entry = *static_cast<inet_diag_msg*>(NLMSG_DATA(header));
-      if ((entry.idiag_state == TCP_LISTEN ||
-           !std::ranges::equal(entry.id.idiag_src, entry.id.idiag_dst)) &&
-          inodes.contains(std::to_string(entry.idiag_inode))) {
+      if (inodes.erase(std::to_string(entry.idiag_inode)) != 0 &&
+          (entry.idiag_state == TCP_LISTEN ||
+           !std::ranges::equal(entry.id.idiag_src, entry.id.idiag_dst))) {
         return true;
       }
     }
   }
 }
 
-bool is_in_own_network(pid_t pid) {
-  std::error_code error;
-  return fs::equivalent(fmt::format("/proc/{}/ns/net", pid), "/proc/self/ns/net", error);
+// No table lists a TCP socket that is new or has ended, so only the socket knows its namespace.
+bool is_socket_in_own_network(pid_t pid, int descriptor) {
+  const auto get_namespace = [](const FileDescriptor& socket) {
+    uint64_t cookie = 0;
+    socklen_t size = sizeof(cookie);
+    return getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie : 0;
+  };
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  const uint64_t cookie = get_namespace(
+      FileDescriptor(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0))));
+  return cookie != 0 &&
+         cookie == get_namespace(FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)));
 }
 
-// For a socket that the table of Unix sockets does not list.
+// For a socket that no table lists.
 bool may_be_foreign_stream(pid_t pid, const std::string& descriptor) {
   // Older kernels give every Unix socket the protocol UNIX.
   constexpr std::array kProtocols = {"MPTCP*", "UNIX", "UNIX-STREAM", "AF_VSOCK"};
@@ -142,7 +154,7 @@ bool may_be_foreign_stream(pid_t pid, const std::string& descriptor) {
   if (getxattr(path.c_str(), "system.sockprotoname", name.data(), name.size() - 1) <= 0)
     return false;
   const std::string protocol = name.data();
-  if (protocol.starts_with("TCP")) return !is_in_own_network(pid);
+  if (protocol.starts_with("TCP")) return !is_socket_in_own_network(pid, std::stoi(descriptor));
   // Any program can inherit such a socket as a standard stream.
   return std::stoi(descriptor) > 2 && has_matching_name(protocol, kProtocols);
 }
