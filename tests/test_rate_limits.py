@@ -1,6 +1,7 @@
 """A volume's IOPS and bandwidth limits bound its I/O, and nothing else."""
 
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,7 @@ import pytest
 
 from gateways import Gateway
 from harness import KIB, MIB, wait_until
-from nbd_tools import run_tool
+from nbd_tools import run_tool, start_tool
 
 BLOCK = 4 * KIB
 
@@ -87,3 +88,20 @@ def test_limit_of_the_parent_does_not_apply_to_a_clone(cluster):
         cluster.run("volume", "limit", "template", "--iops", 0)
     assert unanswered_count == 0
     assert all(buffer.to_bytearray() == b"a" * BLOCK for buffer in buffers)
+
+
+def test_guest_starts_after_a_client_was_killed_during_a_long_zeroing(cluster):
+    cluster.create_volume("disk", "256M", "--bandwidth", "256K")
+    script = "h.aio_zero(200 << 20, 0, flags=nbd.CMD_FLAG_NO_HOLE); h.pread(512, 0)"
+    with start_tool(sys.executable, "-m", "nbd", "-u", cluster.get_uri("disk"), "-c", script):
+        wait_until(lambda: cluster.get_volume("disk")["used_bytes"], "the zeroing runs")
+    command = ["qemu-io", "-f", "raw", "-c", "write 250M 4k", cluster.get_uri("disk")]
+    assert subprocess.run(["timeout", "50", *command]).returncode == 0
+
+
+def test_new_connection_inherits_the_debt_of_the_previous_one(cluster):
+    cluster.create_volume("disk", "1M", "--bandwidth", "256K")
+    start_time = time.monotonic()
+    for _ in range(10):
+        cluster.read_volume("disk", 128 * KIB)
+    assert time.monotonic() - start_time > 4

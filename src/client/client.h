@@ -184,7 +184,7 @@ class OpenVolume : public AttachedVolume {
   // another process, which fences its previous user.
   virtual void attach(const WriteClaim& claim, const ClaimOptions& options,
                       Callback<void> callback) = 0;
-  // The unfinished writes fail with kUnavailable instead of being retried after a refusal.
+  // The unfinished writes fail with kUnavailable instead of sending another part or a retry.
   virtual void abandon_writes() = 0;
   // An open volume prevents a rollback, unless its latest request was this one with `is_idle`.
   virtual void inspect_attachment(bool is_idle, Callback<AttachmentStatus> callback) = 0;

@@ -18,6 +18,7 @@ class RateLimiter {
   }
 
   bool is_limited() const { return amount_per_second_ != 0; }
+  bool is_full(MonotonicTime now) const { return refill_time_ <= now; }
 
   // How long to wait before the next `consume`.
   Duration get_delay(MonotonicTime now) const {

@@ -89,7 +89,8 @@ void VolumeSession::apply_route(const proto::Route& route) {
   if (!route_) return;
   size_bytes_ = std::max(size_bytes_, route.size_bytes());
   if (!context_.options.ignores_rate_limits) {
-    throttle_.set_rates(route.max_operations_per_second(), route.max_bytes_per_second());
+    throttle_.set_rates(context_.runtime.get_time(), route.max_operations_per_second(),
+                        route.max_bytes_per_second());
   }
   const bool is_new_epoch = Epoch{route.epoch()} > route_->get_epoch();
   if (is_new_epoch) abandon_all_attempts();
@@ -147,7 +148,7 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
-  } else if (part->request->is_modification() && part->request->submit_time <= abandon_time_) {
+  } else if (is_abandoned(*part->request)) {
     fail_request(part->request, make_reply_error(name_, *part, reply.status));
   } else if (part->operation == Operation::kRequestClaim &&
              reply.status == ReplyStatus::kWaitingForWriter &&
@@ -242,6 +243,12 @@ void VolumeSession::start_ready_parts() {
     if (!index) return;
     const MonotonicTime now = context_.runtime.get_time();
     const VolumeRequest& request = *queue_.get_ready_requests()[*index];
+    if (is_abandoned(request)) {
+      fail_request(queue_.get_ready_requests()[*index],
+                   {ErrorCode::kUnavailable,
+                    fmt::format("volume '{}': the write's connection has ended", name_)});
+      continue;
+    }
     RequestPart& part = parts_.emplace_back(
         queue_.take_ready_part(*index, flow_control_.get_part_bytes(request, now)));
     bytes_in_flight_ += part.get_transfer_bytes();

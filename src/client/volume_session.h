@@ -86,6 +86,9 @@ class VolumeSession final : public ServerLink::User,
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
   bool is_throttled();
+  bool is_abandoned(const VolumeRequest& request) const {
+    return request.is_modification() && request.submit_time <= abandon_time_;
+  }
   void send_part(RequestPart& part);
   void send_unsent_parts();
   void resend_in_new_epoch();

@@ -2,26 +2,33 @@
 
 namespace buddy {
 
-std::shared_ptr<SharedRateLimits::Limiters> SharedRateLimits::get_limiters(VolumeId volume) {
+std::shared_ptr<SharedRateLimits::Limiters> SharedRateLimits::get_limiters(VolumeId volume,
+                                                                           MonotonicTime now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(limiters_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Limiters> limiters = limiters_[volume].lock();
-  if (limiters == nullptr) limiters_[volume] = limiters = std::make_shared<Limiters>();
+  std::erase_if(limiters_, [now](const auto& entry) {
+    if (entry.second.use_count() > 1) return false;
+    const std::lock_guard entry_lock(entry.second->mutex);
+    return entry.second->operations.is_full(now) && entry.second->bytes.is_full(now);
+  });
+  std::shared_ptr<Limiters>& limiters = limiters_[volume];
+  if (limiters == nullptr) limiters = std::make_shared<Limiters>();
   return limiters;
 }
 
-void VolumeThrottle::set_rates(uint64_t operations_per_second, uint64_t bytes_per_second) {
+void VolumeThrottle::set_rates(MonotonicTime now, uint64_t operations_per_second,
+                               uint64_t bytes_per_second) {
   if (operations_per_second == operations_per_second_ && bytes_per_second == bytes_per_second_)
     return;
   operations_per_second_ = operations_per_second;
   bytes_per_second_ = bytes_per_second;
   send_time_ = MonotonicTime::min();
   if (operations_per_second == 0 && bytes_per_second == 0) return limiters_.reset();
-  limiters_ = shared_ != nullptr ? shared_->get_limiters(volume_)
+  limiters_ = shared_ != nullptr ? shared_->get_limiters(volume_, now)
                                  : std::make_shared<SharedRateLimits::Limiters>();
   const std::lock_guard lock(limiters_->mutex);
   limiters_->operations.set_rate(operations_per_second);
   limiters_->bytes.set_rate(bytes_per_second);
+  send_time_ = now + limiters_->get_delay(now);
 }
 
 void VolumeThrottle::consume(MonotonicTime now, uint64_t operation_count, uint64_t size_bytes) {
@@ -29,8 +36,7 @@ void VolumeThrottle::consume(MonotonicTime now, uint64_t operation_count, uint64
   const std::lock_guard lock(limiters_->mutex);
   limiters_->operations.consume(now, operation_count);
   limiters_->bytes.consume(now, size_bytes);
-  send_time_ =
-      now + std::max(limiters_->operations.get_delay(now), limiters_->bytes.get_delay(now));
+  send_time_ = now + limiters_->get_delay(now);
 }
 
 }  // namespace buddy

@@ -14,16 +14,21 @@ namespace buddy {
 class SharedRateLimits {
  public:
   struct Limiters {
+    Duration get_delay(MonotonicTime now) const {
+      return std::max(operations.get_delay(now), bytes.get_delay(now));
+    }
+
     std::mutex mutex;
     RateLimiter operations;
     RateLimiter bytes;
   };
 
-  std::shared_ptr<Limiters> get_limiters(VolumeId volume);
+  // A volume's debt outlives its sessions.
+  std::shared_ptr<Limiters> get_limiters(VolumeId volume, MonotonicTime now);
 
  private:
   std::mutex mutex_;
-  std::map<VolumeId, std::weak_ptr<Limiters>> limiters_;
+  std::map<VolumeId, std::shared_ptr<Limiters>> limiters_;
 };
 
 // Enforces a volume's limits for one session. After each request, the session waits for the shared
@@ -34,7 +39,7 @@ class VolumeThrottle {
   VolumeThrottle(SharedRateLimits* shared, VolumeId volume) : shared_(shared), volume_(volume) {}
 
   // 0 is unlimited.
-  void set_rates(uint64_t operations_per_second, uint64_t bytes_per_second);
+  void set_rates(MonotonicTime now, uint64_t operations_per_second, uint64_t bytes_per_second);
   uint64_t get_operations_per_second() const { return operations_per_second_; }
   uint64_t get_bytes_per_second() const { return bytes_per_second_; }
 
