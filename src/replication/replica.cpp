@@ -379,7 +379,8 @@ MonotonicTime Replica::delay_report(Demand demand) {
                                          !view_.is_partner_lost && !is_restarted_;
   return holder_priority_.delay_report(
       may_drop_complete_partner ? std::optional(partner_link_->get_detection_time()) : std::nullopt,
-      demand == Demand::kWaiting || host_.get_runtime().get_time() < handover_.expiry);
+      demand == Demand::kWaiting || host_.get_runtime().get_time() < handover_.expiry,
+      view_.primary == disk_);
 }
 
 void Replica::advance_proposal(Proposal& proposal) {

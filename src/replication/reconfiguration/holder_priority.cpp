@@ -9,6 +9,10 @@ namespace {
 
 // Outlasts the partner's failover, even if that needs another control leader first.
 constexpr Duration kMaxReportDelay = kStallBound;
+// Leaves a new writer the time for the failover, and for the next primary's wait for the holder.
+constexpr Duration kMaxDelayOfOtherClient = (kStallBound - kClientPresenceTimeout) / 2;
+// An idle primary reports after kReportWindow.
+constexpr Duration kIdleBuddyDelay = 2 * kReportWindow;
 // The holder's answer is polled after this share of the delay so far, within these limits.
 constexpr int kPollDivisor = 8;
 constexpr Duration kMinPollDelay = 1ms;
@@ -32,7 +36,7 @@ void HolderPriority::record_demotion() {
 }
 
 MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_time,
-                                           bool has_waiting_request) {
+                                           bool has_waiting_request, bool is_primary) {
   if (!detection_time) {
     silence_start_time_.reset();
     may_report_ = false;
@@ -48,10 +52,15 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
       holder == ClientId{} || now < holder_complaint_expiry_
           ? ClientPath::kConfirmed
           : host_.get_clients().probe_path(holder, *silence_start_time_ - *detection_time);
-  const bool may_serve_client =
-      path == ClientPath::kActive || (has_waiting_request && last_client_ != holder);
-  may_report_ = path == ClientPath::kConfirmed ||
-                age >= (may_serve_client ? kMaxDetectionTime - *detection_time : kMaxReportDelay);
+  Duration delay = kMaxReportDelay;
+  if (path == ClientPath::kConfirmed) {
+    delay = holder == ClientId{} && !is_primary && !has_waiting_request ? kIdleBuddyDelay : 0s;
+  } else if (path == ClientPath::kActive) {
+    delay = kMaxDetectionTime - *detection_time;
+  } else if (has_waiting_request && last_client_ != holder) {
+    delay = kMaxDelayOfOtherClient - *detection_time;
+  }
+  may_report_ = age >= delay;
   return may_report_ ? MonotonicTime::min()
                      : now + std::clamp(age / kPollDivisor, kMinPollDelay, kMaxPollDelay);
 }

@@ -25,8 +25,10 @@ class HolderPriority {
 
   // Call it at each poll. `detection_time` is set while the member could only replace a complete
   // partner whose link is silent. That partner goes first unless the holder reaches this member.
+  // Without a holder, the primary goes first, because its readers have reached it.
   // Returns when to ask again, or a time that has passed if the member may report.
-  MonotonicTime delay_report(std::optional<Duration> detection_time, bool has_waiting_request);
+  MonotonicTime delay_report(std::optional<Duration> detection_time, bool has_waiting_request,
+                             bool is_primary);
 
  private:
   // 0 if there is none.
