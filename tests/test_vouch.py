@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import signal
+import threading
 
 import nbd
 
@@ -61,6 +63,20 @@ def test_one_command_restores_service_after_a_power_loss_without_one_zone(cluste
     assert cluster.get_status()["recopy"]["full_copy_bytes"] == 0
     for name, data in expected.items():
         assert cluster.read_volume(name, 2 * DATA_BYTES) == data + data[::-1]
+
+
+def test_vouch_waits_for_a_server_that_has_not_registered_with_a_new_leader(cluster):
+    volume = cluster.create_volume("disk")
+    cluster.write_volume("disk", os.urandom(DATA_BYTES))
+    controllers = list(cluster.get_processes("controller"))
+    power_off(cluster, [*controllers, volume["primary"], volume["buddy"]])
+    cluster.start(volume["buddy"])
+    pid = cluster.get_processes()[volume["buddy"]]["pid"]
+    cluster.pause(volume["buddy"])
+    cluster.start(*controllers)
+    wait_until(lambda: cluster.get_status()["control"]["leader"], "a controller leads")
+    threading.Timer(0.5, os.kill, (pid, signal.SIGCONT)).start()
+    assert [disk["server_name"] for disk in cluster.run_json("vouch")["disks"]] == [volume["buddy"]]
 
 
 def test_only_the_named_processes_are_released(cluster):

@@ -32,6 +32,7 @@ class VouchCommand : public AdminCommand {
     if (clears_report_) return clear_report();
     Result<> result = list_disks(kAnswerTimeout);
     if (!result && is_retryable(result.error().code)) result = release_control_plane();
+    if (result && are_disks_known_) result = wait_for_registrations();
     if (result && are_disks_known_) result = release_servers();
     if (!result && is_any_released_) {
       result.error().message += "; the waiting etcd members have been vouched for";
@@ -64,13 +65,20 @@ class VouchCommand : public AdminCommand {
     is_any_released_ = !get_client().call_each_controller(request, kAnswerTimeout).empty();
 
     const auto deadline = std::chrono::steady_clock::now() + kStartupTimeout;
-    const auto has_time = [&] { return std::chrono::steady_clock::now() < deadline; };
     Result<> result = list_disks();
-    while (!result && is_retryable(result.error().code) && has_time()) result = list_disks();
-    // Until a server has registered it is not listed, and its partners are.
+    while (!result && is_retryable(result.error().code) &&
+           std::chrono::steady_clock::now() < deadline)
+      result = list_disks();
+    return result;
+  }
+
+  // The leader may be new. Until a server has registered it is not listed, and its partners are.
+  Result<> wait_for_registrations() {
+    const auto deadline = std::chrono::steady_clock::now() + kStartupTimeout;
+    Result<> result;
     std::optional<std::string> previous_disks;
     while (result && previous_disks != disks_.SerializeAsString() &&
-           (!previous_disks || has_time())) {
+           std::chrono::steady_clock::now() < deadline) {
       previous_disks = disks_.SerializeAsString();
       get_client().pause(kRegistrationInterval);
       result = list_disks();

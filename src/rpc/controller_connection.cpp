@@ -38,9 +38,13 @@ class LeaderFollower final : public ControllerConnection {
     if (std::ranges::any_of(links_, is_ready)) {
       const auto informant = std::ranges::find_if(
           links_, [&](const Link& link) { return is_ready(link) && !link.log_error.empty(); });
-      return {ErrorCode::kUnavailable,
-              "no reachable controller is the leader" +
-                  (informant != links_.end() ? "; " + informant->log_error : "")};
+      Error error{ErrorCode::kUnavailable, "no reachable controller is the leader"};
+      if (informant != links_.end()) error.message += "; " + informant->log_error;
+      for (const Link& link : links_) {
+        if (!is_ready(link) && link.error && is_refusal(*link.error))
+          error.message += "; " + link.error->message;
+      }
+      return error;
     }
     Error error{ErrorCode::kUnavailable, "no controller is reachable"};
     for (const Link& link : links_) {

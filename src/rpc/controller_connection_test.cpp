@@ -16,7 +16,7 @@ struct FakeController {
     listener = host.listen(host.get_name() + ":1",
                            [this](std::unique_ptr<Stream> stream) {
                              channel =
-                                 accept_channel(this->host, std::move(stream), Credential(),
+                                 accept_channel(this->host, std::move(stream), credential,
                                                 {.on_frame = [this](Frame&) { ++received_count; }});
                              send_leadership();
                            })
@@ -35,6 +35,7 @@ struct FakeController {
   }
 
   SimulatedHost& host;
+  Credential credential;
   std::unique_ptr<Listener> listener;
   std::unique_ptr<Channel> channel;
   std::unique_ptr<Timer> timer = host.create_timer([this] { send_leadership(); });
@@ -93,6 +94,13 @@ TEST_F(ControllerConnectionTest, StartsANewSessionAfterAPartition) {
 TEST_F(ControllerConnectionTest, ReportsAWrongKey) {
   connect({.key = {std::byte{1}}});
   EXPECT_EQ(connection_->get_last_error().code, ErrorCode::kUnauthenticated);
+}
+
+TEST_F(ControllerConnectionTest, ReportsTheRefusalOfAControllerThatMayLead) {
+  first_.credential = {.key = {std::byte{1}}};
+  connect();
+  EXPECT_EQ(connection_->get_last_error().code, ErrorCode::kUnavailable);
+  EXPECT_NE(connection_->get_last_error().message.find("first:1"), std::string::npos);
 }
 
 }  // namespace
