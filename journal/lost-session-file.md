@@ -12,10 +12,8 @@ A missing file cannot be told from a first start.
 
 [The volume records each session](fenced-tag-at-second-gateway.md), also that of an untagged process.
 
-Still open: a gateway that moves to another pid namespace, or to a user that cannot inspect its loopback clients, sees
-them under another identity.
+A gateway that also moves to another pid namespace needs [more](changed-client-identity.md).
 
 ## Test
 
 `test_guest_whose_session_file_is_lost_writes_until_another_client_has`.
-`test_stale_guest_never_overwrites_after_its_gateway_has_changed_its_pid_namespace` is an expected failure.

@@ -1,9 +1,10 @@
 """A volume's table of NBD sessions is bounded, and evicts the oldest."""
 
+import subprocess
+
 from gateways import Gateway
 from harness import KIB
-from known_bugs import check_known_bug, known_bug
-from nbd_tools import start_qemu
+from nbd_tools import start_qemu, try_write
 from proxies import start_single_process_proxy
 from raw_nbd import RawClient
 
@@ -17,7 +18,6 @@ def write_without_disconnect(gateway, export_name):
         assert client.receive_error_number() == 0
 
 
-@known_bug("later sessions that end without DISC evict the record of a fenced tag")
 def test_fenced_tag_never_writes_through_a_second_gateway_after_many_writers(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.create_volume("disk")
@@ -28,6 +28,10 @@ def test_fenced_tag_never_writes_through_a_second_gateway_after_many_writers(cre
         first.stop()
         for index in range(MAX_SESSION_COUNT):
             write_without_disconnect(second, f"disk+writer{index}")
-        has_written = guest.write(0xaa)
-        with check_known_bug():
-            assert not has_written
+        assert not guest.write(0xaa)
+        guest.process.kill()
+        refusal = subprocess.run(["qemu-img", "info", second.get_uri("disk+vm")],
+                                 capture_output=True)
+        assert b"buddy volume forget-clients disk" in refusal.stderr
+        cluster.run("volume", "forget-clients", "disk")
+        assert try_write(second.get_uri("disk+vm"), 0x33)

@@ -26,30 +26,52 @@ def start_cluster(create_cluster):
     return cluster
 
 
-@pytest.mark.parametrize("policy", ["local", pytest.param("always", marks=known_bug(
-    "a reconnect counts as an additional connection, so the abandoned one stays open"))])
+@pytest.mark.parametrize("policy, export_name", [
+    ("local", "disk"), ("local", "disk+vm"), ("always", "disk+vm")])
 @in_private_namespaces
-def test_delayed_write_of_an_abandoned_connection_never_reverts_a_newer_one(create_cluster, policy):
+def test_delayed_write_of_an_abandoned_connection_never_reverts_a_newer_one(create_cluster, policy,
+                                                                            export_name):
     run_tool("ip", "link", "set", "lo", "up")
     cluster = start_cluster(create_cluster)
     old_data, new_data = b"o" * 512, b"n" * 512
     with Gateway(cluster, "tcp", multi_connection=policy) as gateway:
         abandoned, reconnected = nbd.NBD(), nbd.NBD()
-        abandoned.connect_uri(gateway.get_uri("disk+vm"))
+        abandoned.connect_uri(gateway.get_uri(export_name))
         abandoned.pwrite(SECTOR, 0)
         with socket.socket(fileno=os.dup(abandoned.aio_get_fd())) as connection:
             with apply_rules(f"tcp sport {connection.getsockname()[1]} "
                              f"tcp dport {gateway.address[1]} drop;"):
                 abandoned.aio_pwrite(old_data, 0)
                 connection.shutdown(socket.SHUT_WR)
-                reconnected.connect_uri(gateway.get_uri("disk+vm"))
+                reconnected.connect_uri(gateway.get_uri(export_name))
                 for data in (old_data, new_data):
                     reconnected.pwrite(data, 0)
             # The kernel retransmits the write. The gateway answers it or closes the connection.
             connection.settimeout(60)
             with contextlib.suppress(ConnectionResetError):
                 connection.recv(1)
-        data = reconnected.pread(512, 0)
+        assert reconnected.pread(512, 0) == new_data
+
+
+@pytest.mark.parametrize("policy", ["local", pytest.param("always", marks=known_bug(
+    "a reconnect counts as an additional connection, so the abandoned one stays open",
+    is_intermittent=True))])
+def test_write_that_a_proxy_delays_never_reverts_a_newer_one(create_cluster, policy):
+    cluster = start_cluster(create_cluster)
+    old_data, new_data = b"o" * 512, b"n" * 512
+    with Gateway(cluster, multi_connection=policy) as gateway, start_proxy(gateway) as proxy:
+        with raw_nbd.RawClient(proxy.address) as abandoned:
+            assert abandoned.open_export("disk+vm")
+            (relay_pid,) = list_children(proxy)
+            os.kill(relay_pid, signal.SIGSTOP)
+            wait_until(lambda: is_stopped(relay_pid), "the relay has stopped")
+            abandoned.send_write(0, old_data)
+        with connect_uri(proxy.get_uri("disk+vm")) as reconnected:
+            for data in (old_data, new_data):
+                reconnected.pwrite(data, 0)
+            os.kill(relay_pid, signal.SIGCONT)
+            wait_until(lambda: relay_pid not in list_children(proxy), "the relay has exited")
+            data = reconnected.pread(512, 0)
     assert data in (old_data, new_data)
     with check_known_bug():
         assert data == new_data

@@ -30,6 +30,16 @@ def cluster(create_cluster):
 
 def check_guest_is_fenced_by_write(cluster, guest, uri):
     wait_until(lambda: try_write(uri, 0x22), "another client has written")
+    check_guest_is_fenced(cluster, guest)
+
+
+def write_during_restart(cluster, gateway):
+    gateway.stop()
+    wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
+    gateway.start()
+
+
+def check_guest_is_fenced(cluster, guest):
     assert not guest.write(0xaa)
     # This process is anonymous while it runs a proxy.
     assert cluster.read_volume("disk+check", 4 * KIB) == b"\x22" * 4 * KIB
@@ -191,7 +201,8 @@ def test_reader_with_a_guests_tag_does_not_make_the_guest_a_new_client(cluster):
         gateway.stop()
         gateway.start()
         run_tool("qemu-img", "info", gateway.get_uri("disk+vm"))
-        check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+        write_during_restart(cluster, gateway)
+        check_guest_is_fenced(cluster, guest)
 
 
 @pytest.mark.parametrize("transport", ["unix", "tcp"])
@@ -199,21 +210,24 @@ def test_stale_guest_that_gets_the_gateways_last_descriptor_never_overwrites(clu
     with (Gateway(cluster, transport) as gateway, start_qemu(gateway) as guest,
           contextlib.ExitStack() as stack):
         assert guest.write(0x11)
-        gateway.stop()
-        gateway.start()
+        write_during_restart(cluster, gateway)
         stack.enter_context(connect_uri(gateway.get_uri("disk")))  # Keeps the server links open.
         descriptors = set(map(int, os.listdir(f"/proc/{gateway.process.pid}/fd")))
         limit = sorted(set(range(len(descriptors) + 2)) - descriptors)[1]
         resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, (limit, limit))
-        check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+        check_guest_is_fenced(cluster, guest)
 
 
-def restart_in_pid_namespace(gateway):
-    """The gateway then knows only the address of a TCP client, as it does for a remote one."""
+def kill_with_children(gateway):
     for pid in list_children(gateway):
         os.kill(pid, signal.SIGKILL)
         gateway.process.wait()
     gateway.kill()
+
+
+def restart_in_pid_namespace(gateway):
+    """The gateway then knows only the address of a TCP client, as it does for a remote one."""
+    kill_with_children(gateway)
     gateway.start(PID_NAMESPACE_PREFIX)
 
 
@@ -238,15 +252,42 @@ def test_stale_guest_behind_forking_proxy_of_another_pid_namespace_never_overwri
             check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
 
 
-@known_bug("a gateway that moves to another pid namespace takes its untagged clients for new ones")
-def test_stale_guest_never_overwrites_after_its_gateway_has_changed_its_pid_namespace(cluster):
-    with Gateway(cluster) as gateway, start_qemu(gateway) as guest:
+@pytest.mark.parametrize("transport, policy, keeps_session_file", [
+    ("unix", "local", True), ("unix", "local", False), ("unix", "direct", False),
+    ("tcp", "local", True), ("tcp", "local", False)])
+@pytest.mark.parametrize("prefixes", [([], PID_NAMESPACE_PREFIX), (PID_NAMESPACE_PREFIX, [])],
+                         ids=["enters", "leaves"])
+def test_stale_guest_never_overwrites_after_its_gateway_has_changed_its_pid_namespace(
+        cluster, prefixes, transport, policy, keeps_session_file):
+    with Gateway(cluster, transport, multi_connection=policy) as gateway:
+        kill_with_children(gateway)
+        gateway.start(prefixes[0])
+        with start_qemu(gateway) as guest:
+            assert guest.write(0x11)
+            kill_with_children(gateway)
+            if not keeps_session_file:
+                gateway.find_session_file().unlink()
+            gateway.start(prefixes[1])
+            check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+
+
+@pytest.mark.parametrize("transport", ["unix", "tcp"])
+def test_only_guest_continues_after_its_gateway_has_changed_its_pid_namespace(cluster, transport):
+    with Gateway(cluster, transport) as gateway, start_qemu(gateway, reconnect_seconds=30) as guest:
         assert guest.write(0x11)
         restart_in_pid_namespace(gateway)
-        wait_until(lambda: try_write(cluster.get_uri("disk"), 0x22), "another client has written")
-        has_written = guest.write(0xaa)
-        with check_known_bug():
-            assert not has_written
+        assert guest.write(0x12)
+
+
+def test_stale_guest_never_overwrites_after_a_proxy_has_replaced_its_gateway(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_proxy(second) as proxy):
+        with start_qemu(first) as guest:
+            assert guest.write(0x11)
+            first.kill()
+            os.rename(proxy.address, first.address)
+            check_guest_is_fenced_by_write(cluster, guest, cluster.get_uri("disk"))
+        assert try_write(first.get_uri("disk"), 0x33)
 
 
 def test_remote_guests_need_tags_after_an_untagged_writer_has_been_fenced(cluster):

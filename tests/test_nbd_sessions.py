@@ -1,5 +1,7 @@
 """A client's session outlasts changes to its gateway's settings, files and address."""
 
+import contextlib
+
 import pytest
 
 from gateways import Gateway
@@ -145,13 +147,16 @@ def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_g
             assert not has_written
 
 
-@known_bug("two VMs with one tag are one client")
-def test_stale_guest_never_overwrites_another_with_its_tag(cluster):
-    with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
+@pytest.mark.parametrize("has_proxy", [
+    False, pytest.param(True, marks=known_bug("behind a proxy, VMs with one tag are one client"))])
+def test_stale_guest_never_overwrites_another_with_its_tag(cluster, has_proxy):
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        server = stack.enter_context(start_single_process_proxy(gateway)) if has_proxy else gateway
+        guest = stack.enter_context(start_qemu(server, export_name="disk+vm"))
         assert guest.write(0x11)
         gateway.stop()
         gateway.start()
-        with start_qemu(gateway, export_name="disk+vm") as second:
+        with start_qemu(server, export_name="disk+vm") as second:
             assert second.write(0x22)
         has_written = guest.write(0xaa)
         with check_known_bug():
@@ -182,8 +187,8 @@ def test_outdated_reader_of_a_shared_export_does_not_stop_later_guests(cluster):
           Gateway(cluster, name="shared", shared_exports=["disk"]) as shared_gateway):
         assert holder.write(0x11)
         gateway.stop()
-        gateway.start()
         with connect_uri(shared_gateway.get_uri("disk")):
+            gateway.start()
             assert holder.write(0x12)
             holder.process.communicate("quit\n")
             wait_until(lambda: is_writable(cluster), "the holder has left")

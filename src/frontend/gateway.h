@@ -41,6 +41,9 @@ struct GatewayOptions {
   std::vector<std::string> shared_exports;
   // For a PeerIdentity::id with is_process.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return true; };
+  std::function<ProcessState(const PeerOrigin&)> get_process_state = [](const auto&) {
+    return ProcessState::kUnknown;
+  };
   // A new client's first write takes the volume from another live gateway, which is then fenced.
   bool is_attach_forced = false;
   MultiConnectionPolicy multi_connection_policy = MultiConnectionPolicy::kLocal;

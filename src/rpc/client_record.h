@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/checksum.h"
+#include "common/peer_origin.h"
 #include "rpc/write_claim.h"
 
 namespace buddy {
@@ -41,6 +42,8 @@ enum class ClientState : uint16_t {
   // Only in a request: as kOpen, but a void claim is not inserted. The volume may have removed its
   // record since, because the client has continued elsewhere.
   kReopened,
+  // Only in a reply, without a claim: the client may have a session of which only its key is left.
+  kEvicted,
 };
 
 // Stored as it is. `key` and the claim's owner identify the session.
@@ -58,9 +61,12 @@ struct ClientRecord {
   ClientState state{};
   uint16_t has_written = 0;
   uint32_t reserved = 0;
+  // Only without a tag. Another gateway may see the same client under another key.
+  PeerOrigin origin;
 };
 
-inline constexpr size_t kMaxClientRecords = 256;
+// Bounds Attachment::client_records, in units of a ClientRecord.
+inline constexpr size_t kMaxClientRecords = 304;
 
 // Ignores a partial record at the end.
 inline std::vector<ClientRecord> decode_client_records(ByteSpan bytes) {
@@ -76,7 +82,7 @@ struct ClaimRequest {
   ClientKey key{};
 };
 
-// Starts the payload of its reply. The records with the request's key follow.
+// Starts the payload of its reply. ClientTable::list_records of the request's key follows.
 struct ClaimReport {
   WriteClaim claim;
   uint64_t is_shared_claim_valid = 0;

@@ -6,7 +6,9 @@
 #include <linux/sock_diag.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -18,6 +20,7 @@
 #include <optional>
 #include <sstream>
 
+#include "common/checksum.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/proxy_detection.h"
 #include "runtime/socket_address.h"
@@ -27,8 +30,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kStateField = 1;
 constexpr int kParentField = 2;
 constexpr int kFlagsField = 7;
+constexpr int kThreadCountField = 18;
 constexpr int kStartTimeField = 20;
 // A session record has no room for a second whole boot identifier.
 constexpr size_t kMaxParentIdBytes = 40;
@@ -112,17 +117,6 @@ std::string describe_process(pid_t pid) {
   return fmt::format("{} (pid {})", read_command_name(pid), pid);
 }
 
-PeerIdentity identify_process(pid_t pid) {
-  PeerIdentity peer{
-      .id = make_process_id(pid), .description = describe_process(pid), .is_process = true};
-  if (may_be_proxy(pid)) {
-    peer.parent_id = kProxyParentId;
-  } else if (const pid_t parent = find_forking_parent(pid)) {
-    peer.parent_id = make_process_id(parent).substr(0, kMaxParentIdBytes);
-  }
-  return peer;
-}
-
 // Empty unless the kernel gives each process of a boot its own inode.
 std::optional<ino_t> find_process_inode(int pidfd) {
   struct statfs file_system {};
@@ -130,6 +124,54 @@ std::optional<ino_t> find_process_inode(int pidfd) {
   const bool is_unique = fstatfs(pidfd, &file_system) == 0 &&
                          file_system.f_type == kPidFileSystemMagic && fstat(pidfd, &status) == 0;
   return is_unique ? std::optional(status.st_ino) : std::nullopt;
+}
+
+// 0 if it is unknown, here and in read_start_ticks.
+uint32_t read_pidfd_inode(pid_t pid) {
+  const FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  return static_cast<uint32_t>(find_process_inode(pidfd.get()).value_or(0));
+}
+
+uint64_t read_start_ticks(pid_t pid) {
+  return std::strtoull(read_status_field(pid, kStartTimeField).c_str(), nullptr, 10);
+}
+
+uint32_t get_own_namespace(std::string_view type) {
+  struct stat status {};
+  stat(fmt::format("/proc/self/ns/{}", type).c_str(), &status);
+  return static_cast<uint32_t>(status.st_ino);
+}
+
+uint32_t get_boot_hash() {
+  return static_cast<uint32_t>(compute_checksum(std::as_bytes(std::span(get_boot_id())))) | 1;
+}
+
+// For a peer whose process is unknown.
+PeerOrigin make_origin() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const auto ticks_per_second = static_cast<uint64_t>(sysconf(_SC_CLK_TCK));
+  return {.boot_hash = get_boot_hash(),
+          .network_namespace = get_own_namespace("net"),
+          .observation_ticks =
+              time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / std::nano::den};
+}
+
+PeerIdentity identify_process(pid_t pid) {
+  PeerIdentity peer{.id = make_process_id(pid),
+                    .description = describe_process(pid),
+                    .is_process = true,
+                    .origin = make_origin()};
+  peer.origin.pid = pid;
+  peer.origin.pid_namespace = get_own_namespace("pid");
+  peer.origin.pidfd_inode = read_pidfd_inode(pid);
+  peer.origin.start_ticks = read_start_ticks(pid);
+  if (may_be_proxy(pid)) {
+    peer.parent_id = kProxyParentId;
+  } else if (const pid_t parent = find_forking_parent(pid)) {
+    peer.parent_id = make_process_id(parent).substr(0, kMaxParentIdBytes);
+  }
+  return peer;
 }
 
 void copy_endpoint(const SocketAddress& address, void* host, __be16& port) {
@@ -144,9 +186,8 @@ void copy_endpoint(const SocketAddress& address, void* host, __be16& port) {
   }
 }
 
-// The inode of the connection's other socket, or 0 if that is not in this network namespace or
-// belongs to a user whose processes this one cannot inspect.
-uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
+// The connection's other socket, if that is in this network namespace.
+std::optional<inet_diag_msg> find_peer_socket(const SocketAddress& own, const SocketAddress& peer) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -171,8 +212,14 @@ uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
                         recv(kernel.get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
                         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
   // Without a connection of these addresses, the kernel describes a listener on the peer's port.
-  if (!is_found || reply.body.id.idiag_dport != id.idiag_dport) return 0;
-  return geteuid() == 0 || geteuid() == reply.body.idiag_uid ? reply.body.idiag_inode : 0;
+  if (!is_found || reply.body.id.idiag_dport != id.idiag_dport) return std::nullopt;
+  return reply.body;
+}
+
+// Of find_peer_socket. 0 if there is none, or this process cannot inspect those of its user.
+uint32_t find_peer_inode(const SocketAddress& own, const SocketAddress& peer) {
+  const std::optional<inet_diag_msg> found = find_peer_socket(own, peer);
+  return found && (geteuid() == 0 || geteuid() == found->idiag_uid) ? found->idiag_inode : 0;
 }
 
 bool has_descriptor(pid_t pid, const fs::path& target) {
@@ -242,10 +289,13 @@ PeerIdentity find_unix_sender(int socket) {
   record_open_error(-descriptor);
   const std::string user = fmt::format("{}{}", kHiddenProcessPrefix, credentials.uid);
   const std::optional<ino_t> inode = find_process_inode(pidfd.get());
-  if (!inode) return {.id = user, .description = user};
+  PeerOrigin origin = make_origin();
+  if (!inode) return {.id = user, .description = user, .origin = origin};
+  origin.pidfd_inode = static_cast<uint32_t>(*inode);
   return {.id = fmt::format("{}/{}/{}", user, *inode, get_boot_id()),
           .description = fmt::format("a process of {} in another pid namespace", user),
-          .is_process = true};
+          .is_process = true,
+          .origin = origin};
 }
 
 PeerIdentity find_tcp_peer(int socket) {
@@ -258,7 +308,9 @@ PeerIdentity find_tcp_peer(int socket) {
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(peer.get(), peer.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   const std::string name = fmt::format("address {}", host.data());
-  return {.id = name, .description = name};
+  PeerOrigin origin = make_origin();
+  origin.is_remote = is_local ? 0 : 1;
+  return {.id = name, .description = name, .origin = origin};
 }
 
 }  // namespace
@@ -271,12 +323,40 @@ PeerIdentity identify_tcp_peer(int socket) {
   return inspect_processes(PeerIdentity(), [&] { return find_tcp_peer(socket); });
 }
 
+bool has_local_tcp_peer_closed(int socket) {
+  const SocketAddress peer = get_peer_address(socket);
+  if (peer.get_family() != AF_INET && peer.get_family() != AF_INET6) return false;
+  const std::optional<inet_diag_msg> found = find_peer_socket(get_own_address(socket), peer);
+  return found && found->idiag_state != TCP_ESTABLISHED;
+}
+
 bool is_process_running(const std::string& id) {
   return inspect_processes(true, [&] {
     const pid_t pid = parse_pid(id);
     // Only a reboot is known to end a process of another pid namespace.
     if (pid == 0) return id.ends_with(get_boot_id());
     return (kill(pid, 0) == 0 || errno == EPERM) && make_process_id(pid).starts_with(id);
+  });
+}
+
+ProcessState get_process_state(const PeerOrigin& origin) {
+  return inspect_processes(ProcessState::kUnknown, [&] {
+    if (origin.boot_hash == 0) return ProcessState::kUnknown;
+    if (origin.boot_hash != get_boot_hash()) return ProcessState::kEnded;
+    const auto pid = static_cast<pid_t>(origin.pid);
+    if (pid <= 0 || origin.pid_namespace != get_own_namespace("pid")) return ProcessState::kUnknown;
+    if (kill(pid, 0) != 0 && errno != EPERM) return ProcessState::kEnded;
+    if (read_status_field(pid, kStateField) == "Z" &&
+        read_status_field(pid, kThreadCountField) == "1") {
+      return ProcessState::kEnded;
+    }
+    // Another process may have the pid by now.
+    PeerOrigin current = make_origin();
+    current.pidfd_inode = read_pidfd_inode(pid);
+    current.start_ticks = read_start_ticks(pid);
+    if (!may_be_same_process(origin, current)) return ProcessState::kEnded;
+    return is_same_process(origin, current) || current.start_ticks != 0 ? ProcessState::kRunning
+                                                                        : ProcessState::kUnknown;
   });
 }
 

@@ -23,8 +23,14 @@ PeerIdentity identify_unix_sender(int socket);
 // descriptors. Any other peer is identified by its IP address.
 PeerIdentity identify_tcp_peer(int socket);
 
-// `id` is a PeerIdentity::id with is_process, or a parent_id.
+// Whether the other socket of a TCP connection within this network namespace has stopped sending.
+bool has_local_tcp_peer_closed(int socket);
+
+// `id` is a PeerIdentity::id with is_process, or a parent_id, as seen from this pid namespace and
+// by this user.
 bool is_process_running(const std::string& id);
+// `origin` may come from any observer.
+ProcessState get_process_state(const PeerOrigin& origin);
 
 // For example "buddy (pid 71) on host-a".
 std::string describe_own_process();

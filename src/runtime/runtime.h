@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/peer_origin.h"
 #include "common/result.h"
 #include "common/units.h"
 
@@ -39,6 +40,7 @@ struct PeerIdentity {
   bool is_process = false;
   // If the peer is a forked copy of a process, as a proxy's child is: a unique prefix of its id.
   std::string parent_id;
+  PeerOrigin origin;
 };
 
 // An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
@@ -79,6 +81,8 @@ class Stream {
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.
   virtual bool has_peer_closed() const { return false; }
+  // The same for a peer with PeerIdentity::is_process, even if its close has not arrived yet.
+  virtual bool has_local_peer_closed() const { return has_peer_closed(); }
   // Identifies the sender of the first bytes, inside their on_data. May block for some
   // milliseconds.
   virtual PeerIdentity identify_peer() const { return {}; }

@@ -358,6 +358,9 @@ class SocketStream final : public Stream {
   void set_low_priority() override { connection_->set_low_priority(); }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
+  bool has_local_peer_closed() const override {
+    return has_peer_closed() || has_local_tcp_peer_closed(connection_->get_socket());
+  }
   PeerIdentity identify_peer() const override { return connection_->identify_peer(); }
   Duration probe_peer() override {
     const int socket = connection_->get_socket();

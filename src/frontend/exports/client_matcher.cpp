@@ -40,6 +40,20 @@ ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& re
                                        : make_client_key(ClientKind::kProcess, record.peer_id);
 }
 
+bool have_same_peer(const SessionRecord& left, const SessionRecord& right) {
+  return left.peer_id == right.peer_id || is_same_process(left.origin, right.origin);
+}
+
+bool has_client_ended(const GatewayOptions& options, const SessionRecord& record) {
+  // A tag outlives the process that presented it.
+  if ((!record.tag.empty() && !record.is_former_tag_user()) || is_anonymous(options, record)) {
+    return false;
+  }
+  return record.origin.boot_hash == 0
+             ? !options.is_process_running(record.peer_id)
+             : options.get_process_state(record.origin) == ProcessState::kEnded;
+}
+
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {
   return options.multi_connection_policy == MultiConnectionPolicy::kAlways
              ? !client.tag.empty() || client.parent_id.empty()
@@ -83,21 +97,39 @@ bool has_live_connection(const Session& session, Duration waited) {
 ClientMatcher::Match ClientMatcher::match_session(const Session& session) const {
   const SessionRecord& record = session.record;
   if (record.tag != client_.tag || is_bug_seeded("reconnect_starts_afresh")) return Match::kNone;
+  if (record.is_former_tag_user()) {
+    const bool is_revoked = record.role == SessionRole::kRevoked;
+    return is_revoked && have_same_peer(record, client_) ? Match::kCertain : Match::kNone;
+  }
   if (!record.tag.empty()) return Match::kCertain;
   // A version 1 file has only the user of a process in another pid namespace.
   const bool is_member = client_.peer_id.starts_with(record.peer_id + '/');
   const bool are_anonymous =
       is_anonymous(options_, record) && (is_anonymous(options_, client_) || is_member);
   const MultiConnectionPolicy policy = options_.multi_connection_policy;
-  if (record.peer_id == client_.peer_id &&
+  if (have_same_peer(record, client_) &&
       (!are_anonymous || policy == MultiConnectionPolicy::kAlways ||
-       (is_hidden_process(record) && policy != MultiConnectionPolicy::kNever))) {
+       (is_hidden_process(record) && is_hidden_process(client_) &&
+        policy != MultiConnectionPolicy::kNever))) {
     return Match::kCertain;
   }
-  if (!are_anonymous) return Match::kNone;
+  if (!are_anonymous) {
+    return session.is_broken && may_have_origin(record.make_client_record().origin)
+               ? Match::kPossible
+               : Match::kNone;
+  }
   const bool is_one_client =
       is_shared_export(options_, record.volume_name) || is_bug_seeded("possible_match_is_certain");
   return is_one_client ? Match::kCertain : Match::kPossible;
+}
+
+bool ClientMatcher::may_own_record(const ClientRecord& record) const {
+  return record.key == client_.key || may_have_origin(record.origin);
+}
+
+bool ClientMatcher::may_have_origin(const PeerOrigin& origin) const {
+  return may_be_same_process(origin, client_.make_client_record().origin) &&
+         options_.get_process_state(origin) != ProcessState::kEnded;
 }
 
 SessionList ClientMatcher::list_candidates(const SessionList& sessions) const {
@@ -140,7 +172,12 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
   const auto is_last_writer = [&](const ClientRecord& record) {
     return record.claim.owner == info.owner && record.is_current(info.owner);
   };
-  if (kind != ClientKind::kAnonymous && std::ranges::any_of(grant.records, is_last_writer)) {
+  const auto is_own = [&](const ClientRecord& record) {
+    return kind != ClientKind::kAnonymous && record.key == client_.key;
+  };
+  if (std::ranges::any_of(grant.records, [&](const ClientRecord& record) {
+        return is_own(record) && is_last_writer(record);
+      })) {
     // QEMU retries after a refusal, but not safely after a read-only reconnect.
     if (kind == ClientKind::kTag && !grant.claim.is_granted()) {
       return make_error(ErrorCode::kAttachedElsewhere,
@@ -149,9 +186,16 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
     }
     return grant.claim;
   }
-  const Match match = kind == ClientKind::kAnonymous ? Match::kPossible : Match::kCertain;
   WriteClaim claim = grant.claim;
   for (const ClientRecord& record : grant.records) {
+    if (record.state == ClientState::kEvicted) {
+      return make_refusal(
+          Match::kPossible,
+          fmt::format("the volume has dropped that session among too many that ended without "
+                      "NBD_CMD_DISC (stop their clients, and run `buddy volume forget-clients {}`)",
+                      client_.volume_name));
+    }
+    const Match match = is_own(record) ? Match::kCertain : Match::kPossible;
     const bool is_current = record.is_current(info.owner);
     if (record.state == ClientState::kRevoked) return make_refusal(match, kFencedCause);
     // A process may also have chosen this gateway to read, so only its writes fail.

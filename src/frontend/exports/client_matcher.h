@@ -6,6 +6,9 @@
 // counts as having opened the export when the oldest of them did. The last writer's session does
 // not restrict it, because no other client has written since; its first write fences that session.
 // A session that only the volume knows restricts its client's new session in the same way.
+// An untagged client has another identity after a change of its path, or of its gateway's
+// namespaces or user. So a session also restricts every client whose PeerOrigin does not exclude
+// it.
 
 #include "frontend/exports/session.h"
 #include "frontend/gateway.h"
@@ -16,6 +19,9 @@ namespace buddy {
 // may be a proxy or its child.
 bool is_anonymous(const GatewayOptions& options, const SessionRecord& record);
 ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& record);
+bool have_same_peer(const SessionRecord& left, const SessionRecord& right);
+// Whether the session's client is a process that has certainly ended.
+bool has_client_ended(const GatewayOptions& options, const SessionRecord& record);
 // Whether the client's connections to one export stay open side by side.
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);
 bool is_shared_export(const GatewayOptions& options, const std::string& volume_name);
@@ -38,6 +44,8 @@ class ClientMatcher {
       : options_(options), client_(client) {}
 
   Match match_session(const Session& session) const;
+  // Whether the volume's `record` may be this client's.
+  bool may_own_record(const ClientRecord& record) const;
   // The sessions that certainly are this client's or, if there is none, those that may be. The one
   // that restricts the client's writes most comes first.
   SessionList list_candidates(const SessionList& sessions) const;
@@ -49,6 +57,7 @@ class ClientMatcher {
   Result<WriteClaim> restrict_claim(const ClaimGrant& grant, const VolumeInfo& info) const;
 
  private:
+  bool may_have_origin(const PeerOrigin& origin) const;
   tl::unexpected<Error> make_refusal(Match match, std::string_view cause) const;
 
   const GatewayOptions& options_;

@@ -172,6 +172,7 @@ void ExportOpener::request_claim(Opening opening, const SessionList& candidates)
         if (!options.has_other_writer && get_options().has_other_writer) return;
         std::erase_if(grant.records, [&](const ClientRecord& record) {
           return context_.sessions.has_session(opening->record.volume_name, record) ||
+                 !ClientMatcher(context_.options, opening->record).may_own_record(record) ||
                  is_bug_seeded("other_gateways_sessions_are_ignored");
         });
         opening->grant = std::move(grant);
@@ -188,7 +189,7 @@ bool ExportOpener::close_older_connections(const OpeningState& opening) const {
     // the client has resent it here and then written newer data.
     for (NbdSocket* socket : std::vector(session->sockets)) {
       if (match != Match::kCertain || opening.request.is_query) break;
-      if (socket->has_peer_closed()) {
+      if (socket->has_peer_closed() || socket->has_local_peer_closed()) {
         socket->close();
       } else if (is_replaceable(opening.record, socket->get_peer()) &&
                  !is_bug_seeded("tag_keeps_its_older_connection")) {
@@ -228,7 +229,59 @@ void ExportOpener::continue_session(Opening opening, const std::shared_ptr<Sessi
   }
   // Another connection of this client is still recording the session.
   if (!session->is_durable) return retries_.push([this, opening] { advance_opening(opening); });
-  finish_opening(opening, session);
+  if (opening->request.is_query || !replace_tag_user(*opening, *session)) {
+    return finish_opening(opening, session);
+  }
+  // Another process with the tag waits meanwhile.
+  session->is_durable = false;
+  context_.sessions.call_when_durable([this, opening, session](const Result<>& result) {
+    session->is_durable = true;
+    if (!result) return finish_opening(opening, tl::unexpected(result.error()));
+    advance_opening(opening);
+  });
+}
+
+bool ExportOpener::replace_tag_user(const OpeningState& opening, Session& session) const {
+  const GatewayOptions& options = context_.options;
+  const SessionRecord& client = opening.record;
+  if (client.tag.empty() || session.record.role == SessionRole::kReader ||
+      !session.sockets.empty() || is_shared_export(options, client.volume_name) ||
+      have_same_peer(session.record, client) ||
+      (is_anonymous(options, session.record) && is_anonymous(options, client))) {
+    return false;
+  }
+  for (const auto& other : context_.sessions.list_sessions(client.volume_name)) {
+    if (other->record.is_former_tag_user() && have_same_peer(other->record, client)) {
+      context_.sessions.remove_session(*other);
+    }
+  }
+  SessionRecord former = session.record;
+  former.key = make_client_key(ClientKind::kProcess, former.tag + ' ' + former.peer_id);
+  former.recorded_state = ClientState::kAbsent;
+  if (!is_anonymous(options, former) && !has_client_ended(options, former)) {
+    const auto added = context_.sessions.add_session(*session.file, std::move(former));
+    added->is_durable = added->is_broken = true;
+    added->retained_export = session.retained_export;
+    session.is_admitted_writer = false;
+  }
+  session.record.set_peer(opening.request.socket->get_peer());
+  session.store_record();
+  return true;
+}
+
+void ExportOpener::remove_redundant_sessions(SessionList candidates) const {
+  std::erase_if(candidates, [](const auto& candidate) {
+    return !candidate->is_broken || !candidate->sockets.empty() ||
+           get_client_kind(candidate->record.key) != ClientKind::kAnonymous;
+  });
+  // No client ends these sessions. The first restricts later clients as much as all of them, and
+  // the latest may be that of the most processes.
+  const auto latest = std::ranges::max_element(candidates, {}, [](const auto& candidate) {
+    return candidate->record.origin.observation_ticks;
+  });
+  for (const auto& candidate : candidates | std::views::drop(1)) {
+    if (candidate != *latest) context_.sessions.remove_session(*candidate);
+  }
 }
 
 void ExportOpener::start_session(Opening opening, SessionList candidates) {
@@ -274,12 +327,7 @@ void ExportOpener::start_session(Opening opening, SessionList candidates) {
               "one that opened it before the last write; disconnect that one, or open VOLUME+TAG\"",
               record.volume_name);
   }
-  // No client ends these sessions, and the first restricts later clients as much as all of them.
-  for (const auto& redundant : candidates | std::views::filter([](const auto& candidate) {
-                                 return candidate->is_broken && candidate->sockets.empty();
-                               }) | std::views::drop(1)) {
-    context_.sessions.remove_session(*redundant);
-  }
+  if (is_anonymous(context_.options, record)) remove_redundant_sessions(std::move(candidates));
   store_session(opening);
 }
 

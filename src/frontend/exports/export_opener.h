@@ -69,6 +69,11 @@ class ExportOpener {
   // `candidates` are the sessions whose client this one may be, here and in start_session.
   void request_claim(Opening opening, const SessionList& candidates);
   void continue_session(Opening opening, const std::shared_ptr<Session>& session);
+  // Makes the client the peer of its tag's session. Returns whether that has started a change of
+  // the session file, which must be durable before the client writes.
+  bool replace_tag_user(const OpeningState& opening, Session& session) const;
+  // `candidates` are as in start_session.
+  void remove_redundant_sessions(SessionList candidates) const;
   void start_session(Opening opening, SessionList candidates);
   // Fails if the client must be refused.
   Result<WriteClaim> choose_claim(const OpeningState& opening) const;

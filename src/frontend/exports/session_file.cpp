@@ -28,8 +28,9 @@ struct StoredRecord {
   VolumeId volume{};
   uint64_t owner = 0;
   std::array<char, kMaxSessionNameBytes + 1> volume_name{};
-  // The peer's identifier, a line feed, and its parent's.
-  std::array<char, 104> peer_ids{};
+  // The peer's identifier, a line feed, and the start of its parent's.
+  std::array<char, 64> peer_ids{};
+  PeerOrigin origin;  // Before version 3, the rest of peer_ids.
   // The numbers from here on that an earlier version lacks are the unused ends of its texts, so 0.
   ClientKey key{};
   uint64_t owner_limit = 0;
@@ -65,6 +66,7 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .is_abandoned = static_cast<uint8_t>(record.is_abandoned),
                       .volume = record.volume,
                       .owner = record.claim.owner,
+                      .origin = record.origin,
                       .key = record.key,
                       .owner_limit = record.claim.owner_limit,
                       .generation = record.claim.generation,
@@ -73,7 +75,8 @@ StoredRecord encode_record(const SessionRecord& record) {
                       .is_ended = static_cast<uint8_t>(record.is_ended),
                       .sequence = record.claim.sequence};
   encode_text(record.volume_name, stored.volume_name);
-  encode_text(record.peer_id + '\n' + record.parent_id, stored.peer_ids);
+  encode_text((record.peer_id + '\n' + record.parent_id).substr(0, stored.peer_ids.size() - 1),
+              stored.peer_ids);
   encode_text(record.tag, stored.tag);
   return stored;
 }
@@ -90,6 +93,7 @@ SessionRecord decode_record(const StoredRecord& stored) {
           .peer_id = peer_ids.substr(0, separator),
           .parent_id = separator == std::string::npos ? "" : peer_ids.substr(separator + 1),
           .is_process = stored.is_process != 0,
+          .origin = stored.version >= 3 ? stored.origin : PeerOrigin(),
           .tag = decode_text(stored.tag),
           .volume = stored.volume,
           .claim = claim,

@@ -34,6 +34,12 @@ struct SessionRecord {
     peer_id = peer.id;
     parent_id = peer.parent_id;
     is_process = peer.is_process;
+    origin = peer.origin;
+  }
+  // The record stands for a process that used the tag's session before another one took it over.
+  // It shares that session's claim, so the other's first write revokes it.
+  bool is_former_tag_user() const {
+    return !tag.empty() && get_client_kind(key) == ClientKind::kProcess;
   }
   bool has_version_1_claim() const {
     return claim.owner_limit == claim.owner && claim.is_handover();
@@ -42,7 +48,12 @@ struct SessionRecord {
   ClientRecord make_client_record() const {
     const bool has_written =
         may_have_written || role == SessionRole::kWriter || role == SessionRole::kRevoked;
-    return {.claim = claim, .key = key, .has_written = static_cast<uint16_t>(has_written)};
+    ClientRecord record{
+        .claim = claim, .key = key, .has_written = static_cast<uint16_t>(has_written)};
+    if (tag.empty()) {
+      record.origin = get_client_kind(key) == ClientKind::kProcess ? origin : origin.omit_process();
+    }
+    return record;
   }
 
   std::string volume_name;
@@ -50,6 +61,7 @@ struct SessionRecord {
   std::string peer_id;
   std::string parent_id;
   bool is_process = false;
+  PeerOrigin origin;  // Empty in a file before version 3.
   // From the export name.
   std::string tag;
   VolumeId volume{};

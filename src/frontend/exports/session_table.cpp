@@ -146,7 +146,8 @@ void SessionTable::remove_ended_processes() {
   std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     Session& session = *(next++)->second;
-    if (session.is_broken && session.sockets.empty() && has_client_ended(session.record)) {
+    if (session.is_broken && session.sockets.empty() &&
+        has_client_ended(options_, session.record)) {
       remove_session(session);
     }
   }
@@ -166,7 +167,7 @@ void SessionTable::update_retained_exports() {
     if (session->is_durable) recorder_.record_session(session);
     const SessionRecord& record = session->record;
     if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
-    if (record.role == SessionRole::kReader || has_client_ended(record)) {
+    if (record.role == SessionRole::kReader || has_client_ended(options_, record)) {
       abandon_session(session);
     } else if (runtime_.get_time() >= session->next_refresh_time) {
       session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
@@ -200,12 +201,6 @@ void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
   };
   if (session->retained_export != nullptr) return inspect(session->retained_export);
   exports_.open_export(session->record.volume_name, inspect);
-}
-
-bool SessionTable::has_client_ended(const SessionRecord& record) const {
-  // A tag outlives the process that presented it.
-  return record.tag.empty() && !is_anonymous(options_, record) &&
-         !options_.is_process_running(record.peer_id);
 }
 
 }  // namespace buddy

@@ -52,7 +52,6 @@ class SessionTable {
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
   void refresh_session(const std::shared_ptr<Session>& session);
-  bool has_client_ended(const SessionRecord& record) const;
 
   Runtime& runtime_;
   const GatewayOptions& options_;

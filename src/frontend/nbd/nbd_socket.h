@@ -63,6 +63,9 @@ class NbdSocket {
   const PeerIdentity& get_peer() const { return peer_; }
   // As in Stream. The socket is open.
   Duration probe_peer() { return stream_->probe_peer(); }
+  bool has_local_peer_closed() const {
+    return peer_.is_process && stream_->has_local_peer_closed();
+  }
   // Once the socket is closed: whether the peer closed or reset it first.
   bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }

@@ -4,14 +4,37 @@
 
 namespace buddy {
 
+static_assert((kMaxClientRecords - ClientTable::kMaxSessionCount - 1) * sizeof(ClientRecord) >=
+              ClientKeySet::kMaxEncodedBytes);
+
+ClientTable::ClientTable(const std::string& encoded)
+    : records_(decode_client_records(std::as_bytes(std::span(encoded)))) {
+  const auto separator = std::ranges::find(records_, ClientState::kAbsent, &ClientRecord::state);
+  records_.erase(separator, records_.end());
+  evicted_keys_.insert_encoded_keys(
+      std::string_view(encoded).substr(records_.size() * sizeof(ClientRecord)));
+}
+
 std::string ClientTable::encode_records() const {
   const ByteSpan bytes = std::as_bytes(std::span(records_));
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+  std::string encoded(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  const std::string keys = evicted_keys_.encode_keys();
+  if (keys.empty()) return encoded;
+  constexpr size_t kRecordBytes = sizeof(ClientRecord);
+  encoded.append(kRecordBytes, '\0').append(keys);
+  encoded.resize((encoded.size() + kRecordBytes - 1) / kRecordBytes * kRecordBytes);
+  return encoded;
 }
 
 std::vector<ClientRecord> ClientTable::list_records(ClientKey key) const {
   std::vector<ClientRecord> records = records_;
-  std::erase_if(records, [key](const ClientRecord& record) { return record.key != key; });
+  std::erase_if(records, [key](const ClientRecord& record) {
+    return record.key != key &&
+           (get_client_kind(key) == ClientKind::kTag || record.origin.boot_hash == 0);
+  });
+  if (evicted_keys_.contains_key(key)) {
+    records.push_back({.key = key, .state = ClientState::kEvicted});
+  }
   return records;
 }
 
@@ -35,7 +58,7 @@ void ClientTable::update_record(const ClientRecord& update, uint64_t volume_owne
       (update.state == ClientState::kReopened && !update.is_current(volume_owner))) {
     return;
   }
-  if (records_.size() >= kMaxClientRecords) evict_record(volume_owner);
+  if (records_.size() >= kMaxSessionCount) evict_record(volume_owner);
   records_.emplace_back(update).state = state;
   // A session of a shared export may start under a claim that has attached already.
   records_.back().has_written |= update.claim.owner == volume_owner ? 1 : 0;
@@ -57,16 +80,19 @@ void ClientTable::record_attach(uint64_t volume_owner) {
 void ClientTable::remove_fenced_records(uint64_t volume_owner) {
   std::erase_if(records_,
                 [&](const ClientRecord& record) { return !record.is_current(volume_owner); });
+  evicted_keys_ = ClientKeySet();
 }
 
 void ClientTable::evict_record(uint64_t volume_owner) {
   const auto has_written = [](const ClientRecord& record) { return record.has_written != 0; };
   const size_t writer_count = std::ranges::count_if(records_, has_written);
-  const bool should_evict_writer = writer_count > kMaxClientRecords / 2;
-  records_.erase(std::ranges::min_element(records_, {}, [&](const ClientRecord& record) {
+  const bool should_evict_writer = writer_count > kMaxSessionCount / 2;
+  const auto victim = std::ranges::min_element(records_, {}, [&](const ClientRecord& record) {
     return std::tuple(has_written(record) != should_evict_writer, record.is_current(volume_owner),
                       get_client_kind(record.key));
-  }));
+  });
+  evicted_keys_.insert_key(victim->key);
+  records_.erase(victim);
 }
 
 }  // namespace buddy

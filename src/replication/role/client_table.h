@@ -3,17 +3,20 @@
 #include <string>
 #include <vector>
 
-#include "rpc/client_record.h"
+#include "rpc/client_key_set.h"
 
 namespace buddy {
 
-// Reads and changes Attachment::client_records. The records are ordered by their insertion.
+// Reads and changes Attachment::client_records. The records are ordered by their insertion. The
+// keys of evicted records, if any, follow an empty record and are padded to a record's size.
 class ClientTable {
  public:
-  explicit ClientTable(const std::string& encoded = {})
-      : records_(decode_client_records(std::as_bytes(std::span(encoded)))) {}
+  static constexpr size_t kMaxSessionCount = 256;
+
+  explicit ClientTable(const std::string& encoded = {});
 
   std::string encode_records() const;
+  // Those that may be this client's: the ones with `key` and, unless it is a tag, with an origin.
   std::vector<ClientRecord> list_records(ClientKey key) const;
   // `volume_owner` is Attachment::owner, here and below.
   bool has_possible_writer(uint64_t volume_owner) const;
@@ -23,6 +26,7 @@ class ClientTable {
   // `volume_owner` has attached. That replaces the fenced sessions of the same tag or process,
   // because their client has continued in this one.
   void record_attach(uint64_t volume_owner);
+  // Also forgets the evicted keys.
   void remove_fenced_records(uint64_t volume_owner);
 
  private:
@@ -31,6 +35,7 @@ class ClientTable {
   void evict_record(uint64_t volume_owner);
 
   std::vector<ClientRecord> records_;
+  ClientKeySet evicted_keys_;
 };
 
 }  // namespace buddy

@@ -10,6 +10,11 @@ ClientRecord make_record(ClientKind kind, const std::string& name, uint64_t owne
   return {{.owner = owner, .owner_limit = owner}, make_client_key(kind, name), ClientState::kOpen};
 }
 
+ClientState get_state(const ClientTable& table, ClientKey key) {
+  const auto records = ClientTable(table.encode_records()).list_records(key);
+  return records.empty() ? ClientState::kAbsent : records.front().state;
+}
+
 TEST(ClientTableTest, AttachReplacesOnlyTheFencedSessionsOfItsOwnClient) {
   ClientTable table;
   for (const uint64_t owner : {1, 2, 3}) {
@@ -59,8 +64,9 @@ TEST(ClientTableTest, ReadersNeverEvictTheLatestWritersThatFillHalfTheTable) {
     table.update_record(make_record(ClientKind::kTag, "reader", owner), kWriterCount);
   }
   for (uint64_t owner = 1; owner <= kWriterCount; ++owner) {
-    EXPECT_EQ(table.list_records(make_client_key(ClientKind::kTag, std::to_string(owner))).size(),
-              owner > kWriterCount - kMaxClientRecords / 2 ? 1U : 0U)
+    EXPECT_EQ(get_state(table, make_client_key(ClientKind::kTag, std::to_string(owner))),
+              owner > kWriterCount - ClientTable::kMaxSessionCount / 2 ? ClientState::kOpen
+                                                                       : ClientState::kEvicted)
         << owner;
   }
 }
@@ -75,18 +81,35 @@ TEST(ClientTableTest, FullTableEvictsFencedProcessesAndThenTheOldestFencedTag) {
   const auto list_kept_indexes = [&] {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < records.size(); ++index) {
-      if (!table.list_records(records[index].key).empty()) indexes.push_back(index);
+      if (get_state(table, records[index].key) == ClientState::kOpen) indexes.push_back(index);
     }
     return indexes;
   };
   for (const ClientRecord& record : records) table.update_record(record, kVolumeOwner);
-  for (size_t index = records.size(); index <= kMaxClientRecords; ++index) {
+  for (size_t index = records.size(); index <= ClientTable::kMaxSessionCount; ++index) {
     table.update_record(make_record(ClientKind::kTag, std::to_string(index), 2), kVolumeOwner);
   }
   EXPECT_EQ(list_kept_indexes(), (std::vector<size_t>{0, 1, 2}));
   table.update_record(make_record(ClientKind::kTag, "newest", 2), kVolumeOwner);
   EXPECT_EQ(list_kept_indexes(), (std::vector<size_t>{0, 1}));
-  EXPECT_EQ(table.encode_records().size(), kMaxClientRecords * sizeof(ClientRecord));
+}
+
+TEST(ClientTableTest, NoEvictedTagCountsAsNewUntilItIsForgotten) {
+  ClientTable table;
+  const ClientKey unused_tag = make_client_key(ClientKind::kTag, "unused");
+  constexpr uint64_t kCapacity = ClientTable::kMaxSessionCount + ClientKeySet::kMaxKeyCount;
+  for (uint64_t owner = 1; owner <= kCapacity + 1; ++owner) {
+    if (owner > kCapacity) {
+      EXPECT_EQ(get_state(table, unused_tag), ClientState::kAbsent);
+      EXPECT_LE(table.encode_records().size(), kMaxClientRecords * sizeof(ClientRecord));
+    }
+    table.update_record(make_record(ClientKind::kTag, std::to_string(owner), owner), owner - 1);
+  }
+  EXPECT_EQ(get_state(table, make_client_key(ClientKind::kTag, "1")), ClientState::kEvicted);
+  EXPECT_EQ(get_state(table, unused_tag), ClientState::kEvicted);
+  EXPECT_EQ(get_state(table, make_client_key(ClientKind::kProcess, "1")), ClientState::kAbsent);
+  table.remove_fenced_records(kCapacity + 2);
+  EXPECT_EQ(table.encode_records(), "");
 }
 
 }  // namespace
