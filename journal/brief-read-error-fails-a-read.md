@@ -11,6 +11,11 @@ would block every attach.
 
 **Test.** `DamageWaitTest.ReadOutlastsABriefReadErrorOfTheOnlyIntactCopy`.
 
-**Still open.** The primary does not repeat its own read (`ReadOutlastsABriefReadErrorOfThePrimary`), and a rollback skips a
-block that becomes unreadable for longer after its first write (`RollbackThatMeetsReadErrorsLeavesNoMixture`). A clone's
-copy was suspected of the same, but waits (`CloneCopiesABlockAfterItsReadErrorsHaveEnded`).
+**The primary's own error.** That fix missed the mirrored case: the primary's block is unreadable, and the buddy answers at once
+that its own is corrupt. Before a read fails for good, the primary now reads its block again until the same second has passed, and
+stores it anew if that succeeds. Reading it again in parallel with the requests was rejected, because a bad sector can occupy a disk
+for seconds and the buddy usually has the block. A read of a lasting bad sector without an intact copy now fails a second later, and
+a partial write of it delays the volume's other writes for that second. Test: `ReadOutlastsABriefReadErrorOfThePrimary`.
+
+A clone's copy was suspected of the same, but waits (`CloneCopiesABlockAfterItsReadErrorsHaveEnded`). For rollbacks, see
+[failed-rollback-mixture.md](failed-rollback-mixture.md).

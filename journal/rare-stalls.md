@@ -70,7 +70,7 @@ link. So if both members are complete and most links of both are slow, a backlog
 If both tails of an incomplete pair are damaged, or the partner with the intact one is lost, `start_sequence` still rises. The volume
 then waits for a fill of those entries, although the retained copy has them in its own tail.
 
-An incomplete pair whose member with the intact tail reaches no controller waits until it does.
+See [damaged-tail-waits.md](damaged-tail-waits.md).
 
 The simulated zero-window probes are at most one retransmission timeout apart. Linux doubles their interval for as long as the window
 is full, so a real guest may notice a lost gateway later.

@@ -25,6 +25,7 @@ class UnreliableFile:
     """Mounts itself over `path`. Reads of `unreadable_data` or `unreadable_offset` get EIO.
 
     With `has_short_reads`, a read returns its bytes before `unreadable_offset` instead, if any.
+    The next `remaining_success_count` of those reads still succeed.
     """
 
     def __init__(self, path):
@@ -34,6 +35,7 @@ class UnreliableFile:
         self.unreadable_data = None
         self.unreadable_offset = -1
         self.has_short_reads = False
+        self.remaining_success_count = 0
         self.error_count = 0
         self.file = os.open(path, os.O_RDWR)
         self.device = os.open("/dev/fuse", os.O_RDWR)
@@ -81,6 +83,9 @@ class UnreliableFile:
             data, unreadable_data = os.pread(self.file, length, offset), self.unreadable_data
             if (offset <= self.unreadable_offset < offset + length
                     or (unreadable_data is not None and unreadable_data in data)):
+                if self.remaining_success_count > 0:
+                    self.remaining_success_count -= 1
+                    return data
                 self.error_count += 1
                 if self.has_short_reads and offset < self.unreadable_offset:
                     return data[:self.unreadable_offset - offset]

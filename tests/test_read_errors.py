@@ -1,8 +1,10 @@
 """A read error destroys no data, and one unreadable sector does not fail a store."""
 
+import contextlib
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 
@@ -121,3 +123,38 @@ def test_short_read_before_a_bad_sector_does_not_end_the_log(create_cluster):
         assert store.error_count > 0
         assert try_read_block(cluster, "disk", 0) == block
         assert not list(path.parent.glob("*.quarantined-*"))
+
+
+@in_private_namespaces
+def test_rollback_outlasts_read_errors_that_begin_after_its_check(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
+    cluster.run("settings", "set", "scrub_bytes_per_second=0")
+    data = os.urandom(MIB)
+    block = data[DAMAGED_OFFSET:DAMAGED_OFFSET + BLOCK_BYTES]
+    servers = "server-1", "server-2"
+    cluster.kill(*servers)
+    with contextlib.ExitStack() as stack:
+        stores = {server: stack.enter_context(UnreliableFile(get_store(cluster, server)))
+                  for server in servers}
+        cluster.start(*servers)
+        cluster.create_volume("disk")
+        cluster.write_volume("disk", data)
+        cluster.run("snapshot", "create", "disk@first")
+        cluster.write_volume("disk", os.urandom(MIB))
+        stores[cluster.get_volume("disk")["primary"]].remaining_success_count = 1
+        for store in stores.values():
+            store.unreadable_data = block
+        with ThreadPoolExecutor() as executor:
+            rollback = executor.submit(cluster.run, "volume", "rollback", "disk@first", check=False)
+            wait_until(lambda: any(store.error_count for store in stores.values()),
+                       "the rollback reads the block again")
+            time.sleep(4)  # Outlasts the retries of two reads.
+            for store in stores.values():
+                store.unreadable_data = None
+        # After a change of the primary, the check itself meets the errors.
+        if "is unchanged" in rollback.result().stderr:
+            cluster.run("volume", "rollback", "disk@first")
+        else:
+            assert rollback.result().returncode == 0, rollback.result().stderr
+        assert cluster.read_volume("disk", MIB) == data

@@ -146,7 +146,8 @@ class AttachedVolume {
   // Describes a non-empty prefix of the range.
   virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<std::vector<BlockStatus>> callback) = 0;
-  // Waits for the submitted requests, then frees the volume for another client.
+  // Waits for the submitted requests, then frees the volume for another client. Those that await
+  // a repair fail with kUnavailable within the stall bound.
   virtual void detach(Callback<void> callback) = 0;
 };
 

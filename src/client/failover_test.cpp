@@ -330,6 +330,23 @@ TEST_F(UnansweredReadTest, ClaimBehindABlockedWriteDelaysNoOtherBlock) {
   EXPECT_TRUE(blocked_write.is_pending());
 }
 
+TEST_F(UnansweredReadTest, ClaimOvertakesAWriteThatAwaitsARepair) {
+  primary.on_request = [](const ReceivedRequest& request) {
+    const bool is_write = request.operation == Operation::kWrite;
+    request.reply({.status = is_write ? ReplyStatus::kWaitingForRepair : ReplyStatus::kOk});
+  };
+  Outcome<> write;
+  write_block(1, write);
+  // The first claim precedes the refusal, and the second follows it.
+  for (int index = 0; index < 2; ++index) {
+    Outcome<ClaimGrant> claim;
+    open_volume->request_claim({}, claim.make_callback());
+    world.run_for(100ms);
+    ASSERT_FALSE(claim.is_pending());
+  }
+  EXPECT_TRUE(write.is_pending());
+}
+
 TEST_F(UnansweredReadTest, StallOutlastsATimeoutAndADetach) {
   world.run_for(kIoTimeout + 100ms);
   ASSERT_EQ(read.get_error_code(), ErrorCode::kTimeout);

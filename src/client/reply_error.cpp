@@ -18,6 +18,8 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kUnavailable, ErrorCode::kUnavailable, "temporarily unavailable"},
     {ReplyStatus::kWaitingForWriter, ErrorCode::kUnavailable, "possibly in use by another client"},
     {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back or deleted"},
+    {ReplyStatus::kWaitingForRepair, ErrorCode::kUnavailable,
+     "waiting for an absent copy of a damaged block"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},

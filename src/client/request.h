@@ -38,6 +38,8 @@ struct VolumeRequest {
 
   // Earlier unfinished requests that conflict with this one.
   uint32_t blocker_count = 0;
+  // See RequestQueue::let_claims_overtake.
+  bool awaits_repair = false;
   uint32_t unfinished_part_count = 0;
   // The length of the prefix that has been turned into parts.
   uint64_t split_bytes = 0;

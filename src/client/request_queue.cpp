@@ -19,6 +19,7 @@ bool are_conflicting(const VolumeRequest& earlier, const VolumeRequest& later) {
     return !later.has_range();
   }
   if (is_barrier(earlier)) return true;
+  if (earlier.awaits_repair && later.operation == Operation::kRequestClaim) return false;
   if (is_barrier(later)) {
     const bool follows_read = earlier.has_range() && !earlier.is_modification();
     return !follows_read || (later.flags & kReaderFlag) == 0;
@@ -47,12 +48,7 @@ void RequestQueue::push(VolumeRequest request) {
 void RequestQueue::remove(RequestList::iterator request, RequestList& destination) {
   std::erase(ready_, request);
   for (auto later = std::next(request); blocked_count_ > 0 && later != admitted_.end(); ++later) {
-    if (later->blocker_count == 0 || !are_conflicting(*request, *later)) continue;
-    if (--later->blocker_count > 0) continue;
-    --blocked_count_;
-    // A request that has waited for an overlap does not wait again behind newer ones.
-    const auto get_deadline = [](RequestList::iterator entry) { return entry->deadline; };
-    ready_.insert(std::ranges::lower_bound(ready_, later->deadline, {}, get_deadline), later);
+    if (later->blocker_count > 0 && are_conflicting(*request, *later)) remove_blocker(later);
   }
   destination.splice(destination.end(), admitted_, request);
   for (VolumeRequest& merged : request->merged_writes) merged.error = request->error;
@@ -65,6 +61,30 @@ bool RequestQueue::has_blocked_control_request() const {
     return request.blocker_count > 0 && !request.has_range() &&
            request.operation != Operation::kRequestClaim;
   });
+}
+
+bool RequestQueue::blocks_attachment_change(RequestList::const_iterator request,
+                                            MonotonicTime submit_time) const {
+  return std::any_of(std::next(request), admitted_.end(), [&](const VolumeRequest& later) {
+    return (later.operation == Operation::kAttach || later.operation == Operation::kDetach) &&
+           later.submit_time <= submit_time && are_conflicting(*request, later);
+  });
+}
+
+void RequestQueue::let_claims_overtake(RequestList::iterator request) {
+  for (auto later = std::next(request); later != admitted_.end(); ++later) {
+    if (later->operation == Operation::kRequestClaim && are_conflicting(*request, *later))
+      remove_blocker(later);
+  }
+  request->awaits_repair = true;
+}
+
+void RequestQueue::remove_blocker(RequestList::iterator blocked) {
+  if (--blocked->blocker_count > 0) return;
+  --blocked_count_;
+  // A request that has waited for an overlap does not wait again behind newer ones.
+  const auto get_deadline = [](RequestList::iterator entry) { return entry->deadline; };
+  ready_.insert(std::ranges::lower_bound(ready_, blocked->deadline, {}, get_deadline), blocked);
 }
 
 RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {

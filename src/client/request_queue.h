@@ -26,6 +26,11 @@ class RequestQueue {
   RequestList::iterator get_oldest() { return admitted_.begin(); }
   // Whether a request that is neither I/O nor a claim waits for an earlier request.
   bool has_blocked_control_request() const;
+  // Whether an attach or a detach that was submitted by `submit_time` waits for `request`.
+  bool blocks_attachment_change(RequestList::const_iterator request,
+                                MonotonicTime submit_time) const;
+  // For a request that the primary has refused until a repair. Its next attempt is like later I/O.
+  void let_claims_overtake(RequestList::iterator request);
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }
@@ -34,6 +39,7 @@ class RequestQueue {
   RequestPart take_ready_part(size_t index, uint64_t max_bytes);
 
  private:
+  void remove_blocker(RequestList::iterator blocked);
   void admit_waiting_requests();
 
   // At most kMaxRequestsInFlight, which bounds the cost of the conflict checks.

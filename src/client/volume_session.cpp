@@ -14,6 +14,13 @@ constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
+// How long an attach or a detach waits behind a request that awaits a repair. All later requests
+// wait too, so the rest of the stall bound covers one more attempt and the change itself.
+constexpr Duration kRepairWaitTimeout = kStallBound - kMaxDetectionTime;
+
+bool is_data_unavailable(ReplyStatus status) {
+  return status == ReplyStatus::kUnavailable || status == ReplyStatus::kWaitingForRepair;
+}
 
 bool is_final(ReplyStatus status) {
   return status >= ReplyStatus::kAttachedElsewhere;
@@ -142,13 +149,13 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
   }
   attach_.record_owner(part->operation, reply);
   // The retries of an unavailable block could otherwise fill a window that never grows.
-  if (reply.status == ReplyStatus::kOk || reply.status == ReplyStatus::kUnavailable)
+  if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
     flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
   if (reply.status == ReplyStatus::kOk) {
     handle_success(part, reply, std::move(payload));
   } else if (is_final(reply.status)) {
     handle_final_error(*part, reply.status);
-  } else if (is_abandoned(*part->request)) {
+  } else if (must_abandon_request(part->request, reply.status)) {
     fail_request(part->request, make_reply_error(name_, *part, reply.status));
   } else if (part->operation == Operation::kRequestClaim &&
              reply.status == ReplyStatus::kWaitingForWriter &&
@@ -158,6 +165,12 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     handle_refusal(*part, reply);
   }
   start_ready_parts();
+}
+
+bool VolumeSession::must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const {
+  if (is_abandoned(*request)) return true;
+  return refusal == ReplyStatus::kWaitingForRepair &&
+         queue_.blocks_attachment_change(request, context_.runtime.get_time() - kRepairWaitTimeout);
 }
 
 // After a timeout, a gateway detaches and its guest reconnects. A primary that cannot serve the
@@ -170,7 +183,7 @@ bool VolumeSession::measures_stall(const RequestPart& part) const {
 // configuration is committed, or that the volume has grown.
 bool VolumeSession::may_buddy_serve(ReplyStatus refusal) const {
   return refusal == ReplyStatus::kNotPrimary ||
-         (refusal == ReplyStatus::kUnavailable && attach_.is_attached());
+         (is_data_unavailable(refusal) && attach_.is_attached());
 }
 
 void VolumeSession::handle_health_change() {
@@ -385,6 +398,7 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
   ++part.refusal_count;
   last_refusal_ = reply.status;
   if (part.is_probe && reply.status == ReplyStatus::kWrongEpoch) return send_part(part);
+  if (reply.status == ReplyStatus::kWaitingForRepair) queue_.let_claims_overtake(part.request);
   if (reply.status == ReplyStatus::kWaitingForWriter) {
     attach_.record_writer_wait(part.request->submit_time, context_.runtime.get_time());
   }

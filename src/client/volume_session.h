@@ -96,6 +96,7 @@ class VolumeSession final : public ServerLink::User,
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);
   void requeue_claim(PartIterator part);
+  bool must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const;
   void handle_final_error(const RequestPart& part, ReplyStatus status);
   void schedule_retry();
   bool measures_stall(const RequestPart& part) const;

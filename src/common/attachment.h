@@ -13,8 +13,10 @@ enum class RollbackOutcome : uint64_t {
   kComplete = 1,
   // The snapshot is damaged, and no block has changed.
   kRefused = 2,
-  // The damage appeared after the first block had changed.
+  // The damage appeared after the first block had changed. Its blocks are marked as damaged.
   kPartial = 3,
+  // A copy or a parent that the snapshot needs has stayed absent, and no block has changed.
+  kTimedOut = 4,
 };
 
 // The client that may use a volume. A detached volume has the client 0.

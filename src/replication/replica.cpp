@@ -274,10 +274,16 @@ void Replica::handle_append(PeerLink& link, const Append& append, LogEntry entry
     buddy->handle_append(append, std::move(entry));
 }
 
-void Replica::handle_message(PeerLink& link, const PrepareReply& reply) {
+void Replica::handle_prepare_reply(PeerLink& link, const PrepareReply& reply,
+                                   const Buffer& payload) {
   auto* proposal = find_role<Proposal>(link, reply.epoch);
   if (proposal == nullptr) return;
   proposal->handle_prepare_reply(reply);
+  if (proposal->get_step() == Proposal::Step::kCandidateHasLongerLog &&
+      try_repair_tail(host_.get_store(), volume_, payload)) {
+    is_log_refused_ = false;
+    end_role();
+  }
   poll();
 }
 
@@ -454,7 +460,12 @@ void Replica::try_accept_prepare() {
       last_sequence >= prepare.keep_through &&
       must_use_other_log(*copy, prepare, received->tail.size()) &&
       !is_bug_seeded("shorter_log_is_accepted")) {
-    refuse(PrepareOutcome::kLongerLog);
+    if (Buffer repair = encode_tail_repair(*copy, prepare, received->tail.size()); repair.empty()) {
+      refuse(PrepareOutcome::kLongerLog);
+    } else {
+      received->link->send(PrepareReply{volume_, prepare.epoch, PrepareOutcome::kLongerLog},
+                           std::move(repair));
+    }
     is_log_refused_ = false;
     return end_role();
   }

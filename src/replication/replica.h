@@ -55,7 +55,7 @@ class Replica {
                       std::vector<LogEntry> tail);
   void handle_forwarded_view(PeerLink& link, const proto::VolumeView& view);
   void handle_append(PeerLink& link, const Append& append, LogEntry entry);
-  void handle_message(PeerLink& link, const PrepareReply& reply);
+  void handle_prepare_reply(PeerLink& link, const PrepareReply& reply, const Buffer& payload);
   void handle_message(PeerLink& link, const Join& join);
   void handle_message(PeerLink& link, const JoinReply& reply);
   void handle_message(PeerLink& link, const Leave& leave);

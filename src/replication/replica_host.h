@@ -6,6 +6,7 @@
 #include "replication/client_directory.h"
 #include "replication/control_sender.h"
 #include "replication/peer_link.h"
+#include "replication/volume_view.h"
 #include "rpc/client_messages.h"
 #include "storage/store.h"
 
@@ -36,6 +37,8 @@ class ReplicaHost : public ControlSender {
   virtual SnapshotClient& get_snapshot_client() = 0;
   virtual BlockRepairer& get_repairer() = 0;
   virtual DamageTracker& get_damage_tracker() = 0;
+  // Empty if this server has no replica of `volume`.
+  virtual VolumeView get_view(VolumeId volume) const = 0;
   virtual proto::ServerCondition get_condition() const = 0;
   // See spare_space.h.
   virtual bool lacks_spare_space() const = 0;

@@ -75,8 +75,12 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
       return deliver_message<AppendReply>(*link, frame);
     case FrameType::kWatermark:
       return deliver_message<Watermark>(*link, frame);
-    case FrameType::kPrepareReply:
-      return deliver_message<PrepareReply>(*link, frame);
+    case FrameType::kPrepareReply: {
+      PrepareReply reply;
+      if (!frame.decode_header(reply)) return false;
+      get_replica(reply.volume).handle_prepare_reply(*link, reply, frame.payload);
+      return true;
+    }
     case FrameType::kJoin:
       return deliver_message<Join>(*link, frame);
     case FrameType::kJoinReply:

@@ -109,10 +109,11 @@ std::optional<LogEntry> decode_entry(const EntryHeader& header, Buffer data) {
     return LogEntry{.sequence = header.sequence, .kind = EntryKind::kSnapshot};
   }
   const bool is_write = header.kind == to_integer(EntryKind::kWrite);
+  const bool is_zero = header.kind == to_integer(EntryKind::kZero);
   const uint64_t block_count = header.block_count;
-  if ((!is_write && header.kind != to_integer(EntryKind::kZero)) ||
+  if ((!is_write && !is_zero && header.kind != to_integer(EntryKind::kDamaged)) ||
       !is_valid_block_range(header.first_block, block_count,
-                            is_write ? kMaxEntryBlocks : kMaxVolumeBlocks) ||
+                            is_zero ? kMaxVolumeBlocks : kMaxEntryBlocks) ||
       data.size() != (is_write ? block_count * kBlockBytes : 0)) {
     return std::nullopt;
   }

@@ -152,6 +152,8 @@ enum class ReplyStatus : uint64_t {
   // The volume is reserved for a deletion or a rollback. Another primary would refuse the request
   // too, and would have to start the rollback again.
   kRollingBack = 7,
+  // A block is damaged, and a copy that may hold it is awaited.
+  kWaitingForRepair = 8,
 
   // Final.
 

@@ -138,6 +138,7 @@ enum class PrepareOutcome : uint64_t {
   kLongerLog,  // The candidate is the other member, and proposes instead.
 };
 
+// kLongerLog may have a payload: see encode_tail_repair.
 struct PrepareReply {
   static constexpr FrameType kType = FrameType::kPrepareReply;
   VolumeId volume{};

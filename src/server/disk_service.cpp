@@ -36,7 +36,7 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
                }),
       control_(runtime, options, store, make_control_handlers()),
       repairer_(*this),
-      damage_(*this, [this](VolumeId volume) { return list_other_copies(volume); }),
+      damage_(*this),
       replicas_(*this),
       fill_sender_({*this, options.credential, addresses_, statistics_, baseline_}),
       fill_receiver_(*this, replicas_, statistics_),
@@ -301,10 +301,10 @@ void DiskService::update_condition() {
   schedule_poll();
 }
 
-std::vector<DiskId> DiskService::list_other_copies(VolumeId volume) const {
+VolumeView DiskService::get_view(VolumeId volume) const {
   const auto found = replicas_.get_replicas().find(volume);
   if (found == replicas_.get_replicas().end()) return {};
-  return found->second.get_view().list_other_copies(store_.get_disk_id());
+  return found->second.get_view();
 }
 
 }  // namespace buddy

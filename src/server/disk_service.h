@@ -48,6 +48,7 @@ class DiskService final : private ReplicaHost {
   SnapshotClient& get_snapshot_client() override { return *snapshot_client_; }
   BlockRepairer& get_repairer() override { return repairer_; }
   DamageTracker& get_damage_tracker() override { return damage_; }
+  VolumeView get_view(VolumeId volume) const override;
   proto::ServerCondition get_condition() const override { return condition_; }
   bool lacks_spare_space() const override { return spare_space_.is_exhausted(); }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
@@ -72,7 +73,6 @@ class DiskService final : private ReplicaHost {
   void update_fill_port();
   void report_statistics();
   void update_condition();
-  std::vector<DiskId> list_other_copies(VolumeId volume) const;
 
   Runtime& runtime_;
   const ServerOptions& options_;

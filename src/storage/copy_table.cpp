@@ -87,8 +87,10 @@ void describe_entry(VolumeId volume, LogEntry entry, Changes& changes) {
     case EntryKind::kSnapshot:
       return changes.push_back(make_change(kAppendSnapshot, volume, entry.sequence));
     case EntryKind::kZero:
+    case EntryKind::kDamaged:
       return changes.push_back(
-          make_change(kAppendZero, volume, entry.sequence, entry.first_block, entry.block_count));
+          make_change(entry.kind == EntryKind::kZero ? kAppendZero : kAppendDamaged, volume,
+                      entry.sequence, entry.first_block, entry.block_count));
     case EntryKind::kWrite:
       changes.push_back(
           make_change(kAppendWrite, volume, entry.sequence, entry.first_block, entry.block_count));
@@ -292,7 +294,9 @@ bool CopyTable::append_entry(Copy& copy, const Operation& operation,
     entry.kind = EntryKind::kSnapshot;
     return true;
   }
-  entry.kind = operation.code == kAppendWrite ? EntryKind::kWrite : EntryKind::kZero;
+  entry.kind = operation.code == kAppendWrite  ? EntryKind::kWrite
+               : operation.code == kAppendZero ? EntryKind::kZero
+                                               : EntryKind::kDamaged;
   entry.first_block = second;
   entry.block_count = third;
   entry.data = std::move(data);
@@ -321,6 +325,9 @@ void CopyTable::advance_watermark(Copy& copy, Sequence watermark) {
       add_snapshot(state, entry.sequence);
     } else if (entry.kind == EntryKind::kZero) {
       put_zeros(copy, entry.first_block, entry.block_count, entry.sequence);
+    } else if (entry.kind == EntryKind::kDamaged) {
+      for (uint64_t index = 0; index < entry.block_count; ++index)
+        put_block(copy, entry.first_block + index, BlockEntry::make_damaged(entry.sequence));
     } else {
       for (uint64_t index = 0; index < entry.block_count; ++index) {
         put_block(copy, entry.first_block + index, {entry.sequence, copy.tail_blocks.front()});

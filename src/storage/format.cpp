@@ -121,6 +121,7 @@ bool Operation::is_valid() const {
     case OperationCode::kAppendWrite:
     case OperationCode::kPutData:
     case OperationCode::kPutDamaged:
+    case OperationCode::kAppendDamaged:
       return is_valid_range(kMaxEntryBlocks);
     case OperationCode::kAppendZero:
     case OperationCode::kPutZero:

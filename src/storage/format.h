@@ -153,6 +153,7 @@ enum class OperationCode : uint16_t {
   // reservation, rollback_outcome: of the same attachment. Omitted if both are 0.
   kSetAttachReservation,
   kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
+  kAppendDamaged,        // sequence, first_block, block_count
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.

@@ -42,13 +42,19 @@ inline constexpr size_t kMaxSnapshots = 256;
 // The highest sequence and block version that a store accepts.
 inline constexpr Sequence kMaxStoredSequence = (Sequence{1} << 56) - 1;
 
-// Applying a kSnapshot entry adds its sequence to CopyState::snapshots.
-enum class EntryKind : uint32_t { kWrite = 1, kZero, kAttach, kSnapshot };
+// Applying a kSnapshot entry adds its sequence to CopyState::snapshots. A kDamaged entry replaces
+// at most kMaxEntryBlocks blocks with damage markers, as ExtentKind::kDamaged does.
+enum class EntryKind : uint32_t { kWrite = 1, kZero, kAttach, kSnapshot, kDamaged };
+
+constexpr bool changes_blocks(EntryKind kind) {
+  return kind != EntryKind::kAttach && kind != EntryKind::kSnapshot;
+}
 
 struct LogEntry {
   Sequence sequence = 0;
   EntryKind kind = EntryKind::kWrite;
-  // kWrite and kZero. A kZero entry may span a whole volume, and leaves a versioned tombstone.
+  // If changes_blocks(kind). A kZero entry may span a whole volume, and leaves a versioned
+  // tombstone.
   uint64_t first_block = 0;
   uint64_t block_count = 0;
   Buffer data;            // kWrite: block_count whole blocks.

@@ -1,6 +1,7 @@
 #include "checkers/recovered_copy.h"
 
 #include "checkers/violation.h"
+#include "replication/repair/damage_tracker.h"
 
 namespace buddy {
 namespace {
@@ -61,7 +62,7 @@ Result<> read_log(const CopyState& state, RecoveredCopy& copy) {
     if (entry.kind == EntryKind::kAttach) continue;
     auto range = identify_range(entry.first_block, entry.block_count, entry.sequence, entry.data);
     RETURN_IF_ERROR(range);
-    for (const uint64_t block : entry.damaged_blocks) {
+    for (const auto [block, version] : list_damaged_blocks(entry)) {
       range->contents[block - entry.first_block].reset();
       copy.damaged_blocks.insert(block);
     }

@@ -6,6 +6,8 @@
 namespace buddy {
 namespace {
 
+constexpr std::string_view kDamagedBlocksReason = "a member has damaged blocks";
+
 VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_UNAVAILABLE, reason, remedy};
 }
@@ -139,7 +141,7 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
   }
   if (volume.is_complete(volume.buddy)) {
     if (state.has_damaged_member(volume)) {
-      return make_degraded("a member has damaged blocks",
+      return make_degraded(kDamagedBlocksReason,
                            "a repair from another copy, or the remedy of each damaged export");
     }
     if (volume.copies.size() == 2) return {};
@@ -170,6 +172,11 @@ VolumeHealth include_parent_health(const VolumeHealth& clone, const VolumeHealth
   const auto has_complete_pair = [](const VolumeHealth& health) {
     return health.state == proto::VOLUME_HEALTHY || health.reason == kThirdCopyReason;
   };
+  if (has_complete_pair(clone) && parent.reason == kDamagedBlocksReason) {
+    return {parent.state, "its parent, which it has not copied yet, has damaged blocks",
+            "their repair, or proof that no copy has them; see `buddy volume show` of the parent",
+            /*is_recovery_blocked=*/true};
+  }
   if (has_complete_pair(clone) && !has_complete_pair(parent))
     return inherit_state("its parent, which it has not copied yet, is degraded");
   return clone;

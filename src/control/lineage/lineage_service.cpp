@@ -157,13 +157,20 @@ Error make_failure(ErrorCode code, const std::string& volume_name) {
   }
   if (code == ErrorCode::kDamaged) {
     return {code, fmt::format("volume '{}' is unchanged, because blocks of the snapshot are "
-                              "damaged on every copy",
+                              "corrupt or unreadable on every copy",
+                              volume_name)};
+  }
+  if (code == ErrorCode::kDamagedOnReachableCopies) {
+    return {code, fmt::format("volume '{}' is unchanged, because blocks of the snapshot need an "
+                              "absent server; repeat the rollback when that has returned (see "
+                              "`buddy volume show`)",
                               volume_name)};
   }
   if (code == ErrorCode::kIoError) {
     return {ErrorCode::kDamaged,
             fmt::format("volume '{}' is only partly rolled back, because blocks of the snapshot "
-                        "were damaged on every copy during the rollback",
+                        "were damaged on every copy during the rollback; reads of them fail, and "
+                        "`buddy volume show` has the remedy",
                         volume_name)};
   }
   if (code == ErrorCode::kFenced) {

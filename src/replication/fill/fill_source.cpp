@@ -98,9 +98,39 @@ void FillSource::discard_chunk() {
   if (!is_scan_partly_sent_) scan_.reset();
 }
 
+// If no chunk results, the controller finds the fill stalled, and orders it from another source.
 void FillSource::handle_scan(ScanResult result, uint64_t max_data_bytes) {
-  host_.get_damage_tracker().record_damage(source_volume_, list_damaged_blocks(result.extents));
-  // The controller finds the fill stalled, and orders it again from another source.
+  const std::vector<DamagedBlock> damaged = list_damaged_blocks(result.extents);
+  host_.get_damage_tracker().record_damage(source_volume_, damaged);
+  if (!parent_snapshot_ || damaged.empty()) return accept_scan(std::move(result), max_data_bytes);
+  if (result.has_unreadable_blocks) return;
+  confirm_parent_loss(damaged, [this, result = std::move(result), max_data_bytes] {
+    accept_scan(result, max_data_bytes);
+  });
+}
+
+void FillSource::confirm_parent_loss(const std::vector<DamagedBlock>& blocks,
+                                     std::function<void()> on_lost) {
+  const DiskId disk = host_.get_store().get_disk_id();
+  const std::vector<DiskId> sources = host_.get_view(source_volume_).list_other_copies(disk);
+  auto on_repaired = [this, disk, sources, block_count = blocks.size(),
+                      on_lost = std::move(on_lost)](const RepairResult& repair) {
+    const VolumeView view = host_.get_view(source_volume_);
+    // Until the pair is rebuilt, a disk that is recorded as lost may still return.
+    const bool has_asked_every_copy = view.has_member(disk) && view.is_primary_complete &&
+                                      view.is_buddy_complete && !view.is_partner_lost &&
+                                      !view.has_unverified_copy &&
+                                      view.list_other_copies(disk) == sources;
+    if (has_asked_every_copy && repair.outcome == RepairOutcome::kLost &&
+        repair.unreadable_sources.empty() && repair.unrepaired_blocks.size() == block_count) {
+      on_lost();
+    }
+  };
+  host_.get_repairer().repair_blocks(source_volume_, blocks, sources,
+                                     lifetime_.guard(std::move(on_repaired)));
+}
+
+void FillSource::accept_scan(ScanResult result, uint64_t max_data_bytes) {
   if (parent_snapshot_ && !convert_parent_blocks(result)) return;
   if (is_bug_seeded("fill_omits_tombstones")) {
     std::erase_if(result.extents,
@@ -115,8 +145,7 @@ bool FillSource::convert_parent_blocks(ScanResult& result) const {
                 [](const Extent& extent) { return extent.kind == ExtentKind::kZero; });
   for (Extent& extent : result.extents) extent.version = kParentVersion;
   const CopyState& copy = *host_.get_store().find_copy(source_volume_);
-  return has_applied_snapshot(copy, parent_snapshot_.value_or(0)) &&
-         std::ranges::count(result.extents, ExtentKind::kDamaged, &Extent::kind) == 0;
+  return has_applied_snapshot(copy, parent_snapshot_.value_or(0));
 }
 
 void FillSource::set_chunk(uint64_t max_data_bytes) {

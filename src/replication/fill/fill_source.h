@@ -12,7 +12,7 @@ namespace buddy {
 
 // The source's side of one fill: turns the copy's blocks into FillData frames, one at a time.
 // A damaged block is sent as a marker with its version, which source and target then repair.
-// For a clone's parent the fill stops there instead, because the clone could not repair it.
+// A clone could not repair its parent's block, so that fill stops there unless the block is lost.
 class FillSource {
  public:
   struct Chunk {
@@ -55,6 +55,9 @@ class FillSource {
   static uint64_t get_max_payload_bytes(uint64_t max_data_bytes) { return 2 * max_data_bytes; }
 
   void handle_scan(ScanResult result, uint64_t max_data_bytes);
+  // Calls `on_lost` if every copy of the parent holds `blocks` corrupt or not at all.
+  void confirm_parent_loss(const std::vector<DamagedBlock>& blocks, std::function<void()> on_lost);
+  void accept_scan(ScanResult result, uint64_t max_data_bytes);
   // Returns false if the result must not be sent.
   bool convert_parent_blocks(ScanResult& result) const;
   void set_chunk(uint64_t max_data_bytes);
@@ -75,6 +78,7 @@ class FillSource {
   size_t chunk_extent_count_ = 0;
   std::optional<Chunk> chunk_;
   ReadQueue reads_{host_.get_disk_scheduler(), VolumeId{}};
+  Lifetime lifetime_;
 };
 
 }  // namespace buddy

@@ -53,17 +53,17 @@ void LineageExecutor::advance_reservation() {
   const proto::Lineage& lineage = view_.get_lineage();
   const Attachment& attachment = log_.get_copy().attachment;
   if (const Sequence snapshot = fence_.get_rollback_snapshot(); snapshot != 0) {
-    const std::optional<bool> is_intact = advance_rollback(snapshot, Rollback::Mode::kWrite);
-    if (!is_intact || !log_.can_append(EntryKind::kAttach, 0)) return;
-    end_rollback(snapshot, *is_intact ? RollbackOutcome::kComplete : RollbackOutcome::kPartial);
+    const auto outcome = advance_rollback(snapshot, Rollback::Mode::kWrite);
+    if (!outcome || !log_.can_append(EntryKind::kAttach, 0)) return;
+    end_rollback(snapshot, *outcome);
   } else if (!is_rollback_requested()) {
     if (attachment.reservation > lineage.decided_reservation()) return;
     append_attachment(fence_.end_reservation());
   } else if (attachment.rollback_outcome == RollbackOutcome::kNone) {
     const Sequence requested = lineage.rollback().sequence();
-    const std::optional<bool> is_intact = advance_rollback(requested, Rollback::Mode::kVerify);
-    if (!is_intact) return;
-    if (!*is_intact) return end_rollback(requested, RollbackOutcome::kRefused);
+    const auto outcome = advance_rollback(requested, Rollback::Mode::kVerify);
+    if (!outcome) return;
+    if (*outcome != RollbackOutcome::kComplete) return end_rollback(requested, *outcome);
     if (lineage.rollback().needs_space()) {
       const uint64_t id = lineage.rollback().request_id();
       if (std::exchange(measured_rollback_id_, id) != id) is_reported_ = false;
@@ -73,25 +73,26 @@ void LineageExecutor::advance_reservation() {
   }
 }
 
-std::optional<bool> LineageExecutor::advance_rollback(Sequence snapshot, Rollback::Mode mode) {
+std::optional<RollbackOutcome> LineageExecutor::advance_rollback(Sequence snapshot,
+                                                                 Rollback::Mode mode) {
   const CopyState& copy = log_.get_copy();
   // Only a restore of the control plane lets the snapshot be deleted meanwhile.
-  if (!has_snapshot(copy, snapshot)) return false;
+  if (!has_snapshot(copy, snapshot))
+    return mode == Rollback::Mode::kVerify ? RollbackOutcome::kRefused : RollbackOutcome::kPartial;
   const std::pair attachment(copy.attachment.generation, copy.attachment.reservation);
   if (std::exchange(rollback_attachment_, attachment) != attachment || !rollback_) {
     measured_rollback_id_ = 0;
-    rollback_.emplace(log_, reader_, snapshot, mode, [this] { advance(); });
+    rollback_.emplace(host_.get_runtime(), log_, reader_, snapshot, mode, [this] { advance(); });
   }
   rollback_->advance();
-  if (!rollback_->is_finished()) return std::nullopt;
-  return rollback_->get_damaged_block_count() == 0;
+  return rollback_->get_outcome();
 }
 
 void LineageExecutor::end_rollback(Sequence snapshot, RollbackOutcome outcome) {
   const bool is_complete = outcome == RollbackOutcome::kComplete;
   log_event(is_complete ? LogLevel::kInfo : LogLevel::kError, "rollback_finished",
             "volume={} sequence={} is_complete={} is_refused={}", log_.get_volume(), snapshot,
-            is_complete, outcome == RollbackOutcome::kRefused);
+            is_complete, fence_.get_rollback_snapshot() == 0);
   append_attachment(fence_.end_rollback(outcome));
   is_reported_ = false;
 }
@@ -111,6 +112,8 @@ std::optional<uint32_t> LineageExecutor::find_rollback_result() const {
       return 0;
     case RollbackOutcome::kRefused:
       return to_integer(ErrorCode::kDamaged);
+    case RollbackOutcome::kTimedOut:
+      return to_integer(ErrorCode::kDamagedOnReachableCopies);
     default:
       return to_integer(ErrorCode::kIoError);
   }

@@ -37,8 +37,8 @@ class LineageExecutor {
   // Whether the view has a rollback for the reservation in force.
   bool is_rollback_requested() const;
   void advance_reservation();
-  // Returns whether every block was intact, or nothing while the pass is unfinished.
-  std::optional<bool> advance_rollback(Sequence snapshot, Rollback::Mode mode);
+  // Returns nothing while the work of `mode` is unfinished.
+  std::optional<RollbackOutcome> advance_rollback(Sequence snapshot, Rollback::Mode mode);
   void end_rollback(Sequence snapshot, RollbackOutcome outcome);
   void append_attachment(const Attachment& attachment);
   // The committed result of the view's rollback: 0 or an ErrorCode. Empty while there is none.

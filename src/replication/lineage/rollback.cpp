@@ -12,15 +12,17 @@ constexpr uint64_t kMaxUncommittedBytes = kMiB;
 
 }  // namespace
 
-Rollback::Rollback(PrimaryLog& log, VolumeReader& reader, Sequence snapshot, Mode mode,
-                   std::function<void()> on_progress)
-    : log_(log),
+Rollback::Rollback(Runtime& runtime, PrimaryLog& log, VolumeReader& reader, Sequence snapshot,
+                   Mode mode, std::function<void()> on_progress)
+    : runtime_(runtime),
+      log_(log),
       reader_(reader),
       snapshot_(snapshot),
       mode_(mode),
       on_progress_(std::move(on_progress)) {}
 
 void Rollback::advance() {
+  if (verification_failure_) return;
   if (mode_ == Mode::kVerify) entries_.clear();
   while (!entries_.empty() && log_.get_copy().tail_bytes < kMaxUncommittedBytes &&
          log_.can_append(entries_.front().kind, entries_.front().block_count)) {
@@ -39,9 +41,31 @@ void Rollback::advance() {
 void Rollback::retry_queries() {
   tasks_.insert(tasks_.end(), failed_tasks_.begin(), failed_tasks_.end());
   failed_tasks_.clear();
+  if (damaged_blocks_.empty() || !is_pass_finished()) return;
+  const MonotonicTime now = runtime_.get_time();
+  if (!damage_deadline_) damage_deadline_ = now + kReadTimeout;
+  has_marked_blocks_ = now >= *damage_deadline_;
+  for (const auto [first_block, end_block] : damaged_blocks_.get_ranges()) {
+    for (uint64_t block = first_block; block < end_block; block += kMaxReadBlocks) {
+      const uint64_t block_count = std::min(kMaxReadBlocks, end_block - block);
+      if (has_marked_blocks_) {
+        entries_.push_back(
+            {.kind = EntryKind::kDamaged, .first_block = block, .block_count = block_count});
+      } else {
+        tasks_.push_back({{block, block_count}, true});
+      }
+    }
+  }
+  damaged_blocks_ = {};
 }
 
-bool Rollback::is_finished() const {
+std::optional<RollbackOutcome> Rollback::get_outcome() const {
+  if (verification_failure_) return verification_failure_;
+  if (!is_pass_finished() || !damaged_blocks_.empty()) return std::nullopt;
+  return has_marked_blocks_ ? RollbackOutcome::kPartial : RollbackOutcome::kComplete;
+}
+
+bool Rollback::is_pass_finished() const {
   return next_block_ == kMaxVolumeBlocks && query_count_ == 0 && tasks_.empty() &&
          failed_tasks_.empty() && entries_.empty();
 }
@@ -54,7 +78,8 @@ void Rollback::find_changes() {
       next_block_ += run.block_count;
     }
     is_searching_ = false;
-    on_progress_();
+    last_success_time_ = runtime_.get_time();
+    if (!verification_failure_) on_progress_();
   };
   reader_.get_changes({next_block_, kMaxVolumeBlocks - next_block_}, snapshot_, kMaxSequence,
                       lifetime_.guard(std::move(on_changes)));
@@ -64,12 +89,8 @@ void Rollback::start_task(Task task) {
   ++query_count_;
   if (!task.is_allocated) {
     auto on_runs = [this, task](ReplyStatus status, const std::vector<AllocationRun>& runs) {
-      if (status == ReplyStatus::kOk) {
-        handle_allocation(task.range, runs);
-      } else {
-        failed_tasks_.push_back(task);
-      }
-      finish_query();
+      if (status == ReplyStatus::kOk) handle_allocation(task.range, runs);
+      finish_query(task, status);
     };
     return reader_.get_allocation(task.range, snapshot_, lifetime_.guard(std::move(on_runs)));
   }
@@ -81,8 +102,8 @@ void Rollback::start_task(Task task) {
   }
   reader_.read_blocks(range, snapshot_,
                       lifetime_.guard([this, task](ReplyStatus status, Buffer data) {
-                        handle_data(task, status, std::move(data));
-                        finish_query();
+                        if (status == ReplyStatus::kOk) handle_data(task.range, std::move(data));
+                        finish_query(task, status);
                       }));
 }
 
@@ -100,18 +121,24 @@ void Rollback::handle_allocation(BlockRange range, const std::vector<AllocationR
   if (block < range.get_end_block()) tasks_.push_back({{block, range.get_end_block() - block}});
 }
 
-void Rollback::handle_data(Task task, ReplyStatus status, Buffer data) {
+void Rollback::handle_data(BlockRange range, Buffer data) {
+  data_bytes_ += data.size();
+  entries_.push_back({.kind = EntryKind::kWrite,
+                      .first_block = range.first_block,
+                      .block_count = range.block_count,
+                      .data = std::move(data)});
+}
+
+void Rollback::handle_failure(Task task, ReplyStatus status) {
   const BlockRange range = task.range;
-  if (status == ReplyStatus::kOk) {
-    data_bytes_ += data.size();
-    entries_.push_back({.kind = EntryKind::kWrite,
-                        .first_block = range.first_block,
-                        .block_count = range.block_count,
-                        .data = std::move(data)});
-  } else if (status != ReplyStatus::kDamaged) {
+  if (mode_ == Mode::kVerify && status == ReplyStatus::kDamaged) {
+    verification_failure_ = RollbackOutcome::kRefused;
+  } else if (mode_ == Mode::kVerify && runtime_.get_time() >= last_success_time_ + kReadTimeout) {
+    verification_failure_ = RollbackOutcome::kTimedOut;
+  } else if (mode_ == Mode::kVerify || status == ReplyStatus::kUnavailable || !task.is_allocated) {
     failed_tasks_.push_back(task);
   } else if (range.block_count == 1) {
-    ++damaged_block_count_;
+    damaged_blocks_.add(SequenceRange{range.first_block, range.get_end_block()});
   } else {
     for (uint64_t block = range.first_block; block < range.get_end_block(); ++block) {
       tasks_.push_front({{block, 1}, true});
@@ -119,8 +146,14 @@ void Rollback::handle_data(Task task, ReplyStatus status, Buffer data) {
   }
 }
 
-void Rollback::finish_query() {
+void Rollback::finish_query(Task task, ReplyStatus status) {
   --query_count_;
+  if (verification_failure_) return;
+  if (status == ReplyStatus::kOk) {
+    last_success_time_ = runtime_.get_time();
+  } else {
+    handle_failure(task, status);
+  }
   on_progress_();
 }
 

@@ -167,7 +167,7 @@ void VolumeReader::get_all_changes(BlockRange range, Sequence since, Sequence as
 void VolumeReader::read_clone(BlockRange range, Sequence as_of, DataCallback callback) {
   read_with_parent(
       range, 0, as_of, [=, this, callback = std::move(callback)](ReplyStatus status, Buffer data) {
-        if (status == ReplyStatus::kOk || status == ReplyStatus::kUnavailable) {
+        if (status != ReplyStatus::kDamaged && status != ReplyStatus::kDamagedOnReachableCopies) {
           return callback(status, std::move(data));
         }
         // A block is lost only if neither volume can repair it.

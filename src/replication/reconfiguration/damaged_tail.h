@@ -9,8 +9,10 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
 
 #include "common/seeded_bug.h"
+#include "replication/wire_codec.h"
 #include "rpc/peer_messages.h"
 #include "storage/store.h"
 
@@ -70,6 +72,35 @@ inline bool must_use_other_log(const CopyState& other_copy, const Prepare& prepa
   const bool is_longer = other_copy.get_last_sequence() > proposed_last_sequence &&
                          find_last_damaged_sequence(other_copy) <= proposed_last_sequence;
   return is_longer || other_copy.get_last_sequence() < start_sequence;
+}
+
+// If must_use_other_log refuses a log only for its damage: the proposer's tail, from the intact
+// entries of `other_copy`. Either member can then propose. Otherwise empty.
+inline Buffer encode_tail_repair(const CopyState& other_copy, const Prepare& prepare,
+                                 size_t entry_count) {
+  const bool has_same_tail = other_copy.watermark == prepare.keep_through &&
+                             other_copy.get_last_sequence() == prepare.start_sequence + entry_count;
+  if (!has_same_tail || find_last_damaged_sequence(other_copy) != 0) return {};
+  return encode_tail(other_copy.tail);
+}
+
+// Replaces the tail with `payload`, a result of encode_tail_repair. Returns false if that has other
+// entries, or the store has no space for it.
+inline bool try_repair_tail(Store& store, VolumeId volume, const Buffer& payload) {
+  const CopyState& copy = *store.find_copy(volume);
+  auto tail = decode_tail(payload, copy.watermark);
+  const auto get_header = [](const LogEntry& entry) {
+    return std::tie(entry.sequence, entry.kind, entry.first_block, entry.block_count,
+                    entry.attachment);
+  };
+  if (payload.empty() || !tail ||
+      !std::ranges::equal(*tail, copy.tail, {}, get_header, get_header) ||
+      !store.can_write(copy.tail_bytes)) {
+    return false;
+  }
+  store.accept_prepare(
+      volume, {copy.promise, copy.watermark, copy.watermark, copy.attachment, std::move(*tail)});
+  return true;
 }
 
 }  // namespace buddy

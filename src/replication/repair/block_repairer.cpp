@@ -29,6 +29,19 @@ void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBloc
   poll_timer_->start(Duration::zero());
 }
 
+void BlockRepairer::reread_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                                  MonotonicTime start_time, Callback callback) {
+  const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback)});
+  for (const DamagedBlock& block : blocks) {
+    repairs_[++last_request_id_] = {.volume = volume,
+                                    .block = block,
+                                    .deadline = start_time + kRepairTimeout,
+                                    .group = group,
+                                    .is_local = true};
+  }
+  poll_timer_->start(Duration::zero());
+}
+
 void BlockRepairer::apply_kept_log(const proto::KeptLog& log) {
   const VolumeId volume{log.volume()};
   const CopyState* copy = host_.get_store().find_copy(volume);
@@ -39,50 +52,74 @@ void BlockRepairer::apply_kept_log(const proto::KeptLog& log) {
 
 void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
                                    const BlockRequest& request) {
+  find_block(request.volume, {request.block, request.version},
+             [link, request_id = request.request_id](BlockOutcome outcome, const Buffer& data) {
+               link->send(BlockReply{request_id, outcome}, data);
+             });
+}
+
+void BlockRepairer::find_block(VolumeId volume, DamagedBlock block,
+                               const std::function<void(BlockOutcome, Buffer)>& callback) {
   Store& store = host_.get_store();
-  const CopyState* copy = store.find_copy(request.volume);
+  const CopyState* copy = store.find_copy(volume);
   if (host_.get_condition() == proto::CONDITION_FAILED_DISK) {
-    return link->send(BlockReply{request.request_id, BlockOutcome::kUnknown});
+    return callback(BlockOutcome::kUnknown, {});
   }
-  if (copy == nullptr || !copy->exists || request.block >= kMaxVolumeBlocks ||
-      request.version == 0) {
-    return link->send(BlockReply{request.request_id, BlockOutcome::kAbsent});
+  if (copy == nullptr || !copy->exists || block.block >= kMaxVolumeBlocks || block.version == 0) {
+    return callback(BlockOutcome::kAbsent, {});
   }
   // An entry in the tail may differ from the committed entry with the same sequence.
   const bool may_be_in_tail = std::ranges::any_of(copy->tail, [&](const LogEntry& entry) {
-    return entry.sequence == request.version && request.block >= entry.first_block &&
-           request.block < entry.first_block + entry.block_count;
+    return entry.sequence == block.version && block.block >= entry.first_block &&
+           block.block < entry.first_block + entry.block_count;
   });
   const Epoch promise = copy->promise;
-  const ScanRequest scan{.versions = {{request.version - 1, kMaxSequence}},
-                         .first_block = request.block,
-                         .end_block = request.block + 1};
-  store.scan_blocks(request.volume, scan, [=, &store](const ScanResult& result) {
-    BlockReply reply{request.request_id, BlockOutcome::kAbsent};
+  const ScanRequest scan{.versions = {{block.version - 1, kMaxSequence}},
+                         .first_block = block.block,
+                         .end_block = block.block + 1};
+  store.scan_blocks(volume, scan, [=, &store](const ScanResult& result) {
+    BlockOutcome outcome = BlockOutcome::kAbsent;
     // A release in the meantime leaves the result unspecified.
-    if (store.find_copy(request.volume)->promise != promise ||
-        (result.extents.empty() && may_be_in_tail)) {
-      reply.outcome = BlockOutcome::kUnknown;
-    } else if (!result.extents.empty() && result.extents[0].version > request.version) {
+    if (store.find_copy(volume)->promise != promise || (result.extents.empty() && may_be_in_tail)) {
+      outcome = BlockOutcome::kUnknown;
+    } else if (!result.extents.empty() && result.extents[0].version > block.version) {
       // A version in a later snapshot interval replaces nothing.
-      const std::vector<Sequence>& snapshots = store.find_copy(request.volume)->snapshots;
-      if (std::ranges::lower_bound(snapshots, request.version) ==
+      const std::vector<Sequence>& snapshots = store.find_copy(volume)->snapshots;
+      if (std::ranges::lower_bound(snapshots, block.version) ==
           std::ranges::lower_bound(snapshots, result.extents[0].version)) {
-        reply.outcome = BlockOutcome::kSuperseded;
+        outcome = BlockOutcome::kSuperseded;
       }
     } else if (!result.extents.empty() && result.extents[0].kind == ExtentKind::kData) {
-      reply.outcome = BlockOutcome::kFound;
-      return link->send(reply, result.extents[0].data);
+      return callback(BlockOutcome::kFound, result.extents[0].data);
     } else if (result.has_unreadable_blocks) {
-      reply.outcome = BlockOutcome::kUnreadable;
+      outcome = BlockOutcome::kUnreadable;
     }
-    link->send(reply);
+    callback(outcome, {});
   });
+}
+
+void BlockRepairer::reread_block(uint64_t request_id) {
+  // Nothing else finishes a local repair, so the reference stays valid.
+  Repair& repair = repairs_.at(request_id);
+  repair.is_reading_store = true;
+  const auto on_read = [this, request_id, &repair](BlockOutcome outcome, Buffer data) {
+    repair.is_reading_store = false;
+    if (outcome == BlockOutcome::kFound) {
+      host_.get_store().repair_block(repair.volume, repair.block, std::move(data));
+      finish_repair(request_id, RepairOutcome::kRepaired);
+    } else if (outcome == BlockOutcome::kSuperseded) {
+      finish_repair(request_id, RepairOutcome::kSuperseded);
+    } else if (outcome == BlockOutcome::kAbsent ||
+               host_.get_runtime().get_time() >= repair.deadline) {
+      finish_repair(request_id, RepairOutcome::kLost);
+    }
+  };
+  find_block(repair.volume, repair.block, lifetime_.guard(on_read));
 }
 
 void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer data) {
   const auto found = repairs_.find(reply.request_id);
-  if (found == repairs_.end()) return;
+  if (found == repairs_.end() || found->second.is_local) return;
   Repair& repair = found->second;
   if (!host_.get_store().find_copy(repair.volume)->exists) {
     finish_repair(reply.request_id, RepairOutcome::kUnavailable);
@@ -109,7 +146,12 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
 void BlockRepairer::poll() {
   const MonotonicTime now = host_.get_runtime().get_time();
   std::vector<std::pair<uint64_t, RepairOutcome>> finished;
+  std::vector<uint64_t> reread_ids;
   for (const auto& [request_id, repair] : repairs_) {
+    if (repair.is_local) {
+      if (!repair.is_reading_store) reread_ids.push_back(request_id);
+      continue;
+    }
     std::vector<std::shared_ptr<PeerLink>> links = repair.unanswered_links;
     std::ranges::copy(repair.unreadable_links, std::back_inserter(links));
     if (now >= repair.deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {
@@ -125,6 +167,7 @@ void BlockRepairer::poll() {
   }
   if (repairs_.size() > finished.size()) poll_timer_->start(kHeartbeatInterval);
   for (const auto& [request_id, outcome] : finished) finish_repair(request_id, outcome);
+  for (const uint64_t request_id : reread_ids) reread_block(request_id);
 }
 
 void BlockRepairer::finish_repair(uint64_t request_id, RepairOutcome outcome) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "common/lifetime.h"
 #include "replication/replica_host.h"
 #include "rpc/peer_messages.h"
 
@@ -40,6 +41,11 @@ class BlockRepairer {
   // the call.
   void repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      const std::vector<DiskId>& sources, Callback callback);
+  // After a failed repair_blocks call at `start_time`: reads `blocks` from this store, at least
+  // once, and until the timeout of that call while they are unreadable. Stores them anew if that
+  // succeeds.
+  void reread_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                     MonotonicTime start_time, Callback callback);
 
   void apply_kept_log(const proto::KeptLog& log);
   void handle_request(const std::shared_ptr<PeerLink>& link, const BlockRequest& request);
@@ -62,8 +68,14 @@ class BlockRepairer {
     std::vector<std::shared_ptr<PeerLink>> unreadable_links;
     MonotonicTime deadline{};
     std::shared_ptr<Group> group;
+    bool is_local = false;  // See reread_blocks.
+    bool is_reading_store = false;
   };
 
+  // Looks for one version in this store. The callback may run inside the call.
+  void find_block(VolumeId volume, DamagedBlock block,
+                  const std::function<void(BlockOutcome, Buffer)>& callback);
+  void reread_block(uint64_t request_id);
   void poll();
   void finish_repair(uint64_t request_id, RepairOutcome outcome);
 
@@ -72,6 +84,7 @@ class BlockRepairer {
   uint64_t last_request_id_;
   uint64_t repaired_count_ = 0;
   std::unique_ptr<Timer> poll_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace buddy

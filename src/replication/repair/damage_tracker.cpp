@@ -37,7 +37,7 @@ SequenceRanges merge_closest_ranges(SequenceRanges blocks, size_t max_count) {
 std::vector<DamagedBlock> list_damaged_tail_blocks(const CopyState& copy) {
   std::vector<DamagedBlock> blocks;
   for (const LogEntry& entry : copy.tail) {
-    for (const uint64_t block : entry.damaged_blocks) blocks.push_back({block, entry.sequence});
+    std::ranges::copy(list_damaged_blocks(entry), std::back_inserter(blocks));
   }
   return blocks;
 }
@@ -52,6 +52,14 @@ std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents
       blocks.push_back({extent.first_block + index, extent.version});
     }
   }
+  return blocks;
+}
+
+std::vector<DamagedBlock> list_damaged_blocks(const LogEntry& entry) {
+  std::vector<DamagedBlock> blocks;
+  for (uint64_t index = 0; entry.kind == EntryKind::kDamaged && index < entry.block_count; ++index)
+    blocks.push_back({entry.first_block + index, entry.sequence});
+  for (const uint64_t block : entry.damaged_blocks) blocks.push_back({block, entry.sequence});
   return blocks;
 }
 
@@ -87,10 +95,8 @@ void DamageTracker::Damage::add_visible_block(const DamagedBlock& damaged,
   }
 }
 
-DamageTracker::DamageTracker(ReplicaHost& host, SourceLister list_sources)
-    : host_(host),
-      list_sources_(std::move(list_sources)),
-      check_timer_(host.get_runtime().create_timer([this] { advance_check(); })) {
+DamageTracker::DamageTracker(ReplicaHost& host)
+    : host_(host), check_timer_(host.get_runtime().create_timer([this] { advance_check(); })) {
   for (const VolumeId volume : host.get_store().list_copies()) {
     const CopyState& copy = *host.get_store().find_copy(volume);
     Damage damage{.blocks = load_damaged_blocks(copy)};
@@ -171,7 +177,8 @@ bool DamageTracker::is_source_awaited(VolumeId volume, DiskId source) const {
 void DamageTracker::update_sources(VolumeId volume, DamagedCopy& copy) {
   std::vector<std::shared_ptr<PeerLink>> links;
   std::vector<DiskId> reachable_sources;
-  for (const DiskId source : list_sources_(volume)) {
+  for (const DiskId source :
+       host_.get_view(volume).list_other_copies(host_.get_store().get_disk_id())) {
     const PeerLink& link = *links.emplace_back(host_.get_link(source));
     if (link.is_reachable() && !link.is_connecting()) {
       reachable_sources.push_back(source);

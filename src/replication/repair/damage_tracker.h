@@ -6,7 +6,6 @@
 // The controller keeps a copy for as long as a damaged one may need it. So damage is stored before
 // any later mutation, and is reported as gone only when its repair is durable.
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,11 +19,8 @@ namespace buddy {
 
 class DamageTracker {
  public:
-  using SourceLister = std::function<std::vector<DiskId>(VolumeId)>;
-
-  // `list_sources` names the other copies of a volume. Nothing changes the store before the first
-  // call of record_damage or check_damage_if_due.
-  DamageTracker(ReplicaHost& host, SourceLister list_sources);
+  // Nothing changes the store before the first call of record_damage or check_damage_if_due.
+  explicit DamageTracker(ReplicaHost& host);
 
   void record_damage(VolumeId volume, const std::vector<DamagedBlock>& blocks);
   // The copy has been released.
@@ -86,7 +82,6 @@ class DamageTracker {
   void finish_check();
 
   ReplicaHost& host_;
-  SourceLister list_sources_;
   std::map<VolumeId, DamagedCopy> copies_;
   std::unique_ptr<Check> check_;
   std::unique_ptr<Timer> check_timer_;
@@ -97,5 +92,7 @@ class DamageTracker {
 
 // The blocks of the kDamaged extents.
 std::vector<DamagedBlock> list_damaged_blocks(const std::vector<Extent>& extents);
+// The blocks that are damaged once `entry` is applied.
+std::vector<DamagedBlock> list_damaged_blocks(const LogEntry& entry);
 
 }  // namespace buddy

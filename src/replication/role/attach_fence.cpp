@@ -71,9 +71,7 @@ AttachFence::AttachFence(Runtime& runtime, const CopyState& copy, ClientDirector
       max_last_write_(copy.watermark),
       was_opened_(newest_.last_owner != 0) {
   for (const LogEntry& entry : copy.tail) {
-    if (entry.kind == EntryKind::kWrite || entry.kind == EntryKind::kZero) {
-      record_write(entry.sequence);
-    }
+    if (changes_blocks(entry.kind)) record_write(entry.sequence);
   }
 }
 
@@ -179,7 +177,7 @@ Attachment AttachFence::begin_rollback(Sequence snapshot) {
 }
 
 Attachment AttachFence::end_rollback(RollbackOutcome outcome) {
-  if (outcome != RollbackOutcome::kRefused) {
+  if (get_rollback_snapshot() != 0) {
     ++newest_.generation;
     newest_.client = {};
   }

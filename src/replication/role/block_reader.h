@@ -18,22 +18,16 @@ class BlockReader {
   BlockReader(ReplicaHost& host, VolumeId volume, const VolumeView& view)
       : host_(host), volume_(volume), view_(view), queue_(host.get_disk_scheduler(), volume) {}
 
-  // Calls callback(status, data). The status is kOk, kUnavailable, kDamaged or
+  // Calls callback(status, data). The status is kOk, kUnavailable, kWaitingForRepair, kDamaged or
   // kDamagedOnReachableCopies.
   template <typename Callback>
   void read_blocks(uint64_t first_block, uint64_t block_count, Callback callback, Sequence as_of) {
     auto on_read = [=, this, callback = std::move(callback)](ReadResult result) {
       if (result.damaged_blocks.empty()) return callback(ReplyStatus::kOk, std::move(result.data));
-      auto on_repaired = [=, this](const RepairResult& repair) {
-        if (repair.outcome == RepairOutcome::kRepaired) {
-          return read_blocks(first_block, block_count, callback, as_of);
-        }
-        host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
-        callback(get_failure_status(repair), Buffer());
-      };
-      host_.get_repairer().repair_blocks(volume_, result.damaged_blocks,
-                                         view_.list_other_copies(host_.get_store().get_disk_id()),
-                                         lifetime_.guard(std::move(on_repaired)));
+      repair_blocks(result.damaged_blocks, [=, this](ReplyStatus status) {
+        if (status != ReplyStatus::kOk) return callback(status, Buffer());
+        read_blocks(first_block, block_count, callback, as_of);
+      });
     };
     const auto start = [=, this](auto on_finished) {
       host_.get_store().read_blocks(volume_, first_block, block_count, std::move(on_finished),
@@ -63,6 +57,28 @@ class BlockReader {
   }
 
  private:
+  // The status is kOk if the read is worth repeating. No read fails for good before this copy has
+  // been read again, because its own read error may end.
+  void repair_blocks(const std::vector<DamagedBlock>& blocks,
+                     const std::function<void(ReplyStatus)>& callback) {
+    const MonotonicTime start_time = host_.get_runtime().get_time();
+    auto on_repaired = [=, this](const RepairResult& repair) {
+      if (repair.outcome == RepairOutcome::kRepaired) return callback(ReplyStatus::kOk);
+      host_.get_damage_tracker().record_damage(volume_, repair.unrepaired_blocks);
+      const ReplyStatus status = get_failure_status(repair);
+      if (status == ReplyStatus::kUnavailable || status == ReplyStatus::kWaitingForRepair)
+        return callback(status);
+      host_.get_repairer().reread_blocks(
+          volume_, repair.unrepaired_blocks, start_time,
+          lifetime_.guard([=](const RepairResult& reread) {
+            callback(reread.outcome == RepairOutcome::kRepaired ? ReplyStatus::kOk : status);
+          }));
+    };
+    host_.get_repairer().repair_blocks(volume_, blocks,
+                                       view_.list_other_copies(host_.get_store().get_disk_id()),
+                                       lifetime_.guard(std::move(on_repaired)));
+  }
+
   // A read waits for an absent copy until the pair is rebuilt, and at least for the server wait.
   ReplyStatus get_failure_status(const RepairResult& repair) const {
     if (repair.outcome == RepairOutcome::kLost &&
@@ -71,16 +87,15 @@ class BlockReader {
     const auto may_answer = [this](DiskId source) {
       return view_.has_member(source) || host_.get_link(source)->is_reachable();
     };
-    if (repair.outcome == RepairOutcome::kSuperseded || !view_.is_buddy_complete ||
-        std::ranges::any_of(repair.unanswered_sources, may_answer)) {
-      return ReplyStatus::kUnavailable;
-    }
+    if (repair.outcome == RepairOutcome::kSuperseded) return ReplyStatus::kUnavailable;
+    if (!view_.is_buddy_complete || std::ranges::any_of(repair.unanswered_sources, may_answer))
+      return ReplyStatus::kWaitingForRepair;
     if (is_bug_seeded("rollback_ignores_absent_copy")) return ReplyStatus::kDamaged;
     const auto is_awaited = [this](DiskId source) {
       return host_.get_damage_tracker().is_source_awaited(volume_, source);
     };
     return std::ranges::any_of(repair.unanswered_sources, is_awaited)
-               ? ReplyStatus::kUnavailable
+               ? ReplyStatus::kWaitingForRepair
                : ReplyStatus::kDamagedOnReachableCopies;
   }
 

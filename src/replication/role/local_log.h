@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "replication/disk_scheduler.h"
+#include "replication/repair/damage_tracker.h"
 #include "replication/replica_host.h"
 
 namespace buddy {
@@ -28,7 +29,7 @@ class LocalLog {
 
   // Whether it is this volume's turn, and the store can take such an entry.
   bool check_writable(EntryKind kind, uint64_t block_count) {
-    if (kind != EntryKind::kWrite && kind != EntryKind::kZero) return true;
+    if (!changes_blocks(kind)) return true;
     if (!flow_.check_turn(get_scheduled_bytes(kind, block_count))) return false;
     if (store_.can_write(kind == EntryKind::kWrite ? block_count * kBlockBytes : 0)) return true;
     flow_.wait_for_store();
@@ -39,6 +40,8 @@ class LocalLog {
     CHECK_EQ(entry.sequence, durable_sequence_ + unsynced_entries_.size() + 1);
     DiskScheduler::Permit permit =
         flow_.start_operation(get_scheduled_bytes(entry.kind, entry.block_count));
+    if (entry.kind == EntryKind::kDamaged)
+      host_.get_damage_tracker().record_damage(volume_, list_damaged_blocks(entry));
     store_.append_entry(volume_, std::move(entry));
     unsynced_entries_.push_back({store_.get_position(), std::move(permit)});
     host_.notify_when_durable(volume_);

@@ -67,7 +67,8 @@ void MergeCache::apply_entry(const LogEntry& entry) {
 }
 
 void MergeCache::set_content(Base& base, uint64_t block, const LogEntry& entry) {
-  base.status = ReplyStatus::kOk;
+  base.status = entry.kind == EntryKind::kDamaged ? ReplyStatus::kDamaged : ReplyStatus::kOk;
+  if (base.status != ReplyStatus::kOk) return;
   base.content = entry.kind == EntryKind::kZero
                      ? Buffer::allocate_zeroed(kBlockBytes)
                      : entry.data.slice((block - entry.first_block) * kBlockBytes, kBlockBytes);

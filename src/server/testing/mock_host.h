@@ -17,6 +17,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(DiskScheduler&, get_disk_scheduler, (), (override));
   MOCK_METHOD(BlockRepairer&, get_repairer, (), (override));
   MOCK_METHOD(DamageTracker&, get_damage_tracker, (), (override));
+  MOCK_METHOD(VolumeView, get_view, (VolumeId), (const, override));
   MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));
   MOCK_METHOD(bool, lacks_spare_space, (), (const, override));
   MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));

@@ -1,13 +1,18 @@
 // What one damaged or unreadable block makes other requests wait for.
 
+#include <gmock/gmock.h>
+
 #include "admin/snapshot_requests.h"
 #include "health/stall_bound.h"
+#include "replication/lineage/rollback.h"
 #include "simulator/known_miss.h"
 #include "simulator/scenarios/damage_fixture.h"
 #include "simulator/scenarios/new_client.h"
 
 namespace buddy {
 namespace {
+
+using testing::HasSubstr;
 
 class DamageWaitTest : public DamageTest {
  protected:
@@ -19,10 +24,22 @@ class DamageWaitTest : public DamageTest {
         .value_or(make_error(ErrorCode::kTimeout, "no reply"))
         .has_value();
   }
-  bool can_read_intact_block() { return can_read(cluster->get_volume(volume).name, 0); }
+  bool can_read_intact_block() { return can_read(get_name(), 0); }
+
+  bool is_read_damaged(const std::string& name, uint64_t block) {
+    const auto result = read_as_new_client(*cluster, name, block);
+    return result && !*result && is_damage(result->error().code);
+  }
+
+  proto::VolumeDescription show_volume(const std::string& name) {
+    proto::AdminRequest request;
+    request.mutable_show_volume()->set_name(name);
+    return cluster->execute_request(request).value().volume();
+  }
+  std::string get_name() { return cluster->get_volume(volume).name; }
 
   std::string create_snapshot() {
-    std::string path = cluster->get_volume(volume).name + "@first";
+    std::string path = get_name() + "@first";
     EXPECT_TRUE(cluster->execute_request(make_create_snapshot_request(path, {}).value()));
     cluster->run_for(3s);
     return path;
@@ -41,11 +58,25 @@ class DamageWaitTest : public DamageTest {
   void start_rollback(const std::string& path) {
     get_client().detach_volume(volume);
     cluster->run_for(30s);
+    submit_rollback(path);
+  }
+
+  void submit_rollback(const std::string& path) {
     reserve_volume(cluster->get_control_client(), *make_rollback_request(path),
                    [this](const Result<proto::AdminRequest>& request) {
                      cluster->get_administrator().submit_request(
                          request.value(), [this](const auto& reply) { rollback_reply_ = reply; });
                    });
+  }
+
+  std::string get_rollback_error() const {
+    return rollback_reply_ && !*rollback_reply_ ? rollback_reply_->error().message : "";
+  }
+
+  // For a block that has been zeroed since the snapshot.
+  bool is_rolled_back(uint64_t block) {
+    const Buffer data = read_as_new_client(*cluster, get_name(), block).value().value();
+    return std::ranges::count(data.span(), std::byte{}) != kBlockBytes;
   }
 
   // Leaves kBlock in the tails of an incomplete pair, which consists of the result and old_buddy.
@@ -85,7 +116,7 @@ TEST_F(DamageWaitTest, ReadOutlastsABriefReadErrorOfThePrimary) {
   expect_loss_of_block();
   cluster->get_world().schedule(300ms,
                                 [this] { get_store_file(*old_primary).clear_bad_sectors(); });
-  check_known_failure(read_block(kBlock).has_value(), "the primary does not repeat its own read");
+  EXPECT_TRUE(read_block(kBlock));
   cluster->run_for(1s);
   EXPECT_TRUE(read_block(kBlock));
 }
@@ -97,6 +128,7 @@ TEST_F(DamageWaitTest, CloneCopiesABlockAfterItsReadErrorsHaveEnded) {
   damage_block(*old_buddy, kBlock);
   ASSERT_TRUE(cluster->execute_request(make_clone_request(path, "clone").value()));
   cluster->run_for(1min);
+  EXPECT_THAT(show_volume("clone").reason(), HasSubstr("has damaged blocks"));
   get_store_file(*old_buddy).clear_bad_sectors();
   ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 10min));
   const auto data = read_as_new_client(*cluster, "clone", kBlock);
@@ -111,9 +143,22 @@ TEST_F(DamageWaitTest, ClonePassesABlockThatNoCopyOfItsParentHolds) {
   for (SimulatedServer* member : {old_primary, old_buddy})
     damage_block(*member, kBlock, /*is_unreadable=*/false);
   ASSERT_TRUE(cluster->execute_request(make_clone_request(path, "clone").value()));
-  check_known_failure(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 5min),
-                      "the copy of a parent waits at a damaged block");
+  EXPECT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 5min));
   EXPECT_TRUE(can_read("clone", kBlock + 1));
+  EXPECT_TRUE(is_read_damaged("clone", kBlock));
+}
+
+TEST_F(DamageWaitTest, CloneWaitsForAnAbsentCopyOfItsParentsBlock) {
+  start_without_scrub();
+  const std::string path = create_snapshot();
+  damage_block(*old_primary, kBlock, /*is_unreadable=*/false);
+  cluster->crash_server(*old_buddy);
+  ASSERT_TRUE(cluster->run_until([&] { return !is_member(*old_buddy) && is_pair_complete(); }));
+  ASSERT_TRUE(cluster->execute_request(make_clone_request(path, "clone").value()));
+  cluster->run_for(2min);
+  old_buddy->start();
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 10min));
+  EXPECT_TRUE(can_read("clone", kBlock));
 }
 
 TEST_F(DamageWaitTest, RollbackThatLacksABlockDoesNotBlockAttaches) {
@@ -123,41 +168,91 @@ TEST_F(DamageWaitTest, RollbackThatLacksABlockDoesNotBlockAttaches) {
   ASSERT_TRUE(
       cluster->run_until([&] { return cluster->get_volume(volume).get_lineage().has_rollback(); }));
   cluster->run_for(30min);
-  check_known_failure(can_read_intact_block(), "a rollback waits for an absent copy without bound");
+  EXPECT_TRUE(can_read_intact_block());
   get_network().heal_partitions();
   EXPECT_TRUE(cluster->run_until([&] { return rollback_reply_.has_value(); }, 5min));
+  EXPECT_THAT(get_rollback_error(), HasSubstr("is unchanged"));
+  EXPECT_FALSE(is_rolled_back(0));
 }
 
-// The read errors begin after the rollback has checked its blocks, and last 5 s.
-TEST_F(DamageWaitTest, RollbackThatMeetsReadErrorsLeavesNoMixture) {
-  constexpr uint64_t kLastBlock = 64 * kPrefilledBlocks - 1;
-  for (uint64_t block = kPrefilledBlocks; block < kLastBlock; block += kPrefilledBlocks)
-    ASSERT_TRUE(cluster->write_blocks(volume, block, kPrefilledBlocks));
-  const std::string path = create_snapshot();
-  ASSERT_TRUE(cluster->execute_io(volume, VolumeHistory::Kind::kZero, 0,
-                                  (kLastBlock + 1) * kSectorsPerBlock));
-  cluster->set_sample_probabilities(0, 0);
-  cluster->get_observations().destroyed_blocks.emplace(volume, kLastBlock);
-  damage_block(*old_buddy, kLastBlock, /*is_unreadable=*/false);
-  start_rollback(path);
-  ASSERT_TRUE(cluster->run_until([&] {
-    const auto& tail = old_primary->list_stores().front()->find_copy(volume)->tail;
-    return !tail.empty() && tail.back().kind == EntryKind::kWrite;
-  }));
-  damage_block(*old_primary, kLastBlock);
-  cluster->run_for(5s);
-  get_store_file(*old_primary).clear_bad_sectors();
-  ASSERT_TRUE(cluster->run_until([&] { return rollback_reply_.has_value(); }));
+// The read errors of kLastBlock's only intact copy begin after the rollback's first write.
+class RollbackReadErrorTest : public DamageWaitTest {
+ protected:
+  static constexpr uint64_t kLastBlock = 64 * kPrefilledBlocks - 1;
 
-  const auto is_rolled_back = [&](uint64_t block) {
-    const Buffer data =
-        read_as_new_client(*cluster, cluster->get_volume(volume).name, block).value().value();
-    return std::ranges::count(data.span(), std::byte{}) != kBlockBytes;
-  };
-  const bool is_complete = is_rolled_back(kLastBlock);
-  EXPECT_EQ(rollback_reply_->has_value(), is_complete);
-  check_known_failure(is_rolled_back(0) == is_complete,
-                      "a rollback skips a block that it cannot read after its first write");
+  void SetUp() override {
+    DamageWaitTest::SetUp();
+    for (uint64_t block = kPrefilledBlocks; block < kLastBlock; block += kPrefilledBlocks)
+      ASSERT_TRUE(cluster->write_blocks(volume, block, kPrefilledBlocks));
+    path_ = create_snapshot();
+    ASSERT_TRUE(cluster->execute_io(volume, VolumeHistory::Kind::kZero, 0,
+                                    (kLastBlock + 1) * kSectorsPerBlock));
+    cluster->set_sample_probabilities(0, 0);
+    cluster->get_observations().destroyed_blocks.emplace(volume, kLastBlock);
+    damage_block(*old_buddy, kLastBlock, /*is_unreadable=*/false);
+    start_rollback(path_);
+    ASSERT_TRUE(wait_for_entry(*old_primary, EntryKind::kWrite));
+    damage_block(*old_primary, kLastBlock);
+  }
+
+  [[nodiscard]] bool wait_for_entry(const SimulatedServer& server, EntryKind kind) {
+    const auto has_entry = [&] {
+      const auto& tail = server.list_stores().front()->find_copy(volume)->tail;
+      return std::ranges::count(tail, kind, &LogEntry::kind) > 0;
+    };
+    return cluster->run_until(has_entry, 2 * Rollback::kReadTimeout);
+  }
+
+  [[nodiscard]] bool wait_for_reply() {
+    return cluster->run_until([&] { return rollback_reply_.has_value(); },
+                              2 * Rollback::kReadTimeout);
+  }
+
+  void expect_completion_without_read_errors() {
+    get_store_file(*old_primary).clear_bad_sectors();
+    ASSERT_TRUE(wait_for_reply());
+    EXPECT_EQ(get_rollback_error(), "");
+    EXPECT_TRUE(is_rolled_back(0));
+    EXPECT_TRUE(is_rolled_back(kLastBlock));
+  }
+
+  void expect_one_damaged_block() {
+    ASSERT_TRUE(wait_for_reply());
+    EXPECT_THAT(get_rollback_error(), HasSubstr("only partly rolled back"));
+    EXPECT_TRUE(is_rolled_back(0));
+    EXPECT_TRUE(is_rolled_back(kLastBlock - 1));
+    EXPECT_TRUE(is_read_damaged(get_name(), kLastBlock));
+  }
+
+  std::string path_;
+};
+
+TEST_F(RollbackReadErrorTest, BriefErrorsLeaveNoMixture) {
+  cluster->run_for(5s);
+  expect_completion_without_read_errors();
+}
+
+TEST_F(RollbackReadErrorTest, LastingErrorsFailOneBlockUntilTheRollbackIsRepeated) {
+  expect_one_damaged_block();
+  cluster->run_for(1min);
+  EXPECT_EQ(show_volume(get_name()).damaged_exports_size(), 2);
+  get_store_file(*old_primary).clear_bad_sectors();
+  rollback_reply_.reset();
+  submit_rollback(path_);
+  expect_completion_without_read_errors();
+}
+
+TEST_F(RollbackReadErrorTest, MarkerInTheTailSurvivesAPowerLossOfBothMembers) {
+  ASSERT_TRUE(wait_for_entry(*old_buddy, EntryKind::kDamaged));
+  const Store& store = *old_buddy->list_stores().front();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return store.get_durable_position() == store.get_position(); }));
+  for (SimulatedServer* member : {old_primary, old_buddy}) cluster->crash_server(*member);
+  old_buddy->start();
+  cluster->run_for(1s);
+  ASSERT_TRUE(wait_for_entry(*old_buddy, EntryKind::kDamaged));
+  old_primary->start();
+  expect_one_damaged_block();
 }
 
 TEST_F(DamageWaitTest, DetachDoesNotWaitBehindAPartialWriteOfADamagedBlock) {
@@ -168,8 +263,7 @@ TEST_F(DamageWaitTest, DetachDoesNotWaitBehindAPartialWriteOfADamagedBlock) {
   ASSERT_EQ(get_client().get_attachments().at(volume).submission_times.size(), 1U);
   get_client().detach_volume(volume);
   const auto is_detached = [&] { return get_client().get_attachments().empty(); };
-  check_known_failure(cluster->run_until(is_detached, kStallBound),
-                      "a detach waits for a write that needs an absent copy");
+  EXPECT_TRUE(cluster->run_until(is_detached, kStallBound));
   get_network().heal_partitions();
   EXPECT_TRUE(cluster->run_until(is_detached));
 }
@@ -184,6 +278,7 @@ TEST_F(DamageWaitTest, VouchedMemberWithDamagedTailServesItsOtherBlocks) {
   ASSERT_EQ(disks.disks_size(), 1);
   ASSERT_TRUE(vouch_for_disks(disks));
   check_known_failure(can_read_intact_block(), "a damaged tail entry stops the whole volume");
+  EXPECT_THAT(show_volume(get_name()).waiting_for(), HasSubstr("damaged entry"));
   old_buddy->start();
   EXPECT_TRUE(can_read_intact_block());
 }
@@ -193,6 +288,7 @@ TEST_F(DamageWaitTest, IncompletePairServesWhileRecopyIsPaused) {
   get_client().kill();
   check_known_failure(can_read_intact_block(),
                       "a member serves only after a fill has completed it");
+  EXPECT_THAT(show_volume(get_name()).waiting_for(), HasSubstr("a budget of 0"));
   ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
   EXPECT_TRUE(can_read_intact_block());
 }
@@ -206,6 +302,7 @@ TEST_F(DamageWaitTest, RetainedCopyServesIfBothTailsOfAnIncompletePairAreDamaged
   get_network().heal_partitions();
   check_known_failure(can_read_intact_block(),
                       "the volume waits for a fill of entries that the retained copy has");
+  EXPECT_THAT(show_volume(get_name()).waiting_for(), HasSubstr("a budget of 0"));
   ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
   EXPECT_TRUE(can_read_intact_block());
 }
@@ -218,7 +315,7 @@ TEST_F(DamageWaitTest, RetainedCopyServesIfTheIntactTailReachesNoController) {
   cluster->run_for(5s);
   get_network().heal_partitions();
   isolate_from_controllers(*old_buddy);
-  check_known_failure(can_read_intact_block(), "only the member with the intact tail proposes");
+  EXPECT_TRUE(can_read_intact_block());
   get_network().heal_partitions();
   EXPECT_TRUE(can_read_intact_block());
 }
