@@ -18,7 +18,10 @@ because the gateway cannot read its descriptors. QEMU and the other known client
 
 This is evidence and no proof, as
 [attachment-ownership.md](attachment-ownership.md#why-no-gateway-can-separate-the-untagged-guests-of-a-process) shows.
-An unlisted relay between pipes still counts as a client.
+That argument rules out an exact test, but not a refusal. So a program without libnbd is also anonymous if its standard
+input and output are pipes, or if it has another loopback connection. A client with its own NBD code and either sign now
+needs `DISC` and one connection, a tag, or `direct`. A relay with exactly the libraries and descriptors of a client still
+counts as one.
 
 ## Failed attempts and wrong guesses
 
@@ -30,4 +33,5 @@ unsafe, and every program with its own NBD code became anonymous, so the indepen
 `test_stale_guest_behind_a_proxy_that_executes_a_relay_never_overwrites`,
 `test_untagged_guests_of_a_single_process_proxy_are_kept_apart`,
 `test_untagged_guests_of_a_proxy_with_libnbd_are_kept_apart`,
-`test_program_without_libnbd_is_one_client_that_ends_with_its_process`.
+`test_program_without_libnbd_is_one_client_that_ends_with_its_process`, and `test_nbd_unlisted_relay.py`, whose relay
+with libnbd is an expected failure.

@@ -1,4 +1,4 @@
-"""Untagged guests behind a relay that neither its name nor its sockets identify as a proxy."""
+"""Untagged guests behind a relay that has an unknown name and does not listen."""
 
 import contextlib
 import socket
@@ -13,8 +13,15 @@ from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, start_qemu_io, start_tool, try_write
 from proxies import start_proxy_program
 
-for_each_policy = pytest.mark.parametrize("policy", [
-    "never", pytest.param("local", marks=known_bug("an unlisted relay counts as a client"))])
+for_each_policy = pytest.mark.parametrize("policy, loads_libnbd", [
+    ("never", True), ("local", False),
+    pytest.param("local", True, marks=known_bug("a relay that looks like a client counts as one"))])
+
+
+@pytest.fixture
+def relay_command(loads_libnbd):
+    prefix = ["env", "LD_PRELOAD=libnbd.so.0"] if loads_libnbd else []
+    return [*prefix, sys.executable, outbound_relay.__file__]
 
 
 @pytest.fixture
@@ -26,10 +33,9 @@ def gateway(create_cluster, policy):
 
 
 @for_each_policy
-def test_only_one_of_two_guests_of_a_loopback_relay_writes(gateway):
+def test_only_one_of_two_guests_of_a_loopback_relay_writes(gateway, relay_command):
     with (socket.create_server(("127.0.0.1", 0)) as listener,
-          start_tool(sys.executable, outbound_relay.__file__, gateway.address,
-                     listener.getsockname()[1], 2),
+          start_tool(*relay_command, gateway.address, listener.getsockname()[1], 2),
           contextlib.ExitStack() as stack):
         listener.settimeout(60)
         guests = []
@@ -45,8 +51,8 @@ def test_only_one_of_two_guests_of_a_loopback_relay_writes(gateway):
 
 
 @for_each_policy
-def test_stale_guest_behind_a_pipe_relay_never_overwrites(gateway):
-    relay = f"EXEC:{sys.executable} {outbound_relay.__file__} {gateway.address},pipes"
+def test_stale_guest_behind_a_pipe_relay_never_overwrites(gateway, relay_command):
+    relay = f"EXEC:{' '.join(relay_command)} {gateway.address},pipes"
     with (start_proxy_program(gateway, lambda address: [
               "socat", f"UNIX-LISTEN:{address},fork,unlink-early", relay]) as proxy,
           start_qemu(proxy, reconnect_seconds=10) as guest):

@@ -157,7 +157,7 @@ PeerOrigin make_origin() {
               time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / std::nano::den};
 }
 
-PeerIdentity identify_process(pid_t pid) {
+PeerIdentity identify_process(pid_t pid, in_port_t gateway_port = 0) {
   PeerIdentity peer{.id = make_process_id(pid),
                     .description = describe_process(pid),
                     .is_process = true,
@@ -166,7 +166,7 @@ PeerIdentity identify_process(pid_t pid) {
   peer.origin.pid_namespace = get_own_namespace("pid");
   peer.origin.pidfd_inode = read_pidfd_inode(pid);
   peer.origin.start_ticks = read_start_ticks(pid);
-  if (may_be_proxy(pid)) {
+  if (may_be_proxy(pid, gateway_port)) {
     peer.parent_id = kProxyParentId;
   } else if (const pid_t parent = find_forking_parent(pid)) {
     peer.parent_id = make_process_id(parent).substr(0, kMaxParentIdBytes);
@@ -303,7 +303,10 @@ PeerIdentity find_tcp_peer(int socket) {
   const SocketAddress peer = get_peer_address(socket);
   const bool is_local = is_local_address(peer) || have_same_host(own, peer);
   if (const uint32_t inode = is_local ? find_peer_inode(own, peer) : 0) {
-    if (const auto pid = find_socket_owner(inode)) return identify_process(*pid);
+    in6_addr own_host{};
+    in_port_t own_port = 0;
+    copy_endpoint(own, &own_host, own_port);
+    if (const auto pid = find_socket_owner(inode)) return identify_process(*pid, own_port);
   }
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(peer.get(), peer.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);

@@ -100,8 +100,8 @@ bool has_unix_server(pid_t pid, std::set<std::string>& inodes) {
 // Whether one of `inodes` is a TCP socket of this network namespace that listens or has a remote
 // peer, or the kernel does not tell. Unlike /proc/net/tcp, the request omits the connections in
 // TIME_WAIT, of which a busy host has so many that they would block the caller for 0.1 s.
-// Removes the inodes that it finds.
-bool has_tcp_listener_or_remote(std::set<std::string>& inodes) {
+// Removes the inodes that it finds. With `only_port`, a local peer on any other port counts too.
+bool has_tcp_listener_or_remote(std::set<std::string>& inodes, std::optional<in_port_t> only_port) {
   struct {
     nlmsghdr header;
     inet_diag_req body;
@@ -123,7 +123,7 @@ bool has_tcp_listener_or_remote(std::set<std::string>& inodes) {
       if (header->nlmsg_type == NLMSG_DONE) return *static_cast<int*>(NLMSG_DATA(header)) != 0;
       const auto& entry = *static_cast<inet_diag_msg*>(NLMSG_DATA(header));
       if (inodes.erase(std::to_string(entry.idiag_inode)) != 0 &&
-          (entry.idiag_state == TCP_LISTEN ||
+          (entry.idiag_state == TCP_LISTEN || (only_port && entry.id.idiag_dport != *only_port) ||
            !std::ranges::equal(entry.id.idiag_src, entry.id.idiag_dst))) {
         return true;
       }
@@ -169,9 +169,25 @@ bool has_unlisted_stream(pid_t pid, const std::set<std::string>& inodes) {
   });
 }
 
+bool has_loaded_libnbd(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("/libnbd.so") != std::string::npos) return true;
+  }
+  return false;
+}
+
+// Unlike stat, this cannot block on the descriptor's file system.
+bool is_pipe(pid_t pid, int descriptor) {
+  std::error_code error;
+  const std::string target =
+      fs::read_symlink(fmt::format("/proc/{}/fd/{}", pid, descriptor), error);
+  return target.starts_with("pipe:");
+}
+
 }  // namespace
 
-bool may_be_proxy(pid_t pid) {
+bool may_be_proxy(pid_t pid, in_port_t gateway_port) {
   if (const std::optional<bool> verdict = judge_command_line(pid)) return *verdict;
   const std::map<std::string, std::string> sockets = list_sockets(pid);
   if (sockets.empty()) return true;
@@ -179,11 +195,16 @@ bool may_be_proxy(pid_t pid) {
   if (sockets.contains("0") && sockets.contains("1") && sockets.at("0") == sockets.at("1")) {
     return true;
   }
+  // Clients often have pipes and loopback connections too, but a relay needs no NBD library.
+  const bool has_libnbd = has_loaded_libnbd(pid);
+  if (!has_libnbd && is_pipe(pid, 0) && is_pipe(pid, 1)) return true;
+  const auto only_port = has_libnbd ? std::nullopt : std::optional(gateway_port);
   std::set<std::string> inodes;
   for (const auto& [descriptor, inode] : sockets) inodes.insert(inode);
   if (inodes.size() == 1) return false;
-  return has_unix_server(pid, inodes) || (!inodes.empty() && (has_tcp_listener_or_remote(inodes) ||
-                                                              has_unlisted_stream(pid, inodes)));
+  return has_unix_server(pid, inodes) ||
+         (!inodes.empty() &&
+          (has_tcp_listener_or_remote(inodes, only_port) || has_unlisted_stream(pid, inodes)));
 }
 
 }  // namespace buddy
