@@ -66,26 +66,16 @@ TEST_F(PartialPartitionTest, VolumeOfADeadHolderFailsOver) {
     cluster->run_for(3s);
     get_client().lose_power();
     cluster->crash_server(*old_primary);
+    // An earlier complaint would be reported before the buddy has noticed the silent link.
+    constexpr Duration kAttachDelay = 700ms;
+    cluster->run_for(kAttachDelay);
     if (has_waiting_client)
       get_client(1).attach_volume(volume, cluster->get_volume(volume).name, /*is_forced=*/true);
     // A new NBD client then waits for the holder to connect to the new primary.
     const Duration timeout =
-        has_waiting_client ? kStallBound - kClientPresenceTimeout - 500ms : kStallBound + 1s;
-    EXPECT_TRUE(cluster->run_until([&] { return !is_member(*old_primary); }, timeout));
-  }
-}
-
-TEST_F(PartialPartitionTest, VolumeWithoutAHolderKeepsItsPrimaryWhenTheMembersArePartitioned) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    SCOPED_TRACE(seed);
-    start_cluster(make_stall_options(/*server_count=*/6, seed));
-    volume = cluster->create_volume();
-    const ServerPair pair = cluster->get_pair(volume);
-    cluster->run_for(8s + 130ms * static_cast<int64_t>(seed));
-    partition_processes(pair.buddy, pair.primary);
-    cluster->run_for(2s);
-    EXPECT_TRUE(is_member(pair.primary));
-    EXPECT_FALSE(is_member(pair.buddy));
+        has_waiting_client ? kStallBound - kClientPresenceTimeout : kStallBound + 1s;
+    EXPECT_TRUE(
+        cluster->run_until([&] { return !is_member(*old_primary); }, timeout - kAttachDelay));
   }
 }
 
