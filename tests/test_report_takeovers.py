@@ -1,7 +1,6 @@
 """Takeovers for a server that reaches the standby controllers but not the leader."""
 
 from harness import SECTOR
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import start_partitionable_cluster
 from timed_export import TimedExport
@@ -10,7 +9,6 @@ from verified_load import create_volumes
 STALL_BOUND_SECONDS = 5
 
 
-@known_bug("a standby that loses the takeover starts none for 2 min", is_intermittent=True)
 @in_private_namespaces
 def test_each_controller_takes_over_once_for_an_unanswered_report(create_cluster):
     cluster, network = start_partitionable_cluster(create_cluster, "--servers", 9)
@@ -25,5 +23,4 @@ def test_each_controller_takes_over_once_for_an_unanswered_report(create_cluster
             cluster.kill(volume["buddy"])
             outcome = export.write_data(0, SECTOR)
         cluster.start(volume["buddy"])
-        with check_known_bug():
-            assert outcome == "ok"
+        assert outcome == "ok"

@@ -10,6 +10,7 @@ import nbd
 from control_plane import destroy_control_plane, restore_control_plane
 from harness import KIB, get_error, run_buddy, wait_until
 from known_bugs import check_known_bug, known_bug
+from nbd_tools import run_tool
 from test_old_etcd_disk import copy_data_directory
 from test_status import get_findings, wait_for_findings
 from verified_load import create_volumes
@@ -171,3 +172,39 @@ def test_restore_after_a_wrong_assertion_recovers_the_lost_records(cluster, scra
     cluster.run("control", "confirm-names", "--all")
     for name, data in expected.items():
         assert cluster.read_volume(name, DATA_BYTES) == data
+
+
+def test_running_servers_reveal_control_hosts_from_an_earlier_term(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    names = [*cluster.get_processes("etcd"), *cluster.get_processes("controller")]
+    cluster.kill(*cluster.get_processes("controller"))
+    cluster.kill(*cluster.get_processes("etcd"))
+    directories = [cluster.directory / "data" / name for name in names]
+    for directory in directories:
+        run_tool("cp", "--archive", "--sparse=always", directory, directory.with_suffix(".copy"))
+    cluster.start(*names)
+    for _ in range(4):
+        cluster.wait_until_healthy()
+        leader = cluster.get_status()["control"]["leader"]
+        cluster.kill(leader)
+        cluster.start(leader)
+    cluster.create_volume("later")
+    cluster.kill(*names)
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".copy").rename(directory)
+    cluster.start(*names)
+    wait_until(lambda: "restore a backup" in cluster.run("status", check=False).stderr,
+               "no controller leads")
+
+
+def test_standby_with_a_damaged_position_file_is_reported(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    name = min(cluster.get_processes("controller").keys()
+               - {cluster.get_status()["control"]["leader"]})
+    cluster.kill(name)
+    (cluster.directory / "data" / name / "log_position").write_bytes(b"x" * 4 * KIB)
+    cluster.start(name)
+    status = wait_for_findings(cluster, "controllers_impaired")
+    finding = get_findings(status)["controllers_impaired"]
+    assert name in finding and "log_position" in finding

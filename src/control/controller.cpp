@@ -112,7 +112,8 @@ class ControllerProcess final : public Controller {
         frame.decode_message(server_message_)) {
       if (server_message_.has_heartbeat()) {
         monitor_.handle_heartbeat(connection, server_message_.heartbeat());
-        log_.record_followed_term(server_message_.heartbeat().followed_term());
+        log_.record_followed_term(DiskId{server_message_.heartbeat().disk()},
+                                  server_message_.heartbeat().followed_term());
       }
       if (leader_) {
         leader_->handle_server_message(connection, server_message_);

@@ -8,6 +8,7 @@
 #include "common/quantities.h"
 #include "control/admin/volume_health.h"
 #include "control/log/takeover_policy.h"
+#include "control/membership/process_registry.h"
 
 namespace buddy {
 namespace {
@@ -35,6 +36,19 @@ std::vector<std::string> list_processes(const proto::ClusterStatus& status, std:
                         : process.name());
   }
   return names;
+}
+
+void assess_impaired_controllers(proto::ClusterStatus& status) {
+  std::vector<std::string> rolled_back_names;
+  std::vector<std::string> other_names;
+  for (const std::string& name : list_processes(status, "controller", "impaired")) {
+    (name.find(kRolledBackLogError) != std::string::npos ? rolled_back_names : other_names)
+        .push_back(name);
+  }
+  add_named_finding(status, kCritical, "log_rolled_back", "controllers cannot lead",
+                    rolled_back_names);
+  add_named_finding(status, kWarning, "controllers_impaired", "controllers cannot lead",
+                    other_names);
 }
 
 void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& status) {
@@ -180,8 +194,7 @@ void assess_cluster(const HealthEvidence& evidence, proto::ClusterStatus& status
     add_finding(status, kWarning, "recovery", warning);
   recovery_findings.Swap(status.mutable_findings());
 
-  add_named_finding(status, kCritical, "log_rolled_back", "controllers cannot lead",
-                    list_processes(status, "controller", "impaired"));
+  assess_impaired_controllers(status);
   if (evidence.is_starting && is_any_process_awaited(evidence, status)) {
     add_finding(status, proto::VERDICT_STARTING, "starting",
                 "this controller has just started, and waits for the other processes to connect");

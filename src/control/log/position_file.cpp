@@ -44,6 +44,7 @@ void PositionFile::read_position() {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   file_->read(0, block, [this, block](Result<> result) {
     if (result && file_->get_initial_size_bytes() > 0) result = decode_position(block.span());
+    is_unreadable_ = !result;
     if (result) return on_loaded_();
     log_event(LogLevel::kError, "position_file_unreadable",
               "error=\"{}\" action=\"if this lasts, delete log_position in the data directory and "

@@ -22,6 +22,7 @@ class PositionFile {
   PositionFile(Runtime& runtime, std::unique_ptr<File> file, std::function<void()> on_loaded);
 
   const proto::LogPosition& get_position() const { return position_; }
+  bool is_unreadable() const { return is_unreadable_; }
   void set_position(const proto::LogPosition& position);
 
  private:
@@ -34,6 +35,7 @@ class PositionFile {
   std::unique_ptr<Timer> read_timer_;
   std::unique_ptr<Timer> write_timer_;
   proto::LogPosition position_;
+  bool is_unreadable_ = false;
   bool is_writing_ = false;
 };
 

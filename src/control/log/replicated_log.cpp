@@ -53,9 +53,13 @@ bool ReplicatedLog::check_position(const proto::LogPosition& position) {
   return false;
 }
 
-void ReplicatedLog::record_followed_term(uint64_t term) {
+void ReplicatedLog::record_followed_term(DiskId disk, uint64_t term) {
   highest_followed_term_ = std::max(highest_followed_term_, term);
-  if (is_leader_ && term > get_state().term && get_state().is_restore_unconfirmed) {
+  const ClusterState& state = get_state();
+  if (term <= state.term) return;
+  const bool is_own_disk = state.disks.find(disk) != nullptr;
+  if (is_own_disk) cluster_followed_term_ = std::max(cluster_followed_term_, term);
+  if (is_leader_ && (is_own_disk || state.is_restore_unconfirmed)) {
     schedule_step_down("a server followed a later term");
   }
 }
@@ -107,16 +111,26 @@ void ReplicatedLog::record_leader_heartbeat(uint64_t term) {
   if (term == get_state().term) takeover_policy_.record_heartbeat(runtime_.get_time());
 }
 
+std::string ReplicatedLog::describe_read_failure() const {
+  if (position_file_.is_unreadable()) return "its log_position is unreadable; see its log";
+  if (!read_failure_time_ || runtime_.get_time() - *read_failure_time_ < kStallBound) return "";
+  return "it cannot read the control log: " + read_error_;
+}
+
 void ReplicatedLog::read_records() {
+  min_read_term_ = cluster_followed_term_;
   log_->read(get_state().log_index + 1,
              bind_callback<LogPage>([this, start_time = runtime_.get_time()](const auto& page) {
                if (page) return handle_page(*page, start_time);
+               read_failure_time_ = read_failure_time_.value_or(start_time);
+               read_error_ = page.error().message;
                timer_->start(kRetryInterval);
              }));
 }
 
 void ReplicatedLog::handle_page(const LogPage& page, MonotonicTime start_time) {
   const ClusterState& state = get_state();
+  read_failure_time_.reset();
   snapshot_index_ = page.snapshot_index;
   if (page.records.empty() && page.snapshot_index > state.log_index) return read_snapshot();
 
@@ -191,8 +205,11 @@ Result<> ReplicatedLog::apply_record(const proto::LogRecord& record) {
 
 bool ReplicatedLog::should_take_over(MonotonicTime read_start_time) {
   const ClusterState& state = get_state();
+  const bool lacks_followed_term =
+      state.cluster_id != 0 && min_read_term_ > std::max(state.term, state.restored_term);
   const bool was_rolled_back =
-      std::exchange(is_rolled_back_, !contains_seen_position() && !is_restored_term_too_low());
+      std::exchange(is_rolled_back_, (lacks_followed_term || !contains_seen_position()) &&
+                                         !is_restored_term_too_low());
   if (is_rolled_back_) {
     if (!was_rolled_back) {
       log_event(LogLevel::kError, "control_log_rolled_back",
@@ -321,6 +338,7 @@ void ReplicatedLog::finish_append() {
   if (state.term <= state.restored_term) return step_down("the restored state needs a higher term");
 
   if (!std::exchange(is_leader_, true)) {
+    takeover_policy_.record_leadership(runtime_.get_time());
     queue_.reset(state.log_index + 1);
     heartbeat_timer_->start(kLogPollInterval);
     log_event(LogLevel::kInfo, "leadership_acquired", "term={} index={} volumes={}", state.term,

@@ -47,6 +47,8 @@ class ReplicatedLog {
   bool is_slow() const;
   // Whether the log lacks a position that was seen, so that this controller refuses to lead.
   bool is_rolled_back() const { return is_rolled_back_; }
+  // Why this controller does not follow the log, or "".
+  std::string describe_read_failure() const;
   uint64_t get_highest_seen_term() const { return position_file_.get_position().term(); }
   // Also includes the terms of record_followed_term.
   uint64_t get_highest_known_term() const {
@@ -55,8 +57,9 @@ class ReplicatedLog {
   uint64_t get_append_count() const { return append_count_; }
 
   void record_leader_heartbeat(uint64_t term);
-  // A server has followed a leader of `term`, and ignores those of lower terms.
-  void record_followed_term(uint64_t term);
+  // A server has followed a leader of `term`, and ignores those of lower terms. So it never
+  // registers with a leader on a rolled-back log, and this is the only evidence of the rollback.
+  void record_followed_term(DiskId disk, uint64_t term);
 
   // For the leader.
   RecordQueue& get_queue() { return queue_; }
@@ -119,6 +122,12 @@ class ReplicatedLog {
   bool is_rolled_back_ = false;
   bool should_discard_cluster_ = false;
   uint64_t highest_followed_term_ = 0;
+  // The same for the disks of this cluster only, now and when the last read began.
+  uint64_t cluster_followed_term_ = 0;
+  uint64_t min_read_term_ = 0;
+  // Of the first in a series of failed reads.
+  std::optional<MonotonicTime> read_failure_time_;
+  std::string read_error_;
   std::string_view step_down_reason_;
   uint64_t step_down_count_ = 0;
   uint32_t leader_disk_count_ = 0;

@@ -66,6 +66,11 @@ void TakeoverPolicy::record_busy_time(Duration busy_time) {
   if (busy_time > kMaxLogLatency) was_overloaded_ = true;
 }
 
+void TakeoverPolicy::record_leadership(MonotonicTime now) {
+  if (std::exchange(is_report_takeover_, false))
+    next_report_takeover_time_ = now + kReportTakeoverInterval;
+}
+
 void TakeoverPolicy::restart_timeout(MonotonicTime now) {
   progress_time_ = read_time_ = now;
   log_silence_ = {};
@@ -75,6 +80,7 @@ void TakeoverPolicy::restart_timeout(MonotonicTime now) {
 
 bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
                                       const HeartbeatSummary& heartbeats) {
+  is_report_takeover_ = false;
   // A log that delays reads also delays the leader's append, so a slow read counts as a fast one.
   const Duration interval = std::max(read_start_time - std::max(read_time_, append_time_), 0ns);
   log_silence_ += interval <= kMaxReadInterval ? interval : kLogPollInterval;
@@ -98,7 +104,7 @@ bool TakeoverPolicy::should_take_over(MonotonicTime read_start_time,
   }
   if (!isolation_start_time_) isolation_start_time_ = read_time_;
   if (read_time_ - *isolation_start_time_ < get_timeout(kIdleTimeout, is_needed)) return false;
-  if (!is_leader_isolated) next_report_takeover_time_ = read_time_ + kReportTakeoverInterval;
+  is_report_takeover_ = !is_leader_isolated;
   return true;
 }
 

@@ -50,6 +50,8 @@ class TakeoverPolicy {
   // As the leader, this controller has used `busy_time` of processor time between two answers of
   // the log. Unlike elapsed time, that excludes pauses and partitions.
   void record_busy_time(Duration busy_time);
+  // This controller's takeover has succeeded.
+  void record_leadership(MonotonicTime now);
   // Gives the leader a whole timeout from `now`.
   void restart_timeout(MonotonicTime now);
 
@@ -73,8 +75,10 @@ class TakeoverPolicy {
   // nothing.
   std::optional<MonotonicTime> heartbeat_time_;
   HealthEstimator heartbeat_estimator_;
-  // Since when the leader has heard too few disks than this standby.
+  // Since when the leader has heard fewer disks than this standby.
   std::optional<MonotonicTime> isolation_start_time_;
+  // Whether only an unanswered report caused the last decision to take over.
+  bool is_report_takeover_ = false;
   MonotonicTime next_report_takeover_time_ = MonotonicTime::min();
 
   size_t volume_count_ = 0;

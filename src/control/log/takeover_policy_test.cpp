@@ -67,6 +67,9 @@ TEST_F(TakeoverPolicyTest, ReplacesALeaderThatMissesOneDiskOnlyForAReportAndOnly
   EXPECT_FALSE(append_records(100, kLivenessInterval, heartbeats));
   heartbeats.leader_disk_count = 8;
   EXPECT_TRUE(append_records(20, kLivenessInterval, heartbeats));
+  policy_.restart_timeout(now_);  // The takeover has failed.
+  EXPECT_TRUE(append_records(20, kLivenessInterval, heartbeats));
+  policy_.record_leadership(now_);
   EXPECT_FALSE(append_records(1000, kLivenessInterval, heartbeats));
 }
 

@@ -58,10 +58,8 @@ void ProcessRegistry::send_leader_heartbeat() {
 void ProcessRegistry::send_report() {
   timer_->start(kReportInterval);
   proto::ProcessStatus& self = *own_report_.mutable_process();
-  self.set_state(log_.is_rolled_back() ? "impaired" : "up");
-  self.set_error(log_.is_rolled_back()
-                     ? "the control log lacks records that were seen earlier: restore a backup"
-                     : "");
+  self.set_error(log_.is_rolled_back() ? kRolledBackLogError : log_.describe_read_failure());
+  self.set_state(self.error().empty() ? "up" : "impaired");
   send_to_peers(FrameType::kProcessReport, own_report_);
 
   proto::ClusterStatus status;

@@ -10,6 +10,9 @@
 
 namespace buddy {
 
+inline constexpr const char* kRolledBackLogError =
+    "the control log lacks records that were seen earlier: restore a backup";
+
 // Which controllers, etcd members and gateways are up, as this controller sees it. None of it is
 // durable, and no decision depends on it.
 class ProcessRegistry {
