@@ -1,10 +1,12 @@
 """Damage to the metadata or the log of a stopped server's store."""
 
+import contextlib
 import os
 import signal
 import struct
 
 import nbd
+import pytest
 
 from harness import MIB, wait_until
 from known_bugs import check_known_bug, known_bug
@@ -13,6 +15,7 @@ from test_damage import BLOCK_BYTES, corrupt_block, get_store
 # In the superblock: after the envelope and nine 64-bit fields. See docs/storage-format.md.
 MANIFEST_POINTER_OFFSET = 24 + 9 * 8
 READ_WAIT_MILLISECONDS = 5000
+OLD_BLOCK, NEW_BLOCK = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
 
 
 def write_zeros(path, offset, length):
@@ -64,22 +67,45 @@ def test_store_survives_two_adjacent_damaged_blocks(create_cluster):
     assert list_quarantined_stores(store) == []
 
 
-@known_bug("damage to the last log batch before a crash is taken for a torn write",
-           is_intermittent=True)
-def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster):
-    """The bug does not show if the store confirms the batch before the server is paused."""
-    cluster = create_cluster("--servers", 3)
+def zero_header(path, block):
+    write_zeros(path, path.read_bytes().index(block) - BLOCK_BYTES, BLOCK_BYTES)
+
+
+def zero_batch(path, block):
+    write_zeros(path, path.read_bytes().index(block) - BLOCK_BYTES, 3 * BLOCK_BYTES)
+
+
+@contextlib.contextmanager
+def damage_last_write(cluster, damage_store):
+    """Kills both members after a write of NEW_BLOCK, and restarts one with `damage_store` applied.
+
+    Yields the NBD handle, the restarted server and its partner.
+    """
     volume = cluster.create_volume("disk")
     survivor, partner = volume["buddy"], volume["primary"]
-    old_block, new_block = os.urandom(BLOCK_BYTES), os.urandom(BLOCK_BYTES)
-    cluster.write_volume("disk", old_block)
+    cluster.write_volume("disk", OLD_BLOCK)
     process_ids = [cluster.get_processes()[name]["pid"] for name in (survivor, partner)]
     with cluster.connect("disk") as handle:
-        handle.pwrite(new_block, 0)
+        handle.pwrite(NEW_BLOCK, 0)
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
         cluster.kill(survivor, partner)
-        corrupt_block(get_store(cluster, survivor), new_block)
+        damage_store(get_store(cluster, survivor), NEW_BLOCK)
+        cluster.start(survivor)
+        yield handle, survivor, partner
+
+
+@pytest.mark.parametrize("damage_store", [
+    corrupt_block,
+    zero_header,
+    pytest.param(zero_batch, marks=known_bug("a last batch that is lost whole leaves no evidence",
+                                             is_intermittent=True)),
+])
+def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster, damage_store):
+    """A heartbeat or a confirming batch before the pause would expose the damage too."""
+    cluster = create_cluster("--servers", 3)
+    with damage_last_write(cluster, damage_store) as (handle, survivor, partner):
+        cluster.kill(survivor)
         cluster.start(survivor)
         cluster.run("vouch", check=False)
         # The read may rightly wait for the partner.
@@ -90,4 +116,41 @@ def test_damaged_last_write_is_not_reverted_by_a_vouch(create_cluster):
         while not handle.aio_command_completed(cookie):
             handle.poll(-1)
     with check_known_bug():
-        assert buffer.to_bytearray() == new_block
+        assert buffer.to_bytearray() == NEW_BLOCK
+
+
+def zero_log_from_block(path, block):
+    """Also erases the confirming batch, if the store had time to write it."""
+    write_zeros(path, path.read_bytes().index(block), 32 * BLOCK_BYTES)
+
+
+def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    volume = cluster.create_volume("disk")
+    survivor, partner = volume["buddy"], volume["primary"]
+    controllers = list(cluster.get_processes("controller"))
+    with cluster.connect("disk") as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        # A heartbeat with the last write's position would get the store quarantined.
+        cluster.kill(*controllers)
+        handle.pwrite(NEW_BLOCK, 0)
+        cluster.kill(survivor, partner)
+        zero_log_from_block(get_store(cluster, survivor), NEW_BLOCK)
+        cluster.start(*controllers, survivor)
+
+        def is_wait_reported():
+            findings = cluster.get_status()["findings"]
+            return any(finding["code"] == "truncated_copies_wait" for finding in findings)
+
+        wait_until(is_wait_reported, "status reports the truncated copy")
+        assert "--force" in cluster.run_failing("vouch")
+        cluster.run_failing("server-admin", "remove", partner)
+        cluster.run("server-admin", "remove", partner, "--force")
+        buffer = nbd.Buffer(BLOCK_BYTES)
+        cookie = handle.aio_pread(buffer, 0)
+        handle.poll(READ_WAIT_MILLISECONDS)
+        assert not handle.aio_command_completed(cookie)
+
+        released = cluster.run_json("vouch", "--force")
+        assert [disk["truncated_volume_count"] for disk in released["disks"]] == [1]
+        assert handle.pread(BLOCK_BYTES, 0) == OLD_BLOCK

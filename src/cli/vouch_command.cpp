@@ -19,11 +19,17 @@ constexpr Duration kRegistrationInterval = 2s;
 constexpr const char* kRisk =
     "Vouching asserts that no listed disk was restored from a backup, a snapshot or another copy. "
     "If one was, acknowledged writes and whole volumes can be lost.";
+constexpr const char* kTruncationRisk =
+    "A truncated copy lacks its last writes, which a power loss has torn or the disk has damaged. "
+    "Only --force releases it. If they were damaged, acknowledged writes are then lost.";
 
 class VouchCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
     options.add("NAME", names_, "Only these etcd members and servers");
     options.add_flag("--dry-run", is_dry_run_, "List what waits, and release nothing");
+    options.add_flag("--force", is_forced_,
+                     "Also release copies whose last writes are torn or damaged, which can lose "
+                     "acknowledged writes");
     options.add_flag("--clear-report", clears_report_,
                      "Only clear the finding writes_possibly_lost of earlier vouches");
   }
@@ -38,14 +44,20 @@ class VouchCommand : public AdminCommand {
       result.error().message += "; the waiting etcd members have been vouched for";
     }
     RETURN_IF_ERROR(result);
+    if (!is_dry_run_ && !is_forced_ && count_truncated_copies() > 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the vouch is recorded, but {} volume(s) still wait for the absent partner "
+                        "of a truncated copy; --dry-run lists the servers. {}",
+                        count_truncated_copies(), kTruncationRisk);
+    }
     is_json() ? print_document() : print_text();
     return {};
   }
 
   Result<> clear_report() {
-    if (is_dry_run_ || !names_.empty()) {
+    if (is_dry_run_ || is_forced_ || !names_.empty()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "--clear-report takes neither NAME nor --dry-run");
+                        "--clear-report takes neither NAME nor --dry-run nor --force");
     }
     proto::AdminRequest request;
     request.mutable_clear_saved_tails();
@@ -97,9 +109,20 @@ class VouchCommand : public AdminCommand {
     if (is_dry_run_ || disks_.disks().empty()) return {};
     proto::AdminRequest request;
     *request.mutable_vouch_for_disks() = disks_;
+    request.mutable_vouch_for_disks()->set_is_forced(is_forced_);
     RETURN_IF_ERROR(call(request));
     is_any_released_ = true;
     return {};
+  }
+
+  uint64_t count_truncated_copies() const {
+    uint64_t count = 0;
+    for (const proto::WaitingDisk& disk : disks_.disks()) count += disk.truncated_volume_count();
+    return count;
+  }
+
+  std::string describe_risk() const {
+    return count_truncated_copies() == 0 ? kRisk : fmt::format("{} {}", kRisk, kTruncationRisk);
   }
 
   bool is_selected(const std::string& name) const {
@@ -137,30 +160,32 @@ class VouchCommand : public AdminCommand {
     print_json({{"is_released", is_any_released_},
                 {"etcd_members", convert_to_json(members_).at("members")},
                 {"disks", are_disks_known_ ? convert_to_json(disks_).at("disks") : nullptr},
-                {"risk", kRisk}});
+                {"risk", describe_risk()}});
   }
 
   void print_text() const {
-    std::vector<TableRow> rows = {{"NAME", "ROLE", "LOOP", "WAITING VOLUMES"}};
+    std::vector<TableRow> rows = {{"NAME", "ROLE", "LOOP", "WAITING VOLUMES", "TRUNCATED"}};
     for (const proto::WaitingLogMember& member : members_.members()) {
-      rows.push_back({member.name(), "etcd", "", ""});
+      rows.push_back({member.name(), "etcd", "", "", ""});
     }
     for (const proto::WaitingDisk& disk : disks_.disks()) {
       rows.push_back({disk.server_name(), "server", std::to_string(disk.loop_index()),
-                      std::to_string(disk.volume_count())});
+                      std::to_string(disk.volume_count()),
+                      std::to_string(disk.truncated_volume_count())});
     }
     if (rows.size() == 1) return fmt::print("No process waits because its disk may be old.\n");
     print_table(rows);
     if (!are_disks_known_) {
       fmt::print("Restarted servers may wait too, but only a leader can list them.\n");
     }
-    fmt::print("\n{}\n{}\n", kRisk,
+    fmt::print("\n{}\n{}\n", describe_risk(),
                is_any_released_ ? "Released these processes. A later restart is not covered."
                                 : "Nothing was released.");
   }
 
   std::vector<std::string> names_;
   bool is_dry_run_ = false;
+  bool is_forced_ = false;
   bool clears_report_ = false;
   proto::WaitingLogMembers members_;
   proto::WaitingDisks disks_;

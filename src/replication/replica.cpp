@@ -184,6 +184,7 @@ void Replica::handle_view(const proto::VolumeView& message) {
                                 : std::ranges::count(unconfirmed_epochs_, view_.epoch) > 0;
   if (is_member() && is_confirmed) {
     is_restarted_ = false;
+    host_.get_store().clear_truncation(volume_);
     unconfirmed_epochs_.clear();
   }
 

@@ -93,6 +93,10 @@ void ControlSession::send_registration() {
   description.set_capacity_bytes(store_.get_space_usage().capacity_bytes);
   description.set_mount_point(options_.mount_point);
   registration.set_stored_incarnation(record_.incarnation);
+  for (const VolumeId volume : store_.list_copies()) {
+    if (store_.find_copy(volume)->is_truncated)
+      registration.add_truncated_volumes(to_integer(volume));
+  }
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
   *registration.mutable_seen_position() = get_seen_position();

@@ -245,6 +245,9 @@ bool CopyTable::apply_to_copy(Copy& copy, const Operation& operation,
     case kAppendCopyRecord:
       state.record += get_text(operation);
       return true;
+    case kSetTruncated:
+      state.is_truncated = first != 0;
+      return true;
     case kRelease:
       release_copy(copy, Epoch{first});
       return true;
@@ -378,6 +381,7 @@ void CopyTable::freeze_state(Manifest& manifest) {
                                   to_integer(state.proposed_candidate)));
     if (!state.exists) continue;
     describe_copy_record(volume, state.record, changes);
+    if (state.is_truncated) changes.push_back(make_change(kSetTruncated, volume, 1));
     if (!state.snapshots.empty()) describe_snapshots(volume, state.snapshots, changes);
     describe_fill(volume, state.fill_fence, state.fill_progress, changes);
     describe_tail(volume, state.watermark, state.attachment, state.tail, changes);

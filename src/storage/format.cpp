@@ -127,7 +127,7 @@ bool Operation::is_valid() const {
     case OperationCode::kPutZero:
       return is_valid_range(kMaxVolumeBlocks);
     default:
-      return code <= OperationCode::kAppendClientRecords;
+      return code <= OperationCode::kSetTruncated;
   }
 }
 
@@ -146,7 +146,10 @@ Result<Superblock> decode_superblock(ByteSpan block) {
   Result<ByteSpan> payload = decode_envelope(block, Magic::kSuperblock, 0);
   RETURN_IF_ERROR(payload);
   Superblock superblock;
-  if (!consume_struct(*payload, superblock) || !std::has_single_bit(superblock.segment_blocks) ||
+  std::memcpy(static_cast<void*>(&superblock), payload->data(),
+              std::min(payload->size(), sizeof(superblock)));
+  if (payload->size() < offsetof(Superblock, has_truncated_copies) ||
+      !std::has_single_bit(superblock.segment_blocks) ||
       superblock.segment_blocks < kMinSegmentBlocks ||
       superblock.segment_blocks > kMaxSegmentBlocks) {
     return make_error(ErrorCode::kDamaged, "invalid segment_blocks={}", superblock.segment_blocks);

@@ -31,7 +31,7 @@ inline constexpr Location kDamagedLocation = 1;
 inline constexpr std::array<Location, 2> kSuperblockLocations = {0, 8};
 inline constexpr uint32_t kMinSegmentBlocks = 16;
 inline constexpr uint32_t kMaxSegmentBlocks = 2048;
-// Pages are stored this many times, in consecutive blocks.
+// Pages and batch headers are stored this many times.
 inline constexpr uint64_t kMetadataCopies = 2;
 
 uint32_t compute_block_checksum(ByteSpan block);
@@ -154,6 +154,7 @@ enum class OperationCode : uint16_t {
   kSetAttachReservation,
   kAppendClientRecords,  // text_bytes bytes of the same attachment's client_records
   kAppendDamaged,        // sequence, first_block, block_count
+  kSetTruncated,         // is_truncated
 };
 
 // Operations take effect in atomic groups, and the last one of a group says what the group is.
@@ -198,6 +199,8 @@ struct Superblock {
   uint64_t session_first_batch = 0;
   LogCursor log_start;
   BlockPointer manifest;
+  // If not 0, the session's first group sets CopyState::is_truncated. Absent before version 4.
+  uint64_t has_truncated_copies = 0;
 };
 
 Buffer encode_superblock(const Superblock& superblock);
@@ -205,10 +208,9 @@ Buffer encode_superblock(const Superblock& superblock);
 // kDamaged otherwise.
 Result<Superblock> decode_superblock(ByteSpan block);
 
-// One durable log write: a block with this header, then one data block per checksum. The header's
-// second copy follows it in the same segment: behind the next batch's header in that block, or else
-// in a trailer block after the data. The operations and the data blocks are two streams, so a group
-// may continue in later batches.
+// One durable log write: a block with this header, one data block per checksum, and a trailer that
+// repeats the first block. Version 3 omits the trailer if the next batch carries the header. The
+// operations and the data blocks are two streams, so a group may continue in later batches.
 struct BatchHeader {
   struct Fields {
     uint64_t session = 0;
@@ -227,7 +229,7 @@ struct BatchHeader {
   uint64_t data_offset_blocks = 1;
 };
 
-// Returns a block. previous_header is the encoding of the previous batch's header, or empty.
+// Returns a block. previous_header is the start of the previous batch's header block, or empty.
 Buffer encode_batch_header(const BatchHeader& header, uint64_t log_secret,
                            ByteSpan previous_header = {});
 // Decodes the header at the start of `bytes`.

@@ -12,6 +12,8 @@ class LogReplay {
         superblock_(engine.superblock),
         confirmed_batch_end_(superblock_.session_first_batch) {
     log_.end = superblock_.log_start;
+    lacks_truncation_group_ = superblock_.has_truncated_copies != 0 &&
+                              log_.end.batch_number <= superblock_.session_first_batch;
     log_.segments.push_back(engine.geometry.get_segment(log_.end.location));
   }
 
@@ -30,11 +32,13 @@ class LogReplay {
   std::optional<BatchHeader> decode_header(ByteSpan bytes) const;
   std::optional<Batch> decode_batch(Location location, const Buffer& blocks,
                                     uint64_t batch_number) const;
-  bool is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const;
+  bool has_header_above(const Buffer& blocks, uint64_t BatchHeader::Fields::*field,
+                        uint64_t batch_number) const;
   bool is_torn(const Batch& batch, bool is_unreadable_torn = false) const;
   Task<> check_readable(Location first, uint64_t block_count, bool is_batch_confirmed);
   Task<> apply_oldest_batch();
   bool apply_complete_groups();
+  std::vector<VolumeId> list_truncated_volumes() const;
 
   Engine& engine_;
   const Superblock& superblock_;
@@ -46,6 +50,10 @@ class LogReplay {
   uint64_t session_ = 0;
   std::vector<Operation> operations_;
   std::vector<BlockPointer> blocks_;
+  // The last opening has dropped batches, and the group that names their volumes is not applied.
+  bool lacks_truncation_group_ = false;
+  // The header that ends the search is missing, but a later one exists.
+  bool has_header_gap_ = false;
 };
 
 // Rejects what an earlier session left beyond the end that its recovery found.
@@ -86,13 +94,11 @@ std::optional<LogReplay::Batch> LogReplay::decode_batch(Location location, const
   return std::nullopt;
 }
 
-// Without the batch's header, only the rest of its segment can be searched for a confirmation.
-bool LogReplay::is_confirmed(const Buffer& following_blocks, uint64_t batch_number) const {
-  if (batch_number < confirmed_batch_end_) return true;
-  for (uint64_t index = 0; index < following_blocks.size() / kBlockBytes; ++index) {
-    const std::optional<BatchHeader> header =
-        decode_header(get_block(following_blocks, index).span());
-    if (header && header->fields.durable_batch_end > batch_number) return true;
+bool LogReplay::has_header_above(const Buffer& blocks, uint64_t BatchHeader::Fields::*field,
+                                 uint64_t batch_number) const {
+  for (uint64_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
+    const std::optional<BatchHeader> header = decode_header(get_block(blocks, index).span());
+    if (header && header->fields.*field > batch_number) return true;
   }
   return false;
 }
@@ -138,7 +144,11 @@ Task<ReplayedLog> LogReplay::replay_batches() {
     }
     std::optional<Batch> batch = decode_batch(location, blocks, batch_number);
     if (!batch) {
-      const bool is_batch_confirmed = is_confirmed(blocks, batch_number);
+      // Without the batch's header, only the rest of its segment can be searched for later ones.
+      has_header_gap_ = has_header_above(blocks, &BatchHeader::Fields::batch_number, batch_number);
+      const bool is_batch_confirmed =
+          batch_number < confirmed_batch_end_ ||
+          has_header_above(blocks, &BatchHeader::Fields::durable_batch_end, batch_number);
       co_await check_readable(location, blocks.size() / kBlockBytes, is_batch_confirmed);
       if (!is_batch_confirmed) break;
       co_await engine_.device.fail(
@@ -163,7 +173,25 @@ Task<ReplayedLog> LogReplay::replay_batches() {
   while (!unapplied_batches_.empty() && !is_torn(unapplied_batches_.front())) {
     co_await apply_oldest_batch();
   }
+  log_.truncated_volumes = list_truncated_volumes();
   co_return std::move(log_);
+}
+
+std::vector<VolumeId> LogReplay::list_truncated_volumes() const {
+  std::vector<VolumeId> volumes = engine_.copies.list_volumes();
+  if (lacks_truncation_group_ || has_header_gap_) return volumes;
+  std::vector<Operation> dropped = operations_;
+  for (const Batch& batch : unapplied_batches_)
+    std::ranges::copy(batch.header.operations, std::back_inserter(dropped));
+  // Only complete mutations are reported as durable, and watermarks never are.
+  while (!dropped.empty() && dropped.back().commit != Commit::kMutation) dropped.pop_back();
+  std::set<VolumeId> changed_volumes;
+  for (const Operation& operation : dropped) {
+    if (operation.code != OperationCode::kAdvanceWatermark)
+      changed_volumes.insert(operation.volume);
+  }
+  std::erase_if(volumes, [&](VolumeId volume) { return !changed_volumes.contains(volume); });
+  return volumes;
 }
 
 Task<> LogReplay::apply_oldest_batch() {
@@ -217,6 +245,7 @@ bool LogReplay::apply_complete_groups() {
       applied_block_count += blocks.size();
     }
     if (operations_[index].commit == Commit::kMutation) ++log_.end.position;
+    if (session_ == superblock_.session) lacks_truncation_group_ = false;
   }
   operations_.erase(operations_.begin(), operations_.begin() + applied_count);
   blocks_.erase(blocks_.begin(), blocks_.begin() + applied_block_count);

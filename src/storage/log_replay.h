@@ -10,13 +10,15 @@ struct ReplayedLog {
   std::deque<SegmentIndex> segments;
   // The encoding of the last batch's header, unless that has a second copy.
   Buffer last_header;
+  // The existing copies for which CopyState::is_truncated must be set.
+  std::vector<VolumeId> truncated_volumes;
 };
 
 // Applies every complete group from the superblock's log_start on. Tail entries get no data.
 //
 // A batch is confirmed if a later batch or the superblock says that it was durable. An unconfirmed
-// batch that fails a checksum is a torn write, and ends the log. A confirmed one is damaged: its
-// data blocks are applied all the same, and reads report them; losing both copies of its header
+// batch that fails a checksum may be a torn write, and ends the log. A confirmed one is damaged:
+// its data blocks are applied all the same, and reads report them; losing both copies of its header
 // fails the store. So do unreadable blocks that may hide a further batch, but with kIoError.
 Task<ReplayedLog> replay_log(Engine& engine);
 

@@ -103,6 +103,12 @@ class LogStructuredStore final : public Store {
     commit_changes(changes);
   }
 
+  void clear_truncation(VolumeId volume) override {
+    const CopyState* copy = find_copy(volume);
+    if (copy != nullptr && copy->is_truncated)
+      commit_change(make_change(OperationCode::kSetTruncated, volume, 0));
+  }
+
   void write_extents(VolumeId volume, Epoch fill_number, std::vector<Extent> extents,
                      FillProgress progress) override {
     Changes changes;

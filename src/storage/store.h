@@ -95,6 +95,9 @@ struct CopyState {
   uint64_t snapshot_bytes = 0;
   // Opaque to the store. See set_copy_record.
   std::string record;
+  // Recovery has dropped a mutation that may have been reported as durable, because damage to the
+  // log's last batches looks like a torn write. Lasts until clear_truncation or a release.
+  bool is_truncated = false;
 
   Sequence get_last_sequence() const { return watermark + tail.size(); }
 };
@@ -236,6 +239,9 @@ class Store {
 
   // Drops the entries above the watermark. The copy exists.
   virtual void drop_tail(VolumeId volume) = 0;
+
+  // Resets CopyState::is_truncated if it is set.
+  virtual void clear_truncation(VolumeId volume) = 0;
 
   // The fill target's step: stores each block of `extents`, in any order, unless a higher version
   // in its snapshot interval is stored, then `progress`, and raises fill_fence to fill_number.

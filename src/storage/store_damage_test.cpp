@@ -83,6 +83,55 @@ TEST_F(StoreDamageTest, TornLastBatchEndsLog) {
   EXPECT_EQ(store->get_position(), position - 1);
 }
 
+TEST_F(StoreDamageTest, DroppedBatchMarksItsCopyUntilCleared) {
+  constexpr VolumeId kIdleVolume{2};
+  store->record_promise(kIdleVolume, Epoch{1}, {});
+  restart_after_power_loss();
+  EXPECT_FALSE(store->find_copy(kVolume)->is_truncated);
+  const Sequence sequence = write_blocks(kVolume, 0, 1);
+  wait_until_durable();
+  corrupt_data_block(0, sequence);
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    if (restart_count == 2) run_checkpoint();
+    restart_after_power_loss();
+    EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+    EXPECT_FALSE(store->find_copy(kIdleVolume)->is_truncated);
+    world.run_for(100ms);
+  }
+  store->clear_truncation(kVolume);
+  restart_after_power_loss();
+  EXPECT_FALSE(store->find_copy(kVolume)->is_truncated);
+}
+
+TEST_F(StoreDamageTest, TruncationSurvivesPowerLossDuringOpening) {
+  corrupt_data_block(2, 3);
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  get_disk().set_conditions({.minimum_latency = 1ms, .maximum_latency = 1ms});
+  for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
+    store.reset();
+    get_disk().restore_snapshot(snapshot);
+    start_opening();
+    world.run_for(delay);
+    lose_power();
+    ASSERT_TRUE(open_store());
+    EXPECT_TRUE(store->find_copy(kVolume)->is_truncated) << delay.count();
+  }
+}
+
+TEST_F(StoreDamageTest, LostHeaderBeforeIntactBatchMarksEveryCopy) {
+  format_store(kGiB);
+  wait_until_durable();
+  // Two concurrent batches, whose headers are too large to share a block.
+  for (uint64_t block = 0; block < 80; ++block) write_blocks(kVolume, block, 1);
+  wait_until_durable();
+  const Location location = find_batch(0);
+  const BatchHeader header =
+      decode_batch_header(read_location(location).span(), read_superblock().log_secret).value();
+  zero_locations(location, header.fields.next_location - location);
+  restart_after_power_loss();
+  EXPECT_TRUE(store->find_copy(kVolume)->is_truncated);
+}
+
 TEST_F(StoreDamageTest, DiscardedBatchStaysDiscardedWhenItsDataReappears) {
   const Location data_location = find_data(2, 3);
   corrupt_location(data_location);

@@ -245,6 +245,7 @@ bool StallChecker::reaches_partner(const SimulatedServer& server, const Volume& 
   };
   const ClusterState& state = deployment_.get_state();
   const auto may_replace_partner = [&](DiskId member) {
+    if (state.disks.find(member)->is_truncated(volume)) return false;
     return !is_restarted(member, volume) || is_vouched(member, volume) ||
            state.disks.find(volume.get_other_member(member))->is_lost;
   };

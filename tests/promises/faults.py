@@ -384,7 +384,7 @@ def vouch_while_zone_stays_down(testbed):
             kill_cluster(testbed)
             testbed.cluster.start(*(testbed.processes.keys() - absent))
             testbed.guest_gateway.start()
-            released = testbed.cluster.run_json("vouch")
+            released = testbed.cluster.run_json("vouch", "--force")
         time.sleep(LONG_OUTAGE_SECONDS)
         testbed.cluster.start(*absent)
     assert len(released["etcd_members"]) == 2 and released["disks"], released

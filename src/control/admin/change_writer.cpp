@@ -198,8 +198,8 @@ Result<> ChangeWriter::vouch_for_disks(const Request& request) {
   RETURN_IF_ERROR(vouch);
   for (const uint32_t index : vouch->disks()) {
     const Disk& disk = *context_.state.disks_by_index[index];
-    log_event(LogLevel::kInfo, "disk_vouched", "server={} loop={} incarnation={:016x}",
-              disk.server->name, disk.loop_index, disk.incarnation);
+    log_event(LogLevel::kInfo, "disk_vouched", "server={} loop={} incarnation={:016x} forced={}",
+              disk.server->name, disk.loop_index, disk.incarnation, vouch->is_forced());
   }
   proto::LogEntry entry = make_entry(request);
   *entry.mutable_vouch() = std::move(*vouch);

@@ -122,6 +122,13 @@ void describe_damage(const ClusterState& state, proto::ClusterStatus& status) {
 
 void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) {
   for (const proto::ReasonCount& reason : status.reasons()) {
+    if (reason.reason() == kTruncatedMemberReason) {
+      add_finding(status, proto::VERDICT_CRITICAL, "truncated_copies_wait",
+                  fmt::format("restarted servers have dropped the torn or damaged last writes of "
+                              "{} volume(s), which may have been acknowledged: start the absent "
+                              "partners, or give up those writes with `buddy vouch --force`",
+                              reason.volume_count()));
+    }
     if (reason.reason() != kWaitingMemberReason) continue;
     add_finding(status, proto::VERDICT_CRITICAL, "restarted_servers_wait",
                 fmt::format("restarted servers wait for the absent partners of {} volume(s): start "

@@ -14,6 +14,9 @@ inline constexpr std::string_view kThirdCopyReason =
 // The reason of an unavailable volume that `buddy vouch` would let serve.
 inline constexpr std::string_view kWaitingMemberReason =
     "a member restarted while its partner is absent, so its disk could be an old copy";
+// The same for `buddy vouch --force`.
+inline constexpr std::string_view kTruncatedMemberReason =
+    "a member restarted without its torn or damaged last writes, and its partner is absent";
 
 struct VolumeHealth {
   proto::VolumeState state = proto::VOLUME_HEALTHY;

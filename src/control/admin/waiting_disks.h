@@ -9,10 +9,11 @@
 namespace buddy {
 
 // The member that has restarted in the volume's epoch and whose partner is absent, or null.
+// Only a truncated copy waits for a lost partner.
 const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& disks,
                                 const Volume& volume);
 
-// Omits the disks that have been vouched for. Scans all volumes.
+// Omits the volumes that a vouch covers. Scans all volumes.
 proto::WaitingDisks list_waiting_disks(const ClusterState& state, const DiskPresence& disks,
                                        const VolumeConfirmer& confirmer);
 

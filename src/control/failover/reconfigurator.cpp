@@ -183,7 +183,7 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   if (volume.find_copy(sender.id) == nullptr) return tl::unexpected(kMaxWaitRetryDelay);
   MemberReport report{.pair = decode_report(request)};
   // Only the partner's log tells whether a damaged entry was committed.
-  if (sender.is_vouched &&
+  if (sender.is_vouched_for(volume) &&
       (!report.pair.has_damaged_tail || is_bug_seeded("vouch_covers_damaged_tail")))
     report.pair.is_restarted = false;
   const Duration load_delay = kWaitRetryDelayPerVolume * static_cast<int64_t>(reports_.size());
@@ -197,6 +197,9 @@ Reconfigurator::Answer Reconfigurator::evaluate_partner_request(
   }
 
   const Disk& other = context_.get_disk(volume.get_other_member(sender.id));
+  // The loss of the partner does not bring back what the sender's recovery has dropped.
+  if (other.is_lost && report.pair.is_restarted && sender.is_truncated(volume))
+    return tl::unexpected(kMaxWaitRetryDelay);
   const ReplacementFinder finder(context_, placement_, volume, sender, request, message);
   const bool may_replace = finder.is_replacement_allowed();
   const Disk* replacement = may_replace ? finder.find_replacement() : nullptr;

@@ -30,7 +30,7 @@ bool is_copy_redundant(const LeaderContext& context, const Volume& volume, const
 bool has_unproven_partner(const LeaderContext& context, const Volume& volume, const Disk& disk) {
   if (!volume.is_member(disk.id)) return false;
   const Disk& partner = context.get_disk(volume.get_other_member(disk.id));
-  return !partner.is_lost && volume.epoch < partner.start_epoch && !partner.is_vouched;
+  return !partner.is_lost && volume.epoch < partner.start_epoch && !partner.is_vouched_for(volume);
 }
 
 }  // namespace

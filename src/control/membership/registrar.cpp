@@ -316,6 +316,9 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.set_incarnation(heartbeat.incarnation());
   disk_entry.set_position(heartbeat.durable_position());
   if (is_first) disk_entry.set_start_epoch(to_integer(context_.allocate_epoch()));
+  *disk_entry.mutable_truncated_volumes() = message.registration().truncated_volumes();
+  if (!disk_entry.truncated_volumes().empty())
+    disk_entry.set_truncation_epoch(to_integer(context_.allocate_epoch()));
   disk_entry.set_start_position(heartbeat.durable_position());
   disk_entry.set_previous_incarnation(message.registration().stored_incarnation());
   const Disk* known_disk = context_.state.disks.find(DiskId{heartbeat.disk()});

@@ -303,7 +303,8 @@ Result<> VolumeConfirmer::check_required_reports(const Volume& volume) const {
   const ClusterState& state = context_.state;
   const ReportedVolume& reports = reports_.at(volume.id);
   for (const Disk* restarted : reports.list_restarted_proposers(state, volume)) {
-    const bool is_trusted = restarted->is_vouched && !reports.is_member_old(volume, restarted->id);
+    const bool is_trusted =
+        restarted->is_vouched_for(volume) && !reports.is_member_old(volume, restarted->id);
     if (is_trusted || is_bug_seeded("restore_trusts_restarted_members")) continue;
     if (awaited_disk_ == nullptr &&
         (!state.is_restore_unconfirmed || is_bug_seeded("restore_assumes_no_unknown_server"))) {

@@ -132,6 +132,9 @@ struct Disk {
   uint64_t previous_incarnation = 0;
   // An operator has stated that this process started with a current store.
   bool is_vouched = false;
+  // Those with CopyState::is_truncated when that process registered, and an epoch drawn then.
+  std::set<VolumeId> truncated_volumes;
+  Epoch truncation_epoch{};
   bool is_lost = false;
   // It has never registered, and is recorded as lost only because a volume names it as a member.
   // The server and the addresses are those of the other member.
@@ -151,6 +154,13 @@ struct Disk {
   uint64_t snapshot_bytes = 0;  // The part of reserved_bytes that is for snapshots.
   uint64_t primary_count = 0;
   absl::btree_set<VolumeId> lost_volumes;  // Those with a lost copy here.
+
+  // Such a copy may lack acknowledged writes although the disk is no old copy.
+  bool is_truncated(const Volume& volume) const {
+    return volume.epoch < truncation_epoch && truncated_volumes.contains(volume.id);
+  }
+
+  bool is_vouched_for(const Volume& volume) const { return is_vouched && !is_truncated(volume); }
 
   bool is_unverified(const Volume& volume) const {
     return watermark_limits.contains(volume.id) && !volume.is_member(id);

@@ -45,6 +45,9 @@ proto::DiskEntry encode_disk(const Disk& disk) {
   entry.set_start_position(disk.start_position);
   entry.set_previous_incarnation(disk.previous_incarnation);
   entry.set_is_placeholder(disk.is_placeholder);
+  for (const VolumeId volume : disk.truncated_volumes)
+    entry.add_truncated_volumes(to_integer(volume));
+  entry.set_truncation_epoch(to_integer(disk.truncation_epoch));
   proto::ServerDescription& description = *entry.mutable_description();
   description.set_name(disk.server->name);
   description.set_zone(disk.server->zone);

@@ -143,7 +143,10 @@ Result<> StateMachine::apply_entry(const proto::LogEntry& entry) {
       return set_watermark_limit(entry.set_watermark_limit());
     case Entry::kVouch:
       for (const uint32_t index : entry.vouch().disks()) {
-        if (Disk* disk = find_disk(index)) disk->is_vouched = true;
+        Disk* disk = find_disk(index);
+        if (disk == nullptr) continue;
+        disk->is_vouched = true;
+        if (entry.vouch().is_forced()) disk->truncated_volumes.clear();
       }
       break;
     case Entry::kRecordDivergence:
@@ -417,6 +420,10 @@ void StateMachine::put_disk(const proto::DiskEntry& entry) {
   disk.is_vouched = disk.is_vouched && is_bug_seeded("vouch_outlasts_its_process");
   disk.position = std::max(disk.position, entry.position());
   disk.start_epoch = Epoch{entry.start_epoch()};
+  disk.truncated_volumes.clear();
+  for (const uint64_t volume : entry.truncated_volumes())
+    disk.truncated_volumes.insert(VolumeId{volume});
+  disk.truncation_epoch = Epoch{entry.truncation_epoch()};
   disk.start_position = entry.start_position();
   disk.previous_incarnation = entry.previous_incarnation();
   if (entry.is_returning() && disk.is_lost) restore_lost_disk(disk);

@@ -329,6 +329,49 @@ TEST_F(DamageTest, MemberWithDamagedTailWaitsDespiteVouch) {
   expect_convergence();
 }
 
+class TruncatedCopyTest : public DamageTest {
+ protected:
+  // The primary restarts without an acknowledged write, and the buddy stays down.
+  void SetUp() override {
+    start_without_scrub(/*wait_seconds=*/900);
+    ASSERT_TRUE(cluster->write_blocks(volume, kBlock));
+    cluster->crash_server(*old_primary);
+    cluster->crash_server(*old_buddy);
+    damage_block(*old_primary, kBlock, /*is_unreadable=*/false);
+    old_primary->start();
+    cluster->run_for(5s);
+  }
+
+  void expect_wait_despite_vouch() {
+    ASSERT_TRUE(vouch_for_disks(list_waiting_disks()));
+    cluster->run_for(5s);
+    const proto::WaitingDisks disks = list_waiting_disks();
+    ASSERT_EQ(disks.disks_size(), 1);
+    EXPECT_EQ(disks.disks(0).truncated_volume_count(), 1);
+    EXPECT_TRUE(is_member(*old_buddy));
+  }
+};
+
+TEST_F(TruncatedCopyTest, WaitsForItsPartnerDespiteVouch) {
+  expect_wait_despite_vouch();
+  EXPECT_FALSE(set_mode(*old_buddy, proto::MODE_REMOVED));
+  old_buddy->start();
+  EXPECT_TRUE(read_block(kBlock));
+  EXPECT_FALSE(old_primary->list_stores().front()->find_copy(volume)->is_truncated);
+  expect_convergence();
+}
+
+TEST_F(TruncatedCopyTest, WaitsAfterARestore) {
+  proto::AdminRequest request;
+  request.mutable_read_backup();
+  *request.mutable_restore_backup() = cluster->execute_request(request)->backup_chunk();
+  cluster->wipe_control_plane();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->execute_request(request));
+  cluster->run_for(10s);
+  expect_wait_despite_vouch();
+}
+
 TEST_F(DamageTest, DamagedTailOfLastCopyFailsOnlyItsBlock) {
   start_without_scrub();
   ASSERT_TRUE(cluster->write_blocks(volume, kBlock, 2));

@@ -155,6 +155,8 @@ void vouch_for_intact_disks(SimulatedCluster& cluster) {
       *request.mutable_vouch_for_disks()->add_disks() = disk;
     }
     if (!request.has_vouch_for_disks()) return;
+    // What an intact disk has dropped was torn.
+    request.mutable_vouch_for_disks()->set_is_forced(true);
     cluster.get_administrator().submit_request(request, [&observations](const auto& reply) {
       if (reply) ++observations.counters["control.vouch"];
     });

@@ -92,14 +92,22 @@ Result<> create_volumes(SimulatedCluster& cluster, Workload& workload) {
   return {};
 }
 
-// An empty disk is refused while a restarted partner of its predecessor may be old. The operator
-// vouches only on that advice, so that every other wait must end by itself.
+// An empty disk is refused while a restarted partner of its predecessor may be old, and a truncated
+// copy waits even for a lost partner. The operator vouches only on that advice, so that every other
+// wait must end by itself.
 void admit_empty_disks(SimulatedCluster& cluster) {
   proto::AdminRequest request;
   request.mutable_get_status();
   const auto reply = cluster.execute_request(request);
   if (!reply) return;
+  const ClusterState& state = cluster.get_state();
+  const bool has_lost_member = std::ranges::any_of(state.volumes, [&](const auto& entry) {
+    return state.disks.find(entry.second.primary)->is_lost ||
+           state.disks.find(entry.second.buddy)->is_lost;
+  });
   for (const proto::Finding& finding : reply->status().findings()) {
+    if (finding.code() == "truncated_copies_wait" && has_lost_member)
+      return vouch_for_intact_disks(cluster);
     if (finding.code() == "server_refused" &&
         finding.message().find(kVouchAdvice) != std::string::npos)
       return vouch_for_intact_disks(cluster);
