@@ -163,15 +163,27 @@ def test_stale_guest_never_overwrites_another_with_its_tag(cluster, has_proxy):
             assert not has_written
 
 
-@known_bug("a restarted gateway does not attach again for an idle guest")
-def test_idle_guest_keeps_its_volume_after_a_gateway_restart(cluster):
-    with Gateway(cluster) as gateway, start_qemu(gateway) as guest:
-        assert guest.write(0x11)
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+def test_idle_guest_keeps_its_volume_after_a_gateway_restart(cluster, export_name):
+    def restart_gateway():
         gateway.stop()
         gateway.start()
-        has_other_written = try_write(cluster.get_uri("disk"), 0x22)
-        with check_known_bug():
-            assert not has_other_written
+        wait_until(lambda: f"(pid {gateway.process.pid})" in cluster.get_volume("disk")["holder"],
+                   "the gateway has reached the primary")
+
+    with Gateway(cluster) as gateway:
+        with start_qemu(gateway, reconnect_seconds=30, export_name=export_name) as guest:
+            assert guest.write(0x11)
+            restart_gateway()
+            assert not try_write(cluster.get_uri("disk"), 0x22)
+            assert not try_write(gateway.get_uri("disk"), 0x22)
+            assert guest.write(0x12)
+            restart_gateway()
+        # The guest has been killed.
+        with start_qemu(gateway, export_name=export_name) as guest:
+            assert guest.write(0x13)
+            restart_gateway()
+        write_as_new_client(cluster)
 
 
 def test_guests_of_a_shared_export_all_write_after_a_gateway_restart(cluster):

@@ -36,7 +36,10 @@ class NbdGateway final : public Gateway {
                              }),
                  SessionTable(
                      runtime, context_.options, context_.exports,
-                     [this] { context_.opener.retry_requests(); }, [this] { stop_if_drained(); }),
+                     [this] { context_.opener.retry_requests(); }, [this] { stop_if_drained(); },
+                     [this](const auto& session, const auto& target) {
+                       context_.arbiter.update_idle_holder(session, target);
+                     }),
                  WriteArbiter(runtime, context_.options, context_.sessions,
                               [this] { stop_if_drained(); }),
                  ExportOpener(runtime, {context_.options, context_.sessions, context_.arbiter},

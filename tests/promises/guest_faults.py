@@ -8,7 +8,7 @@ import signal
 import time
 
 from faults import OUTAGE_SECONDS, kill_processes, register_fault
-from private_gateway import PrivateGateway
+from private_gateway import TRANSPORTS, PrivateGateway
 from recorders import pause_recorders, stop_recorders, wait_for_results
 from testbed import GUEST_HOSTS
 
@@ -134,12 +134,14 @@ def read_while_guests_reconnect(testbed):
           run_guests(testbed, gateway, volumes) as guests, contextlib.ExitStack() as stack):
         with (testbed.log_fault("the guests are paused", volumes, errors=[]),
               pause_recorders(guests)):
-            gateway.restart(signal.SIGKILL)
-            readers = []
-            for reader_gateway in (gateway, other_gateway):
-                readers += stack.enter_context(run_guests(
-                    testbed, reader_gateway, volumes, "--standby", host=GUEST_HOSTS[1],
-                    kind="read"))
+            gateway.stop(signal.SIGKILL)
+            readers = list(stack.enter_context(run_guests(
+                testbed, other_gateway, volumes, "--standby", host=GUEST_HOSTS[1], kind="read")))
+            gateway.start()
+            # Only the remote guest's volume is writable now.
+            readers += stack.enter_context(run_guests(
+                testbed, gateway, volumes, "--standby", "--read-only", host=GUEST_HOSTS[1],
+                kind="read", remote_arguments=("--tagged", "--no-read-only")))
         wait_for_results(guests, PROGRESS_REQUEST_COUNT, kind="write")
         with kill_processes(testbed, testbed.choose_volume(volumes)["primary"]):
             wait_for_results(readers, PROGRESS_REQUEST_COUNT, kind="read")
@@ -185,6 +187,10 @@ def replace_guests_of_killed_gateway(testbed):
 def replace_guests_on_restarted_gateway(testbed):
     with run_guests_until_fenced(testbed) as (gateway, volumes, guests), pause_recorders(guests):
         gateway.restart(signal.SIGKILL)
+        # The gateway keeps the volumes of the guests whose processes it sees.
+        for transport, volume in zip(TRANSPORTS, volumes):
+            if transport != "remote":
+                testbed.cluster.run("volume", "allow-handover", volume)
         run_successors(testbed, gateway, volumes)
         gateway.restart(signal.SIGKILL)
 

@@ -23,13 +23,13 @@ def format_server_options(uri):
 
 
 class QemuSession:
-    """One QEMU process. Like a guest, it fails to start on a read-only export.
+    """One QEMU process. Unless `is_read_only`, it fails to start on a read-only export.
 
     Several threads may use it at once. Overlapping writes wait for each other, because QEMU
     resends in any order, and a file system does not issue them either.
     """
 
-    def __init__(self, uri, export_name, reconnect_seconds, is_tagged):
+    def __init__(self, uri, export_name, reconnect_seconds, is_tagged, is_read_only):
         if is_tagged:
             export_name += f"+{secrets.token_hex(8)}"
         socket_name = f"buddy-qemu-{secrets.token_hex(8)}"
@@ -40,10 +40,12 @@ class QemuSession:
         self.process = subprocess.Popen(
             ["qemu-storage-daemon", "--blockdev",
              f"driver=nbd,node-name=disk,export={export_name},{format_server_options(uri)},"
-             f"reconnect-delay={reconnect_seconds},discard=unmap",
+             f"reconnect-delay={reconnect_seconds},discard=unmap,"
+             f"read-only={'on' if is_read_only else 'off'}",
              "--nbd-server", f"addr.type=unix,addr.path={socket_name},addr.abstract=on",
-             "--export", "type=nbd,id=disk,node-name=disk,writable=on"], stderr=subprocess.PIPE,
-            text=True)
+             "--export",
+             f"type=nbd,id=disk,node-name=disk,writable={'off' if is_read_only else 'on'}"],
+            stderr=subprocess.PIPE, text=True)
         while self.process.poll() is None:
             with contextlib.suppress(RequestError):
                 self.size_bytes = self.get_connection().size_bytes

@@ -14,6 +14,7 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
       is_unconfirmed_resume_(session_->is_broken),
       may_be_other_reader_(session_->is_broken) {
   session_->sockets.push_back(&socket_);
+  session_->awaits_first_reconnect = session_->is_idle_holder = false;
   // For a session that was loaded from its file. The update precedes every later attach.
   context_.sessions.get_recorder().record_session(session_);
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.

@@ -261,6 +261,8 @@ bool ExportOpener::replace_tag_user(const OpeningState& opening, Session& sessio
   if (!is_anonymous(options, former) && !has_client_ended(options, former)) {
     const auto added = context_.sessions.add_session(*session.file, std::move(former));
     added->is_durable = added->is_broken = true;
+    added->awaits_first_reconnect = session.awaits_first_reconnect;
+    added->is_idle_holder = session.is_idle_holder;
     added->retained_export = session.retained_export;
     session.is_admitted_writer = false;
   }

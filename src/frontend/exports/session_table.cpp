@@ -28,11 +28,13 @@ std::string get_session_file_path(const GatewayOptions& options,
 }
 
 SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
-                           std::function<void()> on_loaded, std::function<void()> on_recorded)
+                           std::function<void()> on_loaded, std::function<void()> on_recorded,
+                           IdleHolderHandler on_idle_holder)
     : runtime_(runtime),
       options_(options),
       exports_(exports),
       on_loaded_(std::move(on_loaded)),
+      on_idle_holder_(std::move(on_idle_holder)),
       recorder_(exports, std::move(on_recorded)),
       cleanup_timer_(runtime.create_timer([this] {
         cleanup_timer_->start(kCleanupInterval);
@@ -80,7 +82,7 @@ void SessionTable::remove_session(Session& session) {
   const auto removed = sessions_.extract(
       std::find_if(first, end, [&](const auto& entry) { return entry.second.get() == &session; }));
   recorder_.release_session(removed.mapped());
-  session.retained_export.reset();
+  release_export(removed.mapped());
 }
 
 bool SessionTable::has_session(const std::string& volume_name, const ClientRecord& record) const {
@@ -116,8 +118,12 @@ void SessionTable::handle_records(SessionFile& file, Result<SessionFile::RecordM
   } else if (!is_bug_seeded("restart_forgets_sessions")) {
     for (auto& [slot, record] : *records) {
       if (record.key == ClientKey{}) record.key = make_client_key(options_, record);
-      const auto session = std::make_shared<Session>(Session{
-          .record = record, .file = &file, .slot = slot, .is_durable = true, .is_broken = true});
+      const auto session = std::make_shared<Session>(Session{.record = record,
+                                                             .file = &file,
+                                                             .slot = slot,
+                                                             .is_durable = true,
+                                                             .is_broken = true,
+                                                             .awaits_first_reconnect = true});
       if (record.is_ended) {
         recorder_.release_session(session);
       } else {
@@ -157,7 +163,7 @@ void SessionTable::abandon_session(const std::shared_ptr<Session>& session) {
   session->record.is_abandoned = true;
   session->store_record();
   recorder_.record_session(session);
-  session->retained_export.reset();
+  release_export(session);
 }
 
 void SessionTable::update_retained_exports() {
@@ -169,6 +175,9 @@ void SessionTable::update_retained_exports() {
     if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
     if (record.role == SessionRole::kReader || has_client_ended(options_, record)) {
       abandon_session(session);
+    } else if (session->is_idle_holder &&
+               options_.get_process_state(record.origin) == ProcessState::kEnded) {
+      release_export(session);
     } else if (runtime_.get_time() >= session->next_refresh_time) {
       session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
       refresh_session(session);
@@ -186,8 +195,17 @@ void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
     if (!status || checked->retained_export == nullptr) return;
     const VolumeInfo info = checked->retained_export->data->get_info();
     if (!is_same_export(checked->record, info) || !checked->may_write(info)) {
-      abandon_session(checked);
+      return abandon_session(checked);
     }
+    // Without a holder, the previous gateway process has seen the connection end.
+    checked->is_idle_holder |=
+        checked->awaits_first_reconnect && status->holder && checked->is_last_writer(info) &&
+        !is_anonymous(options_, checked->record) &&
+        options_.get_process_state(checked->record.origin) == ProcessState::kRunning;
+    if (!checked->is_idle_holder) return;
+    on_idle_holder_(checked, checked->retained_export);
+    // A new primary must learn that this holder is idle, or it would refuse a forced rollback.
+    checked->next_refresh_time = runtime_.get_time();
   };
   const auto inspect = [this, weak, check_claim](const Result<std::shared_ptr<Export>>& target) {
     if (!target) return check_claim(tl::unexpected(target.error()));
@@ -201,6 +219,11 @@ void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
   };
   if (session->retained_export != nullptr) return inspect(session->retained_export);
   exports_.open_export(session->record.volume_name, inspect);
+}
+
+void SessionTable::release_export(const std::shared_ptr<Session>& session) const {
+  const std::shared_ptr<Export> target = std::exchange(session->retained_export, nullptr);
+  if (std::exchange(session->is_idle_holder, false)) on_idle_holder_(session, target);
 }
 
 }  // namespace buddy

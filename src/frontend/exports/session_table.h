@@ -13,10 +13,14 @@ std::string get_session_file_path(const GatewayOptions& options, const std::stri
 // The sessions of all listen addresses.
 class SessionTable {
  public:
+  using IdleHolderHandler =
+      std::function<void(const std::shared_ptr<Session>&, const std::shared_ptr<Export>&)>;
+
   // `on_loaded` runs when every file has been read. `on_recorded` is SessionRecorder's
-  // `on_finished`.
+  // `on_finished`. `on_idle_holder` runs when Session::is_idle_holder is set, confirmed or cleared.
   SessionTable(Runtime& runtime, const GatewayOptions& options, ExportTable& exports,
-               std::function<void()> on_loaded, std::function<void()> on_recorded);
+               std::function<void()> on_loaded, std::function<void()> on_recorded,
+               IdleHolderHandler on_idle_holder);
 
   Result<SessionFile*> open_file(const std::string& listen_address);
   bool is_loading() const { return loading_count_ > 0; }
@@ -52,11 +56,13 @@ class SessionTable {
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
   void refresh_session(const std::shared_ptr<Session>& session);
+  void release_export(const std::shared_ptr<Session>& session) const;
 
   Runtime& runtime_;
   const GatewayOptions& options_;
   ExportTable& exports_;
   const std::function<void()> on_loaded_;
+  const IdleHolderHandler on_idle_holder_;
   std::list<SessionFile> files_;
   size_t loading_count_ = 0;
   Result<> load_result_;

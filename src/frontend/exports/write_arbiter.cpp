@@ -17,9 +17,10 @@ WriteArbiter::WriteArbiter(Runtime& runtime, const GatewayOptions& options,
 ClaimOptions WriteArbiter::get_claim_options(const std::string& volume_name, const Export& target,
                                              Duration waited) const {
   return {.is_forced = options_.is_attach_forced,
-          .has_other_writer = std::ranges::any_of(
-              list_writers(volume_name, target),
-              [&](const auto& writer) { return has_live_connection(*writer, waited); })};
+          .has_other_writer =
+              std::ranges::any_of(list_writers(volume_name, target), [&](const auto& writer) {
+                return writer->is_idle_holder || has_live_connection(*writer, waited);
+              })};
 }
 
 void WriteArbiter::attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
@@ -29,8 +30,14 @@ void WriteArbiter::attach_volume(std::shared_ptr<Session> session, std::shared_p
   retries_.retry_now();
 }
 
+void WriteArbiter::update_idle_holder(const std::shared_ptr<Session>& session,
+                                      const std::shared_ptr<Export>& target) {
+  if (!session->is_idle_holder) return detach_if_unused(session->record.volume_name, target);
+  if (!is_retaining_) attach_volume(session, target, [](const Result<>&) {});
+}
+
 void WriteArbiter::start_attach(const Attach& attach) {
-  if (attach.session->sockets.empty()) return;
+  if (attach.session->sockets.empty() && !attach.session->is_idle_holder) return;
   const SessionRecord& record = attach.session->record;
   Export& target = *attach.target;
   if (target.writing_owner == record.claim.owner) return attach.callback({});
@@ -91,7 +98,11 @@ void WriteArbiter::detach_if_unused(const std::string& volume_name,
 SessionList WriteArbiter::list_writers(const std::string& volume_name, const Export& target) const {
   SessionList sessions = sessions_.list_sessions(volume_name);
   std::erase_if(sessions, [&](const std::shared_ptr<Session>& session) {
-    return session->sockets.empty() || session->record.claim.owner != target.writing_owner ||
+    const bool is_present =
+        !session->sockets.empty() ||
+        (session->is_idle_holder &&
+         options_.get_process_state(session->record.origin) != ProcessState::kEnded);
+    return !is_present || session->record.claim.owner != target.writing_owner ||
            !session->may_write(target.data->get_info());
   });
   return sessions;

@@ -21,6 +21,9 @@ class WriteArbiter {
   // call, nor if the session has no connection left by its turn.
   void attach_volume(std::shared_ptr<Session> session, std::shared_ptr<Export> target,
                      Client::Callback<void> callback);
+  // Attaches or detaches the volume, as the session's is_idle_holder says.
+  void update_idle_holder(const std::shared_ptr<Session>& session,
+                          const std::shared_ptr<Export>& target);
   // With `is_connection_lost`, nobody awaits the unfinished writes. They are not retried, because
   // the detach and every later request would wait for them.
   void detach_if_unused(const std::string& volume_name, const std::shared_ptr<Export>& target,
@@ -39,7 +42,7 @@ class WriteArbiter {
   };
 
   void start_attach(const Attach& attach);
-  // The connected sessions that may submit writes.
+  // The sessions that may submit writes, and are connected or idle holders.
   SessionList list_writers(const std::string& volume_name, const Export& target) const;
 
   Runtime& runtime_;

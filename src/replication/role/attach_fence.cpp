@@ -536,7 +536,9 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     if (!is_user_present(client, user)) continue;
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
   }
-  if (newest_.client != ClientId{}) writers.push_back(newest_.client);
+  const auto holder = users_.find(newest_.client);
+  const bool is_holder_exempt = is_rollback && holder != users_.end() && holder->second.is_idle;
+  if (newest_.client != ClientId{} && !is_holder_exempt) writers.push_back(newest_.client);
   std::erase(writers, request.client);
   bool may_be_alive =
       is_discovering_clients() && (!writers.empty() || newest_.last_owner > newest_.owner);
