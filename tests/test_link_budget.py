@@ -7,7 +7,6 @@ import time
 import pytest
 
 from harness import KIB, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces
 from partitions import start_partitionable_cluster
 from promises.private_network import run_nft, run_tool
@@ -22,9 +21,6 @@ def read_sent_bytes():
     return byte_count + ETHERNET_HEADER_BYTES * packet_count
 
 
-# A loaded machine may keep the fill below its lease.
-@known_bug("retransmissions and the headers of small packets are not charged",
-           is_intermittent=True)
 @pytest.mark.parametrize("fault", ["loss", "small_mtu"])
 @in_private_namespaces
 def test_recopy_stays_within_the_budget(create_cluster, fault):
@@ -53,5 +49,4 @@ def test_recopy_stays_within_the_budget(create_cluster, fault):
     start_time, initial_bytes = time.monotonic(), read_sent_bytes()
     time.sleep(10)
     bytes_per_second = (read_sent_bytes() - initial_bytes) / (time.monotonic() - start_time)
-    with check_known_bug():
-        assert bytes_per_second <= BUDGET
+    assert bytes_per_second <= BUDGET

@@ -102,6 +102,10 @@ class StreamChannel final : public Channel {
     if (stream_) stream_->set_send_deadline(deadline);
   }
 
+  std::optional<StreamTraffic> measure_traffic() const override {
+    return stream_ ? stream_->measure_traffic() : final_traffic_;
+  }
+
   void set_low_priority() override {
     if (stream_) stream_->set_low_priority();
   }
@@ -279,12 +283,14 @@ class StreamChannel final : public Channel {
     urgent_frames_.clear();
     normal_frames_.clear();
     handshake_timer_.reset();
+    final_traffic_ = measure_traffic();
     stream_.reset();
     if (shared->handlers.on_closed) shared->handlers.on_closed(error);
   }
 
   Runtime& runtime_;
   std::unique_ptr<Stream> stream_;  // Null once closed.
+  std::optional<StreamTraffic> final_traffic_;
   const std::string peer_name_;
   const Credential credential_;
   const std::shared_ptr<SharedState> shared_;

@@ -79,6 +79,8 @@ class Channel {
   virtual void set_send_deadline(MonotonicTime deadline) = 0;
   // See Stream::set_low_priority.
   virtual void set_low_priority() = 0;
+  // See Stream::measure_traffic. Once the channel is closed, returns the final values.
+  virtual std::optional<StreamTraffic> measure_traffic() const = 0;
   virtual void set_receive_paused(bool is_paused) = 0;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a fill flow puts on links with an MTU of 1,500. Sources pay these costs, and the budget
-// allocator reserves room for them.
+// What a fill flow puts on links with an MTU of 1,500. Sources pay these costs in advance, and the
+// budget allocator reserves room for them. FillPacer::charge_traffic charges any excess.
 
 #include <algorithm>
 #include <cstdint>

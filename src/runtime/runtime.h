@@ -10,6 +10,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,13 @@ struct PeerIdentity {
   // If the peer is a forked copy of a process, as a proxy's child is: a unique prefix of its id.
   std::string parent_id;
   PeerOrigin origin;
+};
+
+// The bytes of a stream's packets so far, with headers, acknowledgements and this end's
+// retransmissions. A value falls when the kernel's 32-bit packet count wraps.
+struct StreamTraffic {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
 };
 
 // An ordered, reliable byte stream. Destroying it closes it and discards unsent bytes.
@@ -77,6 +85,8 @@ class Stream {
   // Marks the packets that this end sends with the DSCP Lower Effort (RFC 8622). Call it before
   // returning to the event loop that connected the stream.
   virtual void set_low_priority() {}
+  // Empty if the operating system does not count this stream's packets.
+  virtual std::optional<StreamTraffic> measure_traffic() const { return std::nullopt; }
   // Applies back-pressure. A bounded number of bytes may still arrive after pausing.
   virtual void set_receive_paused(bool is_paused) = 0;
   // Whether the peer is known to have closed, even if bytes before the close are still unread.

@@ -10,6 +10,7 @@
 #include "runtime/host_cache.h"
 #include "runtime/process_identity.h"
 #include "runtime/send_queue.h"
+#include "runtime/tcp_traffic.h"
 
 namespace buddy {
 namespace {
@@ -356,6 +357,10 @@ class SocketStream final : public Stream {
     connection_->set_send_deadline(deadline);
   }
   void set_low_priority() override { connection_->set_low_priority(); }
+  std::optional<StreamTraffic> measure_traffic() const override {
+    const int socket = connection_->get_socket();
+    return measure_tcp_traffic(socket, get_own_address(socket).get_family() == AF_INET6);
+  }
   void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
   bool has_peer_closed() const override { return connection_->has_peer_closed(); }
   bool has_local_peer_closed() const override {

@@ -130,6 +130,8 @@ void FillFlow::handle_frame(Connection& /*connection*/, Frame& frame) {
   const SentFrame sent = unanswered_frames_.front();
   unanswered_frames_.pop_front();
   unanswered_bytes_ -= sent.window_bytes;
+  unanswered_cost_.forward_bytes -= sent.cost.forward_bytes;
+  unanswered_cost_.reverse_bytes -= sent.cost.reverse_bytes;
   if (!sent.is_open) record_delay(sent, reply);
   schedule_advance();
 
@@ -152,8 +154,23 @@ void FillFlow::handle_close(Connection& /*connection*/, const Error& /*error*/) 
   close_connection();
 }
 
+void FillFlow::charge_traffic() {
+  const auto traffic = connection_ ? connection_->get_channel().measure_traffic() : std::nullopt;
+  if (!traffic) return;
+  const StreamTraffic previous = std::exchange(charged_traffic_, *traffic);
+  pacer_.charge_traffic(
+      {traffic->sent_bytes - std::min(previous.sent_bytes, traffic->sent_bytes),
+       traffic->received_bytes - std::min(previous.received_bytes, traffic->received_bytes)},
+      {unanswered_cost_.forward_bytes + kConnectionCost.forward_bytes,
+       unanswered_cost_.reverse_bytes + kConnectionCost.reverse_bytes},
+      runtime_.get_time());
+}
+
 void FillFlow::close_connection() {
+  charge_traffic();
   connection_.reset();
+  charged_traffic_ = {};
+  unanswered_cost_ = {};
   target_time_ = MonotonicTime::min();
   unanswered_frames_.clear();
   unanswered_bytes_ = 0;
@@ -170,6 +187,7 @@ void FillFlow::schedule_advance(Duration delay) {
 }
 
 void FillFlow::advance_fills() {
+  charge_traffic();
   const MonotonicTime now = runtime_.get_time();
   if (fills_.empty() || pacer_.get_rate(now) == 0) return;
   const bool is_urgent = fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
@@ -250,7 +268,9 @@ bool FillFlow::try_send(const FillKey& key, const Fill& fill, const Header& head
   const uint64_t used_bytes =
       std::max(cost.forward_bytes,
                static_cast<uint64_t>(static_cast<double>(cost.reverse_bytes) / kMaxReverseShare));
-  unanswered_frames_.push_back({key, kIsOpen, used_bytes, now, fill.read_delay});
+  unanswered_frames_.push_back({key, kIsOpen, used_bytes, now, fill.read_delay, cost});
+  unanswered_cost_.forward_bytes += cost.forward_bytes;
+  unanswered_cost_.reverse_bytes += cost.reverse_bytes;
   if (!kIsOpen) window_.record_send(used_bytes, now);
   unanswered_bytes_ += used_bytes;
   return true;

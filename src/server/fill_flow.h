@@ -66,11 +66,14 @@ class FillFlow : private Connection::Handler {
     uint64_t window_bytes = 0;
     MonotonicTime send_time{};
     Duration read_delay{};
+    FillCost cost;
   };
 
   void handle_frame(Connection& connection, Frame& frame) override;
   void handle_close(Connection& connection, const Error& error) override;
   void close_connection();
+  // Passes the connection's packets since the last call to the pacer.
+  void charge_traffic();
   void check_target_expiry();
   void schedule_advance(Duration delay = Duration::zero());
   void record_delay(const SentFrame& sent, const FillReply& reply);
@@ -94,9 +97,11 @@ class FillFlow : private Connection::Handler {
   MonotonicTime target_time_ = MonotonicTime::min();
   std::unique_ptr<Timer> advance_timer_;
   std::unique_ptr<Connection> connection_;
+  StreamTraffic charged_traffic_;
   MonotonicTime next_connect_time_ = MonotonicTime::min();
   std::deque<SentFrame> unanswered_frames_;
   uint64_t unanswered_bytes_ = 0;
+  FillCost unanswered_cost_;
   BackgroundWindow window_;
   proto::FlowRate lease_;
   uint64_t min_chunk_bytes_ = 0;

@@ -17,6 +17,12 @@ constexpr uint64_t kMaxChunkBytes = kMiB;
 
 void FillPacer::set_lease(uint64_t bytes_per_second, MonotonicTime expiry, MonotonicTime now) {
   accrue_tokens(now);
+  for (TokenBucket* bucket : {&forward_, &reverse_}) {
+    // A deficit keeps its duration. That of a high rate would otherwise stop a low one for minutes.
+    if (bucket->token_bytes >= 0 || bytes_per_second >= leased_bytes_per_second_) continue;
+    bucket->token_bytes *=
+        static_cast<double>(bytes_per_second) / static_cast<double>(leased_bytes_per_second_);
+  }
   leased_bytes_per_second_ = bytes_per_second;
   if (is_bug_seeded("pacer_sends_twice_the_rate")) leased_bytes_per_second_ *= 2;
   expiry_ = expiry;
@@ -48,9 +54,22 @@ Duration FillPacer::try_consume(FillCost cost, MonotonicTime now) {
                                         reverse_.get_missing_bytes() / compute_reverse_rate(rate));
   if (delay_seconds > 0) return from_seconds(delay_seconds) + 1us;
   for (TokenBucket* bucket : {&forward_, &reverse_}) {
+    bucket->prepaid_bytes += bucket->awaited_bytes;
     bucket->token_bytes -= static_cast<double>(std::exchange(bucket->awaited_bytes, 0));
   }
   return Duration::zero();
+}
+
+void FillPacer::charge_traffic(FillCost measured, FillCost max_unsent, MonotonicTime now) {
+  accrue_tokens(now);
+  forward_.charge_traffic(measured.forward_bytes, max_unsent.forward_bytes);
+  reverse_.charge_traffic(measured.reverse_bytes, max_unsent.reverse_bytes);
+}
+
+void FillPacer::TokenBucket::charge_traffic(uint64_t measured_bytes, uint64_t max_unsent_bytes) {
+  const uint64_t paid_bytes = std::min(prepaid_bytes, measured_bytes);
+  token_bytes -= static_cast<double>(measured_bytes - paid_bytes);
+  prepaid_bytes = std::min(prepaid_bytes - paid_bytes, max_unsent_bytes);
 }
 
 void FillPacer::accrue_tokens(MonotonicTime now) {

@@ -8,7 +8,8 @@
 namespace buddy {
 
 // Paces one source-target flow to its leased rate. Link bytes are paid for before they are sent, so
-// in each direction any interval carries at most what the rate allows, plus one burst.
+// in each direction any interval carries at most what the rate allows, plus one burst. Bytes beyond
+// that estimate, such as retransmissions, are charged once measured, and delay the next frame.
 class FillPacer {
  public:
   // Replaces the lease. Nothing may be sent from `expiry` on.
@@ -23,16 +24,23 @@ class FillPacer {
   // Pays for `cost` and returns zero, or returns how long to wait before trying again.
   // Requires a positive rate.
   Duration try_consume(FillCost cost, MonotonicTime now);
+  // Charges the part of `measured`, the link bytes since the last call, that try_consume has not.
+  // Of an overpayment, at most `max_unsent` counts towards later calls.
+  void charge_traffic(FillCost measured, FillCost max_unsent, MonotonicTime now);
 
  private:
   struct TokenBucket {
     void accrue_tokens(double rate, Duration elapsed);
+    void charge_traffic(uint64_t measured_bytes, uint64_t max_unsent_bytes);
     double get_missing_bytes() const { return static_cast<double>(awaited_bytes) - token_bytes; }
 
     uint64_t min_burst_bytes = 0;
     // A frame larger than a burst may be saved up for.
     uint64_t awaited_bytes = 0;
+    // Negative while measured bytes are unpaid.
     double token_bytes = 0;
+    // Paid for, but not yet measured.
+    uint64_t prepaid_bytes = 0;
   };
 
   void accrue_tokens(MonotonicTime now);

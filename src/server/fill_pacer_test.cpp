@@ -65,6 +65,32 @@ TEST(FillPacerTest, LowerLeaseDiscardsTheSavedBurst) {
   EXPECT_LE(send_until(pacer, kStart + 1s, kStart + 2s), kMiB + kMiB / 10);
 }
 
+TEST(FillPacerTest, ChargesExcessTrafficDespiteEarlierOverpayments) {
+  FillPacer pacer;
+  pacer.set_lease(kMiB, kStart + 1h, kStart);
+  pacer.charge_traffic({send_until(pacer, kStart, kStart + 1min)}, {}, kStart + 1min);
+  pacer.charge_traffic({kMiB}, {}, kStart + 1min);
+  EXPECT_EQ(send_until(pacer, kStart + 1min, kStart + 1min + 800ms), 0U);
+  EXPECT_GT(send_until(pacer, kStart + 61s, kStart + 62s), kMiB * 9 / 10);
+}
+
+TEST(FillPacerTest, PrepaidTrafficIsNotChargedAgain) {
+  FillPacer pacer;
+  pacer.set_lease(kMiB, kStart + 1h, kStart);
+  const uint64_t sent_bytes = send_until(pacer, kStart, kStart + 1s);
+  pacer.charge_traffic({}, {sent_bytes}, kStart + 1s);
+  pacer.charge_traffic({sent_bytes}, {}, kStart + 1s);
+  EXPECT_GT(send_until(pacer, kStart + 1s, kStart + 2s), kMiB * 9 / 10);
+}
+
+TEST(FillPacerTest, LowerLeaseDoesNotProlongADeficit) {
+  FillPacer pacer;
+  pacer.set_lease(kGiB, kStart + 1h, kStart);
+  pacer.charge_traffic({8 * kMiB}, {}, kStart);
+  pacer.set_lease(16 * kKiB, kStart + 1h, kStart);
+  EXPECT_GT(send_until(pacer, kStart, kStart + 1s), 0U);
+}
+
 TEST(FillPacerTest, StopsWhenTheLeaseExpires) {
   FillPacer pacer;
   pacer.set_lease(kMiB, kStart + 1s, kStart);
