@@ -3,22 +3,31 @@
 #include <atomic>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
+#include "common/identifiers.h"
 #include "runtime/runtime.h"
 
 namespace buddy {
 
 // Shares the gateway's buffer memory among connections. Deep queues get only the first half. The
-// second is for light accounts, which hold one reservation or at most 1 MiB, and one of those takes
-// at most half of what is free. Stalled connections therefore leave memory for the others.
+// second is for light accounts, which hold one reservation or at most 1 MiB. Together, the accounts
+// of one volume take at most 4/5 of what other volumes leave, and 2/3 with reservations above 1
+// MiB. Any number of stalled connections to a volume therefore leave memory for other volumes, and
+// their large requests also for that volume's small ones.
 class MemoryBudget {
+  struct VolumeUsage {
+    size_t account_count = 0;
+    uint64_t used_bytes = 0;
+  };
+  using VolumeUsageMap = std::map<VolumeId, VolumeUsage>;
+
  public:
   class Account {
    public:
     // `on_available` runs from a timer when a refused reservation is worth repeating.
-    Account(MemoryBudget& budget, std::function<void()> on_available)
-        : budget_(budget), on_available_(std::move(on_available)) {}
+    Account(MemoryBudget& budget, VolumeId volume, std::function<void()> on_available);
     Account(const Account&) = delete;
     Account& operator=(const Account&) = delete;
     ~Account();
@@ -30,6 +39,7 @@ class MemoryBudget {
     friend class MemoryBudget;
 
     MemoryBudget& budget_;
+    const VolumeUsageMap::iterator volume_;
     std::function<void()> on_available_;
     uint64_t used_bytes_ = 0;
     bool is_waiting_ = false;
@@ -51,6 +61,7 @@ class MemoryBudget {
   uint64_t used_bytes_ = 0;
   std::atomic<uint64_t> unshared_bytes_ = 0;
   std::atomic<uint64_t>& total_bytes_;
+  VolumeUsageMap volumes_;
   std::list<Account*> waiting_accounts_;
   std::unique_ptr<Timer> notification_timer_;
 };

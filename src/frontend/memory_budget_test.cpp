@@ -9,17 +9,44 @@
 namespace buddy {
 namespace {
 
-TEST(MemoryBudgetTest, StalledConnectionsLeaveMemoryForAHealthyOne) {
-  SimulatedWorld world(/*seed=*/1);
-  MemoryBudget budget(world.add_host("gateway"), kGiB, 64 * kMiB);
-  // Far below the default of max_connections. Each holds one request that never finishes.
-  std::deque<MemoryBudget::Account> stalled_accounts;
-  while (stalled_accounts.size() < 2000)
-    static_cast<void>(stalled_accounts.emplace_back(budget, [] {}).try_reserve(kMiB));
-  EXPECT_LE(budget.get_used_bytes(), kGiB);
+class MemoryBudgetTest : public testing::Test {
+ protected:
+  // 2,000 is far below the default of max_connections. Each has one request that never finishes.
+  void add_stalled_accounts(uint64_t volume_count, uint64_t size_bytes) {
+    for (uint64_t index = 0; index < 2000; ++index) {
+      auto& account = accounts_.emplace_back(budget_, VolumeId{1 + index % volume_count}, [] {});
+      static_cast<void>(account.try_reserve(size_bytes));
+    }
+    EXPECT_LE(budget_.get_used_bytes(), kGiB);
+  }
 
-  MemoryBudget::Account healthy_account(budget, [] {});
-  if (!healthy_account.try_reserve(kMiB))
+  bool can_reserve(VolumeId volume, uint64_t size_bytes) {
+    return MemoryBudget::Account(budget_, volume, [] {}).try_reserve(size_bytes);
+  }
+
+ private:
+  SimulatedWorld world_{/*seed=*/1};
+  MemoryBudget budget_{world_.add_host("gateway"), kGiB, 64 * kMiB};
+  std::deque<MemoryBudget::Account> accounts_;
+};
+
+constexpr VolumeId kHealthyVolume{9999};
+
+TEST_F(MemoryBudgetTest, StalledConnectionsOfOneVolumeLeaveMemoryForAnother) {
+  for (const uint64_t size_bytes : {32 * kMiB, kMiB, 64 * kKiB}) {
+    add_stalled_accounts(/*volume_count=*/1, size_bytes);
+    EXPECT_TRUE(can_reserve(kHealthyVolume, 32 * kMiB));
+  }
+}
+
+TEST_F(MemoryBudgetTest, LargeRequestsLeaveMemoryForSmallOnesOfTheirVolume) {
+  add_stalled_accounts(/*volume_count=*/1, 2 * kMiB);
+  EXPECT_TRUE(can_reserve(VolumeId{1}, kMiB));
+}
+
+TEST_F(MemoryBudgetTest, StalledConnectionsOfManyVolumesLeaveMemoryForAnother) {
+  add_stalled_accounts(/*volume_count=*/2000, kMiB);
+  if (!can_reserve(kHealthyVolume, kMiB))
     GTEST_SKIP() << "Known miss: the budget does not know which volumes are stalled";
 }
 

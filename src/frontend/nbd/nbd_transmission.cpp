@@ -13,6 +13,7 @@ constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
 constexpr size_t kMaxExtentCount = 8192;
 // On a volume with limits, this bounds how long one connection's commands delay another's.
 constexpr Duration kRateWindowDuration = 250ms;
+constexpr Duration kCloseCheckInterval = 1s;
 
 uint64_t get_data_bytes(const nbd::RequestHeader& command) {
   const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
@@ -54,7 +55,9 @@ NbdTransmission::NbdTransmission(NbdSocket& socket, NegotiatedExport negotiated,
       on_idle_(std::move(on_idle)),
       queue_(context.runtime, context.command_groups, negotiated_.handle->get_volume(), socket,
              !negotiated_.is_read_only),
-      memory_(context.memory, [this] { socket_.resume_input(); }) {}
+      memory_(context.memory, negotiated_.handle->get_volume().get_info().id,
+              [this] { socket_.resume_input(); }),
+      close_check_timer_(context.runtime.create_timer([this] { close_if_abandoned(); })) {}
 
 void NbdTransmission::consume_input(ByteSpan& input) {
   queue_.handle_input();
@@ -86,7 +89,7 @@ bool NbdTransmission::consume_message(ByteSpan& input) {
   } else if (state_ == State::kWaitingForMemory && is_rate_window_full()) {
     is_waiting_for_rate_window_ = true;
     return false;
-  } else if (state_ == State::kWaitingForMemory && memory_.try_reserve(get_memory_bytes(header_))) {
+  } else if (state_ == State::kWaitingForMemory && try_reserve_memory()) {
     if (header_.command == nbd::kWrite) payload_ = Buffer::allocate(header_.length_bytes);
     state_ = State::kPayload;
   } else if (state_ == State::kPayload && partial_read_.fill(payload_.span(), input)) {
@@ -124,6 +127,23 @@ void NbdTransmission::disconnect() {
   socket_.stop_input();
   queue_.stop();
   if (is_idle()) on_idle_();
+}
+
+bool NbdTransmission::try_reserve_memory() {
+  if (memory_.try_reserve(get_memory_bytes(header_))) return true;
+  if (!close_check_timer_->is_started()) close_check_timer_->start(kCloseCheckInterval);
+  return false;
+}
+
+void NbdTransmission::close_if_abandoned() {
+  // Another refusal restarts the timer.
+  socket_.resume_input();
+  if (state_ != State::kWaitingForMemory || !socket_.is_accepting_input()) return;
+  // It may wait for its own memory, and a client that has only stopped sending awaits every reply.
+  if (!is_idle() || !queue_.is_empty() || socket_.get_unsent_bytes() > 0) return;
+  if (socket_.has_peer_closed() || socket_.has_local_peer_closed()) {
+    socket_.close_with_error("the client has closed while its request waited for total_buffer");
+  }
 }
 
 bool NbdTransmission::is_rate_window_full() const {

@@ -37,6 +37,10 @@ class NbdTransmission {
   bool consume_message(ByteSpan& input);
   void handle_header();
   void disconnect();
+  bool try_reserve_memory();
+  // A socket that is neither read nor written reports no close, so its session would keep the
+  // volume for as long as other connections keep their memory.
+  void close_if_abandoned();
   // Whether the volume's limits would keep a further command waiting in the volume's one queue.
   bool is_rate_window_full() const;
   void execute_due_commands();
@@ -72,6 +76,7 @@ class NbdTransmission {
   uint64_t submitted_bytes_ = 0;  // The data of commands_.
   bool is_waiting_for_rate_window_ = false;
   MemoryBudget::Account memory_;
+  const std::unique_ptr<Timer> close_check_timer_;
   // The part of memory_ that belongs to commands whose replies have been queued.
   uint64_t reply_bytes_ = 0;
 };
