@@ -6,6 +6,7 @@
 
 #include "checkers/violation.h"
 #include "control/lineage/lineage_queries.h"
+#include "control/restore/restore_guards.h"
 #include "replication/copy_record.h"
 #include "replication/reconfiguration/damaged_tail.h"
 #include "replication/wire_codec.h"
@@ -124,6 +125,8 @@ void StallChecker::poll() {
   const std::map<Path, Duration> previous_times = std::exchange(conditions_start_times_, {});
   for (const RequestWait& wait : list_waits()) {
     const Volume* volume = deployment_.get_state().volumes.find(wait.volume);
+    // A guest needs the name to reconnect.
+    if (wait.guest != nullptr && !is_name_confirmed(deployment_.get_state(), volume->name)) continue;
     const SimulatedProcess& origin = wait.guest != nullptr ? *wait.guest : *wait.client;
     for (const Copy& copy : volume->copies) {
       if (!are_conditions_met(*wait.client, *volume, copy)) continue;
@@ -143,7 +146,7 @@ std::vector<RequestWait> StallChecker::list_waits() {
   for (SimulatedClient& client : deployment_.get_clients()) {
     for (const auto& [id, attachment] : client.get_attachments()) {
       const Volume* volume = volumes.find(id);
-      if (volume == nullptr || attachment.submission_times.empty()) continue;
+      if (volume == nullptr || volume->is_unconfirmed || attachment.submission_times.empty()) continue;
       if (const auto wait = find_wait(client, *volume)) waits.push_back(*wait);
     }
   }
@@ -307,6 +310,8 @@ const SimulatedProcess* StallChecker::find_gateway(const SimulatedProcess& guest
 SequenceRanges StallChecker::find_awaited_blocks(const Volume& volume) {
   SequenceRanges awaited_blocks;
   for (const DiskId member : complete_disks_[volume.id]) {
+    // A truncated log may lack it.
+    if (deployment_.get_state().disks.find(member) == nullptr) continue;
     const SimulatedServer& server = deployment_.get_server(member);
     const auto is_absent = [&](const Copy& copy) {
       const SimulatedServer& other = deployment_.get_server(copy.disk);

@@ -32,8 +32,35 @@ class ControlPlaneRestore {
       RETURN_IF_ERROR(lineage_->pause());
       if (random_.generate_bool(0.5)) RETURN_IF_ERROR(copy_disk_before_recopy());
     }
-    destroy_control_plane();
+    destroy_control_plane(/*is_backup_of_this_log=*/true);
     RETURN_IF_ERROR(restore_backup());
+    if (random_.generate_bool(0.3)) RETURN_IF_ERROR(repeat_restore());
+    RETURN_IF_ERROR(finish_restore());
+    if (lineage_ != nullptr) RETURN_IF_ERROR(lineage_->finish());
+    return cluster_.verify_convergence();
+  }
+
+ private:
+  // The second loss interrupts the runbook or follows it. The backup is the first one, or one of
+  // the unconfirmed restore.
+  Result<> repeat_restore() {
+    ++observations_.counters["restore.repeated"];
+    const bool has_new_backup = random_.generate_bool(0.5);
+    if (has_new_backup) {
+      request_backup();
+      RETURN_IF_ERROR(wait_for_replies());
+    }
+    if (random_.generate_bool(0.5)) {
+      RETURN_IF_ERROR(finish_restore());
+    } else {
+      run_for_up_to(kReportDelay);
+    }
+    old_files_.reset();
+    destroy_control_plane(has_new_backup);
+    return restore_backup();
+  }
+
+  Result<> finish_restore() {
     RETURN_IF_ERROR(correct_server_modes());
     RETURN_IF_ERROR(confirm_restore());
     for (const auto& [id, name] : expected_names_) RETURN_IF_ERROR(confirm_volume(id, name));
@@ -43,11 +70,9 @@ class ControlPlaneRestore {
     workload_.start();
     cluster_.run_for(StallChecker::kStallBound + 1s);
     workload_.stop();
-    if (lineage_ != nullptr) RETURN_IF_ERROR(lineage_->finish());
-    return cluster_.verify_convergence();
+    return {};
   }
 
- private:
   void run_for_up_to(Duration duration) {
     cluster_.run_for(random_.generate_between(0s, duration));
   }
@@ -57,11 +82,7 @@ class ControlPlaneRestore {
     workload_.start();
     injector_.start();
     run_for_up_to(3s);
-    proto::AdminRequest request;
-    request.mutable_read_backup();
-    cluster_.get_administrator().submit_request(request, [this](Result<proto::AdminReply> reply) {
-      if (reply) *restore_request_.mutable_restore_backup() = reply->backup_chunk();
-    });
+    request_backup();
     run_for_up_to(10s);
     old_server_ = &random_.select_element(cluster_.get_servers());
     if (observations_.displaced_server.empty() && random_.generate_bool(0.6)) {
@@ -69,6 +90,18 @@ class ControlPlaneRestore {
     }
     run_for_up_to(10s);
     injector_.stop();
+    return wait_for_replies();
+  }
+
+  void request_backup() {
+    proto::AdminRequest request;
+    request.mutable_read_backup();
+    cluster_.get_administrator().submit_request(request, [this](Result<proto::AdminReply> reply) {
+      if (reply) *restore_request_.mutable_restore_backup() = reply->backup_chunk();
+    });
+  }
+
+  Result<> wait_for_replies() {
     if (finish_pending_requests(cluster_)) return {};
     return make_violation("restore: an administrative request is never answered");
   }
@@ -102,15 +135,13 @@ class ControlPlaneRestore {
     return {};
   }
 
-  void destroy_control_plane() {
+  void destroy_control_plane(bool is_backup_of_this_log) {
     // The pairs keep serving, so the servers' state goes beyond the last view.
     cluster_.record_fault("control_plane_loss", "all");
     for (SimulatedController& controller : cluster_.get_controllers()) controller.lose_power();
     // A repaired fault may start a controller up to 1 s later.
     cluster_.run_for(random_.generate_between(1s, 2s));
-    workload_.stop();
-    for (SimulatedClient& client : cluster_.get_clients()) client.lose_power();
-    for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.lose_power();
+    random_.generate_bool(0.3) ? stop_clients() : workload_.start();
     const double crash_probability = random_.select_element(kCrashProbabilities);
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (random_.generate_bool(crash_probability)) cluster_.crash_server(server);
@@ -119,17 +150,36 @@ class ControlPlaneRestore {
     CHECK(backup);
     // In a quarter of the schedules, an etcd member has the log up to the backup's record.
     const uint64_t record_count = backup->get_state().log_index;
-    has_sole_survivor_ = record_count % 4 == 0;
+    has_sole_survivor_ = is_backup_of_this_log && record_count % 4 == 0;
     observations_.counters["restore.sole_survivor"] += has_sole_survivor_ ? 1 : 0;
     const auto record_loss = [&] {
       const bool is_disk_old =
           old_files_ && !old_server_->is_destroyed() && cluster_.has_full_redundancy();
       if (is_disk_old) cluster_.roll_back_server(*old_server_, old_files_.value());
       observations_.counters["restore.old_disk"] += is_disk_old ? 1 : 0;
-      record_final_state();
+      if (!cluster_.get_state().is_restore_unconfirmed) record_final_state();
+      stop_clients_of_uncertain_volumes();
       record_outdated_records(backup->get_state());
     };
     cluster_.wipe_control_plane(record_loss, has_sole_survivor_ ? record_count : 0);
+  }
+
+  void stop_clients() {
+    workload_.stop();
+    for (SimulatedClient& client : cluster_.get_clients()) client.lose_power();
+    for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.lose_power();
+  }
+
+  // A deleted volume may return with other contents, and an unwritten one without its name.
+  void stop_clients_of_uncertain_volumes() {
+    const auto is_uncertain = [this](const auto& entry) {
+      return observations_.deleted_volumes.contains(entry.first) ||
+             !expected_names_.contains(entry.first);
+    };
+    for (SimulatedClient& client : cluster_.get_clients()) {
+      if (std::ranges::any_of(client.get_attachments(), is_uncertain)) client.lose_power();
+      observations_.counters["restore.attachment"] += client.get_attachments().size();
+    }
   }
 
   void record_final_state() {
@@ -220,7 +270,10 @@ class ControlPlaneRestore {
 
   Result<> confirm_restore() {
     proto::AdminRequest request;
-    request.mutable_confirm_restore();
+    for (const SimulatedServer& server : cluster_.get_servers()) {
+      if (!server.is_destroyed() && !server.is_duplicate())
+        request.mutable_confirm_restore()->add_expected_servers(server.get_name());
+    }
     // A disk that replaces a quarantined one may have only just registered.
     if (!cluster_.execute_request(request)) {
       RETURN_IF_ERROR(delete_refused_store());

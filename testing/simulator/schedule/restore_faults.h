@@ -7,6 +7,7 @@ namespace buddy {
 // Takes a backup under load and faults, destroys the control plane later, perhaps together with the
 // servers' power and with one disk rolled back, and follows the runbook's restore. Every volume
 // that was not deleted must return with its name and its acknowledged writes.
+// Clients mostly keep running, and the control plane may be lost a second time.
 // `lineage` is null, or has finished and is resumed.
 Result<> run_control_plane_restore(SimulatedCluster& cluster, LineageWorkload* lineage);
 

@@ -69,6 +69,12 @@ bool Workload::submit_burst(VolumeId volume) {
 void Workload::serve_volume(const Volume& volume) {
   if (LineageWorkload::owns_volume(volume)) return;
   const bool is_held = submit_burst(volume.id);
+  // A restore may bring a deleted volume back, and lists a volume before a view reports its name.
+  const Observations& observations = cluster_.get_observations();
+  if (observations.was_control_plane_wiped &&
+      (observations.deleted_volumes.contains(volume.id) || volume.name.starts_with("recovered-"))) {
+    return;
+  }
   SimulatedClient* selected = &random_.select_element(cluster_.get_clients());
   while (!selected->is_guest() && !cluster_.get_gateways().empty() && random_.generate_bool(0.8)) {
     selected = &random_.select_element(cluster_.get_clients());
