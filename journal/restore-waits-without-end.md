@@ -13,5 +13,7 @@ shorter log alone. The advice names the writes that this gives up, and the longe
 rejected, because no report shows that the shorter one's tail was committed. A copy that has received a later fill is still refused,
 because it may have block versions beyond its log (`UnstoredSuccessorTest.CanBeForcedIfTheLongestLogLacksOlderData`).
 
-**Still open.** Reads of
-the returned clone wait until it is deleted: deleting it automatically would rest on an inference about a lost record.
+**Reads of the returned clone** retried without end, because its primary takes a deleted parent for a sign of an outdated view.
+The controller now states the deletion in the view, and inherited blocks then read as damaged. Trusting the parent's answer alone
+could fail a slow read of a clone that has just become independent. Deleting the clone automatically would rest on an inference
+about a lost record (`FormerCloneTest.ReadOfAReturnedCloneWithoutItsSnapshotFails`).

@@ -126,6 +126,7 @@ void Leader::handle_volume_change(const StateChanges::ChangedVolume& change) {
     }
   }
   verifier_.handle_volume_change(change);
+  sessions_.announce_deleted_parent(change.id);
   if (volume != nullptr) {
     sessions_.send_view(context_.get_disk(volume->primary), change.id, volume);
     // Each proposer has several new buddies, so their views would be most of a failover's packets.

@@ -126,7 +126,8 @@ void StallChecker::poll() {
   for (const RequestWait& wait : list_waits()) {
     const Volume* volume = deployment_.get_state().volumes.find(wait.volume);
     // A guest needs the name to reconnect.
-    if (wait.guest != nullptr && !is_name_confirmed(deployment_.get_state(), volume->name)) continue;
+    if (wait.guest != nullptr && !is_name_confirmed(deployment_.get_state(), volume->name))
+      continue;
     const SimulatedProcess& origin = wait.guest != nullptr ? *wait.guest : *wait.client;
     for (const Copy& copy : volume->copies) {
       if (!are_conditions_met(*wait.client, *volume, copy)) continue;
@@ -146,7 +147,8 @@ std::vector<RequestWait> StallChecker::list_waits() {
   for (SimulatedClient& client : deployment_.get_clients()) {
     for (const auto& [id, attachment] : client.get_attachments()) {
       const Volume* volume = volumes.find(id);
-      if (volume == nullptr || volume->is_unconfirmed || attachment.submission_times.empty()) continue;
+      if (volume == nullptr || volume->is_unconfirmed || attachment.submission_times.empty())
+        continue;
       if (const auto wait = find_wait(client, *volume)) waits.push_back(*wait);
     }
   }

@@ -1,6 +1,7 @@
 #include "control/admin/volume_health.h"
 
 #include "control/admin/waiting_disks.h"
+#include "control/lineage/lineage_queries.h"
 #include "rpc/lineage.h"
 
 namespace buddy {
@@ -14,17 +15,6 @@ VolumeHealth make_unavailable(std::string_view reason, std::string_view remedy) 
 
 VolumeHealth make_degraded(std::string_view reason, std::string_view remedy) {
   return {proto::VOLUME_DEGRADED, reason, remedy};
-}
-
-// Only a restore that undoes a clone's deletion causes this.
-bool is_parent_snapshot_deleted(const ClusterState& state, const Volume& volume) {
-  if (!volume.get_lineage().has_parent()) return false;
-  const proto::SnapshotReference& snapshot = volume.get_lineage().parent();
-  const Volume* parent = state.volumes.find(VolumeId{snapshot.volume()});
-  if (parent == nullptr) return state.is_deleted(VolumeId{snapshot.volume()});
-  const proto::Lineage& lineage = parent->get_lineage();
-  return !parent->is_unconfirmed && snapshot.sequence() <= lineage.decided_sequence() &&
-         find_snapshot(lineage, snapshot.sequence(), &proto::VolumeSnapshot::sequence) == nullptr;
 }
 
 // For a started volume whose configuration does not serve.

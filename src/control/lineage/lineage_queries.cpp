@@ -20,6 +20,16 @@ const Volume* find_parent(const ClusterState& state, const Volume& volume) {
   return state.volumes.find(VolumeId{volume.get_lineage().parent().volume()});
 }
 
+bool is_parent_snapshot_deleted(const ClusterState& state, const Volume& volume) {
+  if (!volume.get_lineage().has_parent()) return false;
+  const proto::SnapshotReference& snapshot = volume.get_lineage().parent();
+  const Volume* parent = state.volumes.find(VolumeId{snapshot.volume()});
+  if (parent == nullptr) return state.is_deleted(VolumeId{snapshot.volume()});
+  const proto::Lineage& lineage = parent->get_lineage();
+  return !parent->is_unconfirmed && snapshot.sequence() <= lineage.decided_sequence() &&
+         find_snapshot(lineage, snapshot.sequence(), &proto::VolumeSnapshot::sequence) == nullptr;
+}
+
 Result<> check_confirmed(const Volume& volume) {
   if (!volume.is_unconfirmed) return {};
   return make_error(ErrorCode::kFailedPrecondition,

@@ -14,6 +14,9 @@ namespace buddy {
 // The volume from whose snapshot `volume` still reads, or null.
 const Volume* find_parent(const ClusterState& state, const Volume& volume);
 
+// Only a restore that undoes a clone's deletion causes this.
+bool is_parent_snapshot_deleted(const ClusterState& state, const Volume& volume);
+
 // Fails if a restore has not yet established the size and the lineage of `volume`.
 Result<> check_confirmed(const Volume& volume);
 

@@ -1,5 +1,6 @@
 #include "control/membership/server_sessions.h"
 
+#include "control/lineage/lineage_queries.h"
 #include "control/state/view_codec.h"
 
 namespace buddy {
@@ -94,6 +95,9 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
   view.set_is_partner_lost(volume->is_member(recipient.id) &&
                            volume->find_copy(volume->get_other_member(recipient.id)) == nullptr);
   encode_restore_fields(*volume, view);
+  if (view.lineage().has_parent())
+    view.mutable_lineage()->set_is_parent_deleted(
+        is_parent_snapshot_deleted(context_.state, *volume));
   view.set_has_diverged(recipient.has_diverged_copy(id));
   add_address(recipient, volume->primary);
   add_address(recipient, volume->buddy);
@@ -119,6 +123,16 @@ void ServerSessions::send_view(const Disk& recipient, VolumeId id, const Volume*
     proto::CopyCoverage& unrecorded = *view.add_unrecorded_copies();
     unrecorded.set_disk(to_integer(disk->id));
     unrecorded.set_watermark_limit(limit);
+  }
+}
+
+void ServerSessions::announce_deleted_parent(VolumeId parent) {
+  const ClusterState& state = context_.state;
+  for (auto entry = state.clones.lower_bound({parent, VolumeId{}});
+       entry != state.clones.end() && entry->first == parent; ++entry) {
+    const Volume& clone = *state.volumes.find(entry->second);
+    if (is_parent_snapshot_deleted(state, clone))
+      send_view(context_.get_disk(clone.primary), clone.id, &clone);
   }
 }
 

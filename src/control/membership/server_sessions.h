@@ -30,6 +30,8 @@ class ServerSessions {
   // Call it for each disk that a message to `recipient` names.
   void add_address(const Disk& recipient, DiskId named_disk);
   void announce_address(const Disk& disk);
+  // Sends a view to the primary of each clone whose snapshot `parent` no longer has.
+  void announce_deleted_parent(VolumeId parent);
 
   // Does nothing without a session. `volume` is null if it has been deleted.
   void send_view(const Disk& recipient, VolumeId id, const Volume* volume);

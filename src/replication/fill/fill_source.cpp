@@ -15,6 +15,14 @@ VolumeId get_source_volume(const proto::FillOrder& order) {
   return VolumeId{order.has_parent() ? order.parent().volume() : order.volume()};
 }
 
+// Only the fills from an independent volume include kParentVersion.
+bool lacks_ordered_parent_blocks(const CopyState& copy, const proto::FillOrder& order) {
+  proto::Lineage lineage;
+  lineage.set_has_copied_parent(order.needs_parent_blocks());
+  return decode_ranges(order.ranges()).contains(kParentVersion) &&
+         lacks_parent_blocks(copy, lineage);
+}
+
 }  // namespace
 
 bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) {
@@ -24,7 +32,7 @@ bool FillSource::accept_order(ReplicaHost& host, const proto::FillOrder& order) 
   if (copy != nullptr && Epoch{order.number()} < copy->promise &&
       !is_bug_seeded("fill_source_is_not_fenced"))
     return false;
-  if (copy != nullptr && order.needs_parent_blocks() && !has_parent_blocks(*copy) &&
+  if (copy != nullptr && lacks_ordered_parent_blocks(*copy, order) &&
       !is_bug_seeded("source_without_parent_blocks_fills")) {
     host.retire_disk(fmt::format("volume {}: the fill source lacks its parent's blocks", volume));
     return false;

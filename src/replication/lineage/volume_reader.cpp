@@ -96,6 +96,7 @@ void VolumeReader::get_allocation(BlockRange range, Sequence as_of, RunCallback 
 void VolumeReader::add_parent_allocation(uint64_t first_block, std::vector<AllocationRun> changes,
                                          std::vector<AllocationRun> runs,
                                          const RunCallback& callback) {
+  if (view_.get_lineage().is_parent_deleted()) return callback(ReplyStatus::kDamaged, {});
   const uint64_t length_bytes = count_blocks(runs) * kBlockBytes;
   parent_->get_block_status(
       first_block * kBlockBytes, length_bytes,
@@ -207,7 +208,9 @@ void VolumeReader::read_runs(BlockRange range, const std::vector<AllocationRun>&
                              ReplyStatus status, const Buffer& part) {
       read->finish_part(offset, status, part);
     };
-    if (run.is_zero || (is_bug_seeded("parent_overwrites_clone") && runs.size() > 1)) {
+    if (run.is_zero && view_.get_lineage().is_parent_deleted()) {
+      on_part(ReplyStatus::kDamaged, {});
+    } else if (run.is_zero || (is_bug_seeded("parent_overwrites_clone") && runs.size() > 1)) {
       parent_->read(block * kBlockBytes, run.block_count * kBlockBytes,
                     [on_part](const Result<Buffer>& part) {
                       part ? on_part(ReplyStatus::kOk, *part)

@@ -1,7 +1,6 @@
 // Clones whose parent the control log does not name correctly.
 
 #include "admin/snapshot_requests.h"
-#include "simulator/known_miss.h"
 #include "simulator/scenarios/new_client.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -133,8 +132,7 @@ TEST_F(FormerCloneTest, ReadOfAReturnedCloneWithoutItsSnapshotFails) {
   ASSERT_TRUE(cluster->get_state().volume_ids.contains("clone"));
   const auto read = read_as_new_client(*cluster, "clone", 0);
   ASSERT_FALSE(read && *read);
-  check_known_failure(read && !is_retryable(read->error().code),
-                      "a read waits for a parent snapshot that no longer exists");
+  EXPECT_TRUE(read && !is_retryable(read->error().code));
 }
 
 }  // namespace
