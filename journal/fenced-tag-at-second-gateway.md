@@ -20,8 +20,7 @@ Each writable open and its end now cost a commit. A fenced anonymous writer, whi
 until its file was deleted, now makes every gateway do so,
 until `buddy volume forget-clients`.
 
-Two cases remain. A volume keeps 256 records, and its records end with it, so after a forced deletion only the client's
-own gateway refuses it on a new volume of that name.
+Later fixes cover a [full table](evicted-writer-counted-as-new.md) and a [deleted volume](guest-of-deleted-volume.md).
 
 ## Failed attempts and wrong guesses
 

@@ -132,19 +132,46 @@ def test_guest_counts_as_attached_while_its_gateway_is_stopped(cluster, has_writ
         assert guest.write(0x12)
 
 
-@known_bug("only its own gateway knows a client of a volume that was deleted by force")
-def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway(cluster):
+def delete_by_force(cluster):
+    cluster.run("volume", "delete", "disk", "--force")
+
+
+def delete_after_another_write(cluster):
+    write_as_new_client(cluster)
+    cluster.run("volume", "delete", "disk")
+
+
+def delete_with_an_unused_successor(cluster):
+    delete_by_force(cluster)
+    cluster.create_volume("disk")
+    cluster.run("volume", "delete", "disk")
+
+
+def delete_without_servers(cluster):
+    servers = list(cluster.get_servers())
+    cluster.pause(*servers)
+    delete_by_force(cluster)
+    cluster.resume(*servers)
+    cluster.run("status", "--wait", "60s")
+
+
+@pytest.mark.parametrize("delete_volume", [
+    delete_by_force, delete_after_another_write, delete_with_an_unused_successor,
+    delete_without_servers])
+def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway(
+        cluster, delete_volume):
     with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
           start_single_process_proxy(first, second) as proxy,
           start_qemu(proxy, export_name="disk+vm") as guest):
         assert guest.write(0x11)
         first.kill()
-        cluster.run("volume", "delete", "disk", "--force")
+        delete_volume(cluster)
         cluster.create_volume("disk")
         cluster.read_volume("disk", 4 * KIB)
-        has_written = guest.write(0xaa)
-        with check_known_bug():
-            assert not has_written
+        assert not guest.write(0xaa)
+    assert try_write(cluster.get_uri("disk+new"), 0x22) == (delete_volume != delete_without_servers)
+    cluster.run("volume", "forget-clients", "disk")
+    assert try_write(cluster.get_uri("disk+vm"), 0x33)
 
 
 @pytest.mark.parametrize("has_proxy", [

@@ -6,6 +6,7 @@
 #include "common/quantities.h"
 #include "config/client_config.h"
 #include "rpc/admin_ticket.h"
+#include "rpc/client_key_set.h"
 
 namespace buddy {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kEpochChangeTimeout = 30s;
 constexpr Duration kDetachPollInterval = 20ms;
 // A primary may not have seen the end of the previous reservation yet, so a request is repeated.
 constexpr Duration kReservationRetryTimeout = 3s;
+// How long a forced deletion waits for the volume's primary.
+constexpr Duration kForcedDeletionTimeout = 5s;
 
 Result<proto::AdminReply> check_reply(proto::AdminReply reply) {
   if (reply.error_code() == 0) return reply;
@@ -147,8 +150,51 @@ Result<AttachmentStatus> AdminClient::control_attachment(const std::string& name
 Result<> AdminClient::delete_volume(const std::string& name, bool is_forced) {
   proto::AdminRequest request;
   request.mutable_delete_volume()->set_name(name);
-  return (is_forced ? call(request) : call_with_reservation(name, is_forced, request))
-      .map([](const proto::AdminReply&) {});
+  Result<proto::AdminReply> reply = is_forced ? call_with_forced_reservation(request)
+                                              : call_with_reservation(name, is_forced, request);
+  if (is_forced && !reply && reply.error().code == ErrorCode::kFenced) {
+    // The clients are unknown. An untagged process reconnects to the gateway that has its session.
+    ClientKeySet keys;
+    keys.insert_kind(ClientKind::kTag);
+    keys.insert_kind(ClientKind::kAnonymous);
+    request.mutable_delete_volume()->set_client_keys(keys.encode_keys());
+    request.mutable_delete_volume()->clear_reservation();
+    reply = call(request);
+  }
+  return reply.map([](const proto::AdminReply&) {});
+}
+
+Result<proto::AdminReply> AdminClient::call_with_forced_reservation(proto::AdminRequest& deletion) {
+  proto::DeleteVolume& fields = *deletion.mutable_delete_volume();
+  proto::AdminRequest query;
+  query.mutable_show_volume()->set_name(fields.name());
+  const auto shown = call(query);
+  RETURN_IF_ERROR(shown);
+  const proto::VolumeDescription& volume = shown->volume();
+  fields.set_expected_volume(volume.id());
+  const auto refuse = [&] {
+    return make_error(ErrorCode::kFenced, "volume '{}' cannot be reserved", volume.name());
+  };
+  // The controller refuses most volumes with snapshots, whose clients must then not be stalled.
+  if (volume.reason() == kUnconfirmedReason || !volume.snapshots().empty()) return refuse();
+  fields.mutable_reservation()->set_volume(volume.id());
+  if (volume.epoch() == 0) return call(deletion);
+  // Leaves time for the deletion itself.
+  const Duration timeout = limit_timeout(3 * kForcedDeletionTimeout) / 3;
+  const MonotonicTime deadline = loop_->get_time() + std::min(kDetachTimeout, timeout);
+  Result<AttachmentStatus> status = control_attachment(volume.name(), {}, timeout);
+  // A client that has just ended must be able to open the next volume of this name.
+  while (status && !describe_holder(*status).empty() && loop_->get_time() < deadline) {
+    pause(kDetachPollInterval);
+    status = control_attachment(volume.name(), {}, timeout);
+  }
+  if (!status || status->volume != VolumeId{volume.id()}) return refuse();
+  status = control_attachment(volume.name(), {AttachmentCommand::Kind::kReserveForForcedDeletion},
+                              timeout);
+  if (!status || status->volume != VolumeId{volume.id()}) return refuse();
+  fields.mutable_reservation()->set_number(status->reservation);
+  fields.set_client_keys(status->client_keys);
+  return call(deletion);
 }
 
 Result<proto::AdminReply> AdminClient::roll_back_volume(const std::string& path, bool is_forced) {
@@ -173,10 +219,11 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
     RETURN_IF_ERROR(shown);
     // A repetition must not reach a later volume of that name.
     if (reservation.volume() == 0) reservation.set_volume(shown->volume().id());
-    const Result<uint64_t> number =
+    const Result<AttachmentStatus> status =
         reserve_volume(shown->volume(), is_rollback, is_forced, generation);
-    RETURN_IF_ERROR(number);
-    reservation.set_number(*number);
+    RETURN_IF_ERROR(status);
+    reservation.set_number(status->reservation);
+    if (!is_rollback) request.mutable_delete_volume()->set_client_keys(status->client_keys);
     if (!deadline) deadline = loop_->get_time() + limit_timeout(kReservationRetryTimeout);
     Result<proto::AdminReply> reply = call(request, is_rollback ? kRollbackTimeout : kReplyTimeout);
     if (reply || reply.error().code != ErrorCode::kFenced) return reply;
@@ -187,9 +234,9 @@ Result<proto::AdminReply> AdminClient::call_with_reservation(const std::string& 
   }
 }
 
-Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& volume,
-                                             bool is_rollback, bool is_forced,
-                                             std::optional<uint64_t>& generation) {
+Result<AttachmentStatus> AdminClient::reserve_volume(const proto::VolumeDescription& volume,
+                                                     bool is_rollback, bool is_forced,
+                                                     std::optional<uint64_t>& generation) {
   using Kind = AttachmentCommand::Kind;
   const std::string& name = volume.name();
   // The controller could not end a reservation of such a volume.
@@ -203,7 +250,7 @@ Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& vol
   }
   if (volume.epoch() == 0) {  // It has never started.
     generation = 0;
-    return 0;
+    return AttachmentStatus();
   }
   const auto check_status = [&](const AttachmentStatus& status) -> Result<> {
     if (status.volume != VolumeId{volume.id()}) {
@@ -234,7 +281,7 @@ Result<uint64_t> AdminClient::reserve_volume(const proto::VolumeDescription& vol
       if (status) {
         RETURN_IF_ERROR(check_status(*status));
         generation = status->generation;
-        return status->reservation;
+        return status;
       }
       if (status.error().code != ErrorCode::kAttachedElsewhere) {
         return tl::unexpected(make_unchecked_error(status.error(), is_rollback));

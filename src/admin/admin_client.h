@@ -52,13 +52,16 @@ class AdminClient {
   Result<proto::AdminReply> roll_back_volume(const std::string& path, bool is_forced);
 
  private:
+  // Completes and sends `deletion`. Fails with kFenced if the volume cannot be reserved, or the
+  // reservation has ended.
+  Result<proto::AdminReply> call_with_forced_reservation(proto::AdminRequest& deletion);
   // Sends a deletion or a rollback of volume `name` with a reservation from its primary.
   Result<proto::AdminReply> call_with_reservation(const std::string& name, bool is_forced,
                                                   proto::AdminRequest request);
-  // Returns the reservation's number. `is_forced` needs `is_rollback`. The first call sets
+  // Returns the reservation's status. `is_forced` needs `is_rollback`. The first call sets
   // `generation`, and a later one fails if the volume's attach generation differs from it.
-  Result<uint64_t> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
-                                  bool is_forced, std::optional<uint64_t>& generation);
+  Result<AttachmentStatus> reserve_volume(const proto::VolumeDescription& volume, bool is_rollback,
+                                          bool is_forced, std::optional<uint64_t>& generation);
   Duration limit_timeout(Duration timeout) const;
   void send_request();
   void handle_frame(const Frame& frame);

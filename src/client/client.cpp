@@ -126,6 +126,8 @@ VolumeRequest make_control_request(const AttachmentCommand& command, uint64_t si
       return {.operation = Operation::kReserve};
     case AttachmentCommand::Kind::kReserveByForce:
       return {.operation = Operation::kReserve, .flags = kForceFlag};
+    case AttachmentCommand::Kind::kReserveForForcedDeletion:
+      return {.operation = Operation::kReserve, .argument = kIgnoreAllClients, .flags = kForceFlag};
     default:
       return {.operation = Operation::kInspect};
   }

@@ -78,6 +78,8 @@ struct AttachmentCommand {
     kReserve,
     // The same, but only a connected client counts.
     kReserveByForce,
+    // The same, but no client counts.
+    kReserveForForcedDeletion,
     // The NBD clients that can no longer write count as new again, except in their gateways' files.
     kForgetClients,
   };
@@ -104,6 +106,9 @@ struct AttachmentStatus {
   uint64_t generation = 0;
   // The number of the reservation in force, or 0.
   uint64_t reservation = 0;
+  // Only from a reservation, which has no descriptions: the ClientKeySet of the NBD clients that
+  // may still reconnect.
+  std::string client_keys;
 };
 
 struct BlockStatus {

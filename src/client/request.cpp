@@ -67,7 +67,12 @@ void pass_result(VolumeRequest& request,
                           .volume = report.volume,
                           .generation = report.generation,
                           .reservation = report.reservation};
-  std::istringstream lines({reinterpret_cast<const char*>(payload.data()), payload.size()});
+  const std::string text(reinterpret_cast<const char*>(payload.data()), payload.size());
+  if (request.operation == Operation::kReserve) {
+    status.client_keys = text;
+    return callback(std::move(status));
+  }
+  std::istringstream lines(text);
   if (report.has_holder != 0) std::getline(lines, status.holder.emplace());
   for (std::string line; std::getline(lines, line);) {
     (report.has_standbys != 0 ? status.standbys : status.readers).push_back(line);

@@ -42,7 +42,8 @@ enum class ClientState : uint16_t {
   // Only in a request: as kOpen, but a void claim is not inserted. The volume may have removed its
   // record since, because the client has continued elsewhere.
   kReopened,
-  // Only in a reply, without a claim: the client may have a session of which only its key is left.
+  // Only in a reply, without a claim: the client may have a session of which only its key is left,
+  // possibly that of a deleted volume with the same name.
   kEvicted,
 };
 
@@ -74,6 +75,11 @@ inline std::vector<ClientRecord> decode_client_records(ByteSpan bytes) {
   for (ClientRecord record; consume_struct(bytes, record);) records.push_back(record);
   return records;
 }
+
+// As length_bytes of Operation::kReserve with kForceFlag: not even a connected client counts. In
+// the reply to any kReserve, the ClientKeySet of the volume's NBD clients replaces the
+// descriptions.
+inline constexpr uint64_t kIgnoreAllClients = 1;
 
 // The payload of Operation::kRequestClaim.
 struct ClaimRequest {

@@ -64,9 +64,14 @@ Result<> VolumeCreator::create_volumes(const proto::RecordedRequest& record,
     *volume_entry.mutable_specification() = volume.specification;
     volume_entry.DiscardUnknownFields();
     volume_entry.set_creation_request_id(record.id());
-    if (volume.parent) {
+    if (volume.parent) *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
+    const auto& deleted_clients = context_.state.deleted_volume_clients;
+    if (const auto deleted = deleted_clients.find(volume.specification.name());
+        deleted != deleted_clients.end()) {
+      volume_entry.mutable_lineage()->set_predecessor_client_keys(deleted->second.client_keys());
+    }
+    if (volume_entry.has_lineage()) {
       volume_entry.mutable_lineage()->set_revision(to_integer(context_.allocate_epoch()));
-      *volume_entry.mutable_lineage()->mutable_parent() = *volume.parent;
     }
     if (&volume == &volumes->back() && !is_bug_seeded("creation_is_repeated_after_deletion"))
       *entry.mutable_request() = record;

@@ -69,6 +69,7 @@ TEST(ControlLogFormatTest, SnapshotLoadsWithoutLoss) {
 TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   proto::LogRecord record = parse_record(R"(format_version: 1 term: 2 previous_nonce: 8
       entries <record_saved_tail: 5>
+      entries <put_deleted_volume_clients <name: 'u' deletion_epoch: 9 client_keys: 'keys'>>
       entries <set_rate_ceiling <source: 1 target: 2 bytes_per_second: 8>>
       entries <vouch <disks: 0>> entries <record_divergence <volume: 4 disk: 0>>)");
   // The limit 60 for volume 3 on disk 1, as version 0.2.0 writes it.
@@ -82,6 +83,7 @@ TEST(ControlLogFormatTest, SnapshotKeepsVouchResultsAndRateCeilings) {
   EXPECT_EQ(state.disks_by_index[1]->watermark_limits.at(VolumeId{3}), 60);
   EXPECT_EQ(state.diverged_volumes, std::set{VolumeId{4}});
   EXPECT_EQ(state.volumes_with_saved_tail, std::set{VolumeId{5}});
+  EXPECT_EQ(state.deleted_volume_clients.at("u").client_keys(), "keys");
   EXPECT_EQ(state.rate_ceilings.at({DiskId{1}, DiskId{2}}).bytes_per_second(), 8);
 }
 

@@ -191,9 +191,10 @@ Result<WriteClaim> ClientMatcher::restrict_claim(const ClaimGrant& grant,
     if (record.state == ClientState::kEvicted) {
       return make_refusal(
           Match::kPossible,
-          fmt::format("the volume has dropped that session among too many that ended without "
-                      "NBD_CMD_DISC (stop their clients, and run `buddy volume forget-clients {}`)",
-                      client_.volume_name));
+          fmt::format(
+              "that session was one of a deleted volume with this name, or one of too many without "
+              "NBD_CMD_DISC (stop those clients, and run `buddy volume forget-clients {}`)",
+              client_.volume_name));
     }
     const Match match = is_own(record) ? Match::kCertain : Match::kPossible;
     const bool is_current = record.is_current(info.owner);

@@ -22,7 +22,9 @@ class LineageExecutor {
   // The arguments outlive this object.
   LineageExecutor(ReplicaHost& host, const VolumeView& view, PrimaryLog& log, AttachFence& fence,
                   VolumeReader& reader)
-      : host_(host), view_(view), log_(log), fence_(fence), reader_(reader) {}
+      : host_(host), view_(view), log_(log), fence_(fence), reader_(reader) {
+    fence.set_predecessor_client_keys(view.get_lineage().predecessor_client_keys());
+  }
 
   // Call it when the log has progressed.
   void advance() {

@@ -128,8 +128,11 @@ AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
   if (is_reserved() && operation != Operation::kReserve) return ReplyStatus::kRollingBack;
   if (!record_change(request)) return ReplyStatus::kSuperseded;
   if (is_change_in_flight()) return ReplyStatus::kUnavailable;
-  const Decision decision = decide_operation(request, decided_reservation);
-  if (const auto* attachment = std::get_if<Attachment>(&decision)) {
+  Decision decision = decide_operation(request, decided_reservation);
+  if (auto* attachment = std::get_if<Attachment>(&decision)) {
+    if (attachment->last_owner != 0 && operation != Operation::kForgetClients) {
+      inherit_clients(*attachment);
+    }
     if (attachment->generation != newest_.generation) {
       highest_connection_number_ = 0;
       mark_disconnected_readers();
@@ -168,6 +171,7 @@ bool AttachFence::are_reads_blocked() const {
 Attachment AttachFence::begin_rollback(Sequence snapshot) {
   const uint64_t owner = generate_owner();
   std::erase_if(users_, [](const auto& user) { return user.second.owner != 0; });
+  inherit_clients(newest_);
   return newest_ = {.generation = newest_.generation + 1,
                     .client = ClientId{2 * snapshot},
                     .owner = owner,
@@ -228,6 +232,11 @@ Buffer AttachFence::make_report(const PendingRequest& request) const {
   if (has_permit()) {
     report.handover_seconds =
         std::chrono::ceil<std::chrono::seconds>(permit_deadline_ - runtime_.get_time()).count();
+  }
+  if (operation == Operation::kReserve) {
+    Attachment inherited = newest_;
+    inherit_clients(inherited);
+    lines = ClientTable(inherited.client_records).encode_all_keys();
   }
   Buffer payload = Buffer::allocate(sizeof(report) + lines.size());
   copy_bytes(std::as_bytes(std::span(lines)), copy_bytes(encode_struct(report), payload.data()));
@@ -349,7 +358,10 @@ AttachFence::Decision AttachFence::decide_reservation(const PendingRequest& requ
     if (!list_clients().empty() || has_possible_writer()) return ReplyStatus::kAttachedElsewhere;
     if (may_omit_clients()) return ReplyStatus::kWaitingForWriter;
   }
-  if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk) return status;
+  if (request.header.length_bytes != kIgnoreAllClients) {
+    if (const ReplyStatus status = check_other_writers({}); status != ReplyStatus::kOk)
+      return status;
+  }
   // A repetition does not extend it. Of several requesters, the controller admits one.
   if (is_unused) return ReplyStatus::kOk;
   reservation_deadline_ = runtime_.get_time() + kReservationTimeout;
@@ -359,11 +371,7 @@ AttachFence::Decision AttachFence::decide_reservation(const PendingRequest& requ
 }
 
 AttachFence::Decision AttachFence::decide_claim_request(const PendingRequest& request) const {
-  if (newest_.last_owner == 0) {
-    Attachment numbered = newest_;
-    numbered.owner = numbered.last_owner = generate_owner();
-    return numbered;
-  }
+  if (newest_.last_owner == 0) return make_first_owner();
   if (is_standby_request(request) || has_flag(request.header, kForceFlag)) return ReplyStatus::kOk;
   const ReplyStatus status = check_other_writers(request);
   if (status == ReplyStatus::kAttachedElsewhere) return ReplyStatus::kOk;
@@ -386,9 +394,23 @@ AttachFence::Decision AttachFence::decide_client_record(const PendingRequest& re
 }
 
 AttachFence::Decision AttachFence::forget_clients() const {
+  if (newest_.last_owner == 0) return make_first_owner();
   ClientTable table(newest_.client_records);
   table.remove_fenced_records(newest_.owner);
   return replace_client_records(table.encode_records());
+}
+
+Attachment AttachFence::make_first_owner() const {
+  Attachment numbered = newest_;
+  numbered.owner = numbered.last_owner = generate_owner();
+  return numbered;
+}
+
+void AttachFence::inherit_clients(Attachment& changed) const {
+  if (newest_.last_owner != 0) return;
+  ClientTable table(changed.client_records);
+  table.insert_evicted_keys(predecessor_client_keys_);
+  changed.client_records = table.encode_records();
 }
 
 AttachFence::Decision AttachFence::replace_client_records(std::string client_records) const {

@@ -45,6 +45,9 @@ class AttachFence {
 
   AttachFence(Runtime& runtime, const CopyState& copy, ClientDirectory& clients);
 
+  // Those of the volume's lineage. Call it before the first request.
+  void set_predecessor_client_keys(std::string keys) { predecessor_client_keys_ = std::move(keys); }
+
   // Records the request's connection number, and returns kOk if the request may take effect now.
   // A write is checked on arrival and again when it enters the log.
   ReplyStatus check_request(const PendingRequest& request);
@@ -115,6 +118,9 @@ class AttachFence {
   Decision decide_claim_request(const PendingRequest& request) const;
   Decision decide_client_record(const PendingRequest& request) const;
   Decision forget_clients() const;
+  Attachment make_first_owner() const;
+  // The entry that gives the volume its first owner number also stores its predecessor's clients.
+  void inherit_clients(Attachment& changed) const;
   Decision replace_client_records(std::string client_records) const;
   Decision decide_attach(const PendingRequest& request);
   Decision decide_claimed_attach(const PendingRequest& request, const WriteClaim& claim);
@@ -139,6 +145,7 @@ class AttachFence {
   Runtime& runtime_;
   const CopyState& copy_;
   ClientDirectory& clients_;
+  std::string predecessor_client_keys_;
   const MonotonicTime start_time_;
   Attachment newest_;  // Includes uncommitted entries.
   // Servers share no clock, so each epoch counts the permit's timeout from its own start.

@@ -26,6 +26,12 @@ std::string ClientTable::encode_records() const {
   return encoded;
 }
 
+std::string ClientTable::encode_all_keys() const {
+  ClientKeySet keys = evicted_keys_;
+  for (const ClientRecord& record : records_) keys.insert_key(record.key);
+  return keys.encode_keys();
+}
+
 std::vector<ClientRecord> ClientTable::list_records(ClientKey key) const {
   std::vector<ClientRecord> records = records_;
   std::erase_if(records, [key](const ClientRecord& record) {

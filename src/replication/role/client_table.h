@@ -16,6 +16,8 @@ class ClientTable {
   explicit ClientTable(const std::string& encoded = {});
 
   std::string encode_records() const;
+  // The ClientKeySet of every client, evicted or not.
+  std::string encode_all_keys() const;
   // Those that may be this client's: the ones with `key` and, unless it is a tag, with an origin.
   std::vector<ClientRecord> list_records(ClientKey key) const;
   // `volume_owner` is Attachment::owner, here and below.
@@ -26,6 +28,7 @@ class ClientTable {
   // `volume_owner` has attached. That replaces the fenced sessions of the same tag or process,
   // because their client has continued in this one.
   void record_attach(uint64_t volume_owner);
+  void insert_evicted_keys(std::string_view encoded) { evicted_keys_.insert_encoded_keys(encoded); }
   // Also forgets the evicted keys.
   void remove_fenced_records(uint64_t volume_owner);
 

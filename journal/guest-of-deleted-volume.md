@@ -1,0 +1,29 @@
+# The guest of a deleted volume wrote its successor
+
+## Symptom
+
+The project's own record listed it. After `volume delete --force` and `volume create`, a proxy reconnected the old guest
+to a second gateway, and it wrote the new volume. A fenced guest needs no `--force` for that.
+
+## Cause
+
+NBD reconnects by name, but the [records of the clients](fenced-tag-at-second-gateway.md) ended with the volume.
+
+## Fix
+
+A reservation stops new sessions, and its reply has the keys of all recorded ones. The deletion stores them in the
+control log under the name. The next volume of that name gets them in its lineage, and treats them as
+[evicted](evicted-writer-counted-as-new.md). A forced deletion now reserves too. If it reaches no primary, it stores
+"every tag and every anonymous client".
+
+Costs: a forced deletion waits up to 1 s for clients to leave, and 5 s for an absent primary. Reusing a killed guest's
+tag on the new volume needs `volume forget-clients`. The control plane keeps 10,000 such names.
+
+## Failed attempts and wrong guesses
+
+None was built. Refusing every tag after every forced deletion needs no keys, but breaks scripts that recreate a
+volume. Reading the keys without a reservation misses a client that opens the volume before the deletion.
+
+## Test
+
+`test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway`.
