@@ -26,9 +26,9 @@ class ClientDirectory {
  public:
   // Returns what is known, and asks the client for a frame, so kUnconfirmed never lasts.
   virtual ClientPresence probe_client(ClientId client) = 0;
-  // Confirmed once a frame of at least a block has arrived at or after `start_time`. Until then it
-  // asks the client for a padded ping.
-  virtual ClientPath probe_path(ClientId client, MonotonicTime start_time) = 0;
+  // Confirmed once the client has echoed a padded probe at or after `start_time`, which proves both
+  // directions. With `accepts_write`, any frame of at least a block suffices.
+  virtual ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write) = 0;
   // One line. A client without a channel is described by its identifier.
   virtual std::string describe_client(ClientId client) const = 0;
   virtual void send_notice(ClientId client, const ReconnectNotice& notice) = 0;

@@ -384,6 +384,10 @@ MonotonicTime Replica::delay_report(Demand demand) {
   const bool may_drop_complete_partner = partner_link_ && !partner_link_->is_reachable() &&
                                          view_.is_primary_complete && view_.is_buddy_complete &&
                                          !view_.is_partner_lost && !is_restarted_;
+  const auto* primary = find_role<Primary>();
+  if ((primary != nullptr && primary->has_backlog()) ||
+      (partner_link_ && partner_link_->get_health() == Health::kDegraded))
+    holder_priority_.record_slow_pair();
   return holder_priority_.delay_report(
       may_drop_complete_partner ? std::optional(partner_link_->get_detection_time()) : std::nullopt,
       demand == Demand::kWaiting || host_.get_runtime().get_time() < handover_.expiry,

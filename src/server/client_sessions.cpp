@@ -53,8 +53,9 @@ class ClientSessions::Session final : public Connection::Handler {
                                                    : ClientPresence::kAbsent;
   }
 
-  ClientPath probe_path(MonotonicTime start_time) {
-    if (large_frame_time_ >= start_time) return ClientPath::kConfirmed;
+  ClientPath probe_path(MonotonicTime start_time, bool accepts_write) {
+    if ((accepts_write ? large_frame_time_ : padded_ping_time_) >= start_time)
+      return ClientPath::kConfirmed;
     if (!std::exchange(is_awaiting_large_frame_, true)) {
       get_channel().send(PresenceProbe{}, Buffer::allocate_zeroed(ChannelMonitor::kPaddingBytes),
                          Priority::kUrgent);
@@ -78,7 +79,8 @@ class ClientSessions::Session final : public Connection::Handler {
     ClientPing ping;
     if (frame.payload.size() >= kBlockBytes) {
       large_frame_time_ = get_channel().get_last_receive_time();
-      is_awaiting_large_frame_ = false;
+      if (frame.type == FrameType::kClientPing && std::exchange(is_awaiting_large_frame_, false))
+        padded_ping_time_ = large_frame_time_;
     }
     if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
       owner_.on_request_({header, std::move(frame.payload), client_, number_,
@@ -104,6 +106,7 @@ class ClientSessions::Session final : public Connection::Handler {
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> probe_time_;
+  MonotonicTime padded_ping_time_ = MonotonicTime::min();
   MonotonicTime large_frame_time_ = MonotonicTime::min();
   // A client pads the first ping of a channel unasked.
   bool is_awaiting_large_frame_ = true;
@@ -145,10 +148,12 @@ ClientPresence ClientSessions::probe_client(ClientId client) {
   return presence;
 }
 
-ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time) {
+ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time,
+                                      bool accepts_write) {
   ClientPath path = ClientPath::kSilent;
   for (const auto& [number, session] : sessions_) {
-    if (session->get_client() == client) path = std::min(path, session->probe_path(start_time));
+    if (session->get_client() == client)
+      path = std::min(path, session->probe_path(start_time, accepts_write));
   }
   return path;
 }

@@ -19,7 +19,7 @@ class ClientSessions final : public ClientDirectory {
   // Discards the reply if the session has ended.
   void send_reply(uint64_t session, const ClientReply& reply, Buffer payload);
   ClientPresence probe_client(ClientId client) override;
-  ClientPath probe_path(ClientId client, MonotonicTime start_time) override;
+  ClientPath probe_path(ClientId client, MonotonicTime start_time, bool accepts_write) override;
   std::string describe_client(ClientId client) const override;
   void send_notice(ClientId client, const ReconnectNotice& notice) override;
   size_t get_session_count() const { return sessions_.size(); }

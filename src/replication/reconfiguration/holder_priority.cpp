@@ -47,11 +47,13 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
   if (!silence_start_time_) silence_start_time_ = now;
   const Duration age = now - *silence_start_time_;
   const ClientId holder = find_holder();
+  // These leave no time for the probe's round trip.
+  const bool accepts_write = now < slow_pair_expiry_ || *detection_time >= kMaxDetectionTime / 2;
   // The volumes of a server that fail together share one probe.
-  const ClientPath path =
-      holder == ClientId{} || now < holder_complaint_expiry_
-          ? ClientPath::kConfirmed
-          : host_.get_clients().probe_path(holder, *silence_start_time_ - *detection_time);
+  const ClientPath path = holder == ClientId{} || now < holder_complaint_expiry_
+                              ? ClientPath::kConfirmed
+                              : host_.get_clients().probe_path(
+                                    holder, *silence_start_time_ - *detection_time, accepts_write);
   Duration delay = kMaxReportDelay;
   if (path == ClientPath::kConfirmed) {
     delay = holder == ClientId{} && !is_primary && !has_waiting_request ? kIdleBuddyDelay : 0s;

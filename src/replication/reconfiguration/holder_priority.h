@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "health/stall_bound.h"
 #include "replication/replica_host.h"
 
 namespace buddy {
@@ -22,6 +23,8 @@ class HolderPriority {
   bool accept_handover(const PendingRequest& request);
   // This member was the primary, and is now the buddy.
   void record_demotion();
+  // The link to the partner is slow, or a request has waited for all of the detection time.
+  void record_slow_pair() { slow_pair_expiry_ = host_.get_runtime().get_time() + kStallBound; }
 
   // Call it at each poll. `detection_time` is set while the member could only replace a complete
   // partner whose link is silent. That partner goes first unless the holder reaches this member.
@@ -39,6 +42,7 @@ class HolderPriority {
   ClientId last_client_{};
   MonotonicTime holder_complaint_expiry_ = MonotonicTime::min();
   MonotonicTime hold_down_end_time_ = MonotonicTime::min();
+  MonotonicTime slow_pair_expiry_ = MonotonicTime::min();
   std::optional<MonotonicTime> silence_start_time_;
   // The delay of the current silence has ended.
   bool may_report_ = false;

@@ -15,7 +15,7 @@ constexpr uint64_t kOwner = 7;
 class AttachFenceTest : public testing::Test, public ClientDirectory {
  protected:
   ClientPresence probe_client(ClientId) override { return presence; }
-  ClientPath probe_path(ClientId, MonotonicTime) override { return ClientPath::kSilent; }
+  ClientPath probe_path(ClientId, MonotonicTime, bool) override { return ClientPath::kSilent; }
   std::string describe_client(ClientId client) const override { return fmt::to_string(client); }
   void send_notice(ClientId, const ReconnectNotice&) override {}
 

@@ -59,6 +59,19 @@ TEST_F(PartialPartitionTest, MemberThatReceivesNoLargePacketsLeavesTheFailoverTo
   }
 }
 
+TEST_F(PartialPartitionTest, PrimaryThatSendsNoLargePacketsLeavesTheFailoverToItsBuddy) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(make_stall_options(/*server_count=*/6, seed));
+    cluster->run_for(3s);
+    get_network().get_link(old_primary->get_host(), get_client().get_host()).conditions = {
+        .max_segment_bytes = 1500};
+    partition_processes(*old_primary, *old_buddy);
+    EXPECT_LT(measure_stall() / 1ms, kStallBound / 1ms);
+    EXPECT_FALSE(is_member(*old_primary));
+  }
+}
+
 TEST_F(PartialPartitionTest, VolumeOfADeadHolderFailsOver) {
   for (const bool has_waiting_client : {false, true}) {
     SCOPED_TRACE(has_waiting_client);

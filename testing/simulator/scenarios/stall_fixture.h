@@ -29,11 +29,18 @@ class StallTest : public RegressionTest {
     return cluster->get_world().get_time() - start_time;
   }
 
+  // Returns whether StallChecker had reported one.
+  bool clear_stall_violation() {
+    Result<>& verdict = cluster->get_observations().verdict;
+    if (verdict || !verdict.error().message.starts_with("stall bound:")) return false;
+    verdict = {};
+    return true;
+  }
+
   // An expected failure if `stall`, or one that StallChecker has seen, exceeds kStallBound. Any
   // other violation still fails the test.
   void check_known_stall(Duration stall, std::string_view cause) {
-    Result<>& verdict = cluster->get_observations().verdict;
-    if (!verdict && verdict.error().message.starts_with("stall bound:")) verdict = {};
+    clear_stall_violation();
     check_known_miss(std::max(stall, cluster->get_longest_stall()) / 1ms, kStallBound / 1ms,
                      /*max_ratio=*/3, cause);
   }
