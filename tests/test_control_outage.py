@@ -44,6 +44,7 @@ def test_interrupted_snapshot_holds_no_later_write(create_cluster):
             with start_tool(BUDDY, "--config", cluster.config, "snapshot", "create",
                             "disk@first") as command:
                 wait_until(lambda: list_pending_flags(cluster), "the snapshot is recorded")
+                assert "pending" in cluster.run_failing("snapshot", "create", "disk@first")
                 command.send_signal(signal.SIGINT)
                 assert command.wait(30) != 0
             handle.aio_pwrite(SECTOR, 0)

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane,
+from control_plane import (bootstrap_etcd, confirm_restore, destroy_control_plane, has_finding,
                            restore_control_plane)
 from harness import MIB, SECTOR, wait_until
 from verified_load import VerifiedLoad, create_volumes
@@ -260,6 +260,25 @@ def test_backup_replaces_the_empty_cluster_of_a_controller_without_restore_mode(
     cluster.run("control", "restore", backup)
     confirm_restore(cluster)
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+def test_empty_cluster_after_a_lost_log_is_reported_and_replaces_no_backup(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    for _ in range(4):
+        leader = cluster.get_status()["control"]["leader"]
+        cluster.kill(leader)
+        cluster.start(leader)
+        cluster.wait_until_healthy()
+    backup = back_up_control_plane(cluster)
+    content = backup.read_bytes()
+    destroy_control_plane(cluster)
+    bootstrap_etcd(cluster)
+    cluster.start(*cluster.get_processes("controller"))
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0,
+               "a controller has created a cluster")
+    assert "no server" in cluster.run_failing("control", "backup", backup)
+    assert backup.read_bytes() == content
+    wait_until(lambda: has_finding(cluster, "no_cluster"), "the lost log is reported")
 
 
 def test_confirmation_names_the_remedy_for_a_refused_server(create_cluster):

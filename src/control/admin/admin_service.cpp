@@ -81,6 +81,11 @@ Result<> AdminService::execute_call(const Call& call) {
     }
     send_result(call, {});
   } else if (request.has_read_backup()) {
+    if (context_.state.disks_by_index.empty()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "no server has registered, so this backup could only replace that of a lost cluster");
+    }
     backups_.handle_request(call.connection, request);
   } else {
     context_.connections.send_message(call.connection, FrameType::kAdminReply,

@@ -205,6 +205,10 @@ void assess_cluster(const HealthEvidence& evidence, proto::ClusterStatus& status
     assess_processes(evidence, status);
   } else if (status.control().cluster_id() == 0) {
     add_finding(status, kCritical, "no_cluster", "the control log holds no cluster yet");
+  } else if (evidence.may_replace_lost_cluster) {
+    add_finding(status, kCritical, "no_cluster",
+                "the control log holds an empty cluster, but running servers belong to an earlier "
+                "one: restore a backup");
   } else {
     assess_servers(evidence, status);
     assess_processes(evidence, status);

@@ -15,6 +15,8 @@ struct HealthEvidence {
   bool has_leader = true;
   bool is_starting = false;
   bool is_log_slow = false;
+  // No server has registered, and one ignores this leader because it has followed a later term.
+  bool may_replace_lost_cluster = false;
   // Controllers know their peers and etcd's members; false where they are simulated.
   bool are_processes_known = false;
   bool has_library_client = false;

@@ -248,7 +248,13 @@ Result<> LineageService::create_snapshot(const Volume& volume, const proto::Crea
   RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
   RETURN_IF_ERROR(check_changeable(volume));
   proto::Lineage lineage = volume.get_lineage();
-  if (find_snapshot(lineage, request.name(), &Snapshot::name) != nullptr) {
+  if (const Snapshot* existing = find_snapshot(lineage, request.name(), &Snapshot::name)) {
+    // A caller that retries takes kAlreadyExists for its own success.
+    if (is_pending(*existing)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "snapshot '{}@{}' is pending, and may still be cancelled", volume.name,
+                        request.name());
+    }
     return make_error(ErrorCode::kAlreadyExists, "snapshot '{}@{}' already exists", volume.name,
                       request.name());
   }
