@@ -37,3 +37,6 @@ None of these was built.
 `test_lagging_member_never_receives_a_damaged_database` and
 `test_lagging_member_waits_while_only_a_damaged_member_runs`, with etcd 3.4. etcd 3.5 was not available. The first
 used to restart two members beside the paused one, which now waits, so it appends 7,200 entries instead.
+
+`test_lagging_member_never_receives_a_database_with_skipped_entries` shows the remaining case as an expected failure.
+It uses `buddy vouch` to start the lagging and the damaged member while the intact one is down.

@@ -1,17 +1,21 @@
 """One damaged or old etcd disk never outvotes or blocks the two intact ones."""
 
+import contextlib
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_records,
-                          find_etcd_leader, flip_record_bit, get_consistent_index,
-                          get_data_directory, get_database_path, get_finding_messages,
-                          get_member_status, read_key, read_log, replace_consistent_index,
-                          transfer_etcd_leadership, wait_for_control_leader)
-from harness import SECTOR, wait_until
+                          call_member, connect_member, encode_key, find_etcd_leader,
+                          flip_record_bit, get_consistent_index, get_data_directory,
+                          get_database_path, get_finding_messages, get_member_status, read_key,
+                          read_log, replace_consistent_index, transfer_etcd_leadership, try_call,
+                          wait_for_control_leader)
+from harness import BUDDY, SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 
 RECORD_KEY = f"buddy/v1/records/{1:020}"
@@ -172,6 +176,41 @@ def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
     cluster.kill(leader)
     cluster.start(leader, intact_member)
     assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
+
+
+@known_bug("no second member confirms the received database while the others cannot commit")
+def test_lagging_member_never_receives_a_database_with_skipped_entries(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    path = get_database_path(cluster, "etcd-1")
+    wait_until(lambda: RECORD_KEY.encode() in path.read_bytes(), "etcd-1 has synced")
+    cluster.kill("etcd-1")
+    old_database = path.read_bytes()
+    wait_for_control_leader(cluster)
+    append_records(cluster, 10)
+    cluster.kill(*CONTROLLERS)
+    request = {"key": encode_key("buddy/v1/records/"), "range_end": encode_key("buddy/v1/records0")}
+    last_record = call_member(cluster, "etcd-2", "kv/range", **request)["kvs"][-1]
+    # After a Raft snapshot and a restart, the leader sends its database instead of its entries.
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda count: append_raft_entries(cluster, "etcd-3", count), [70] * 16))
+    index = int(get_member_status(cluster, "etcd-3")["raftIndex"])
+    cluster.kill("etcd-2", "etcd-3")
+    get_database_path(cluster, "etcd-3").write_bytes(replace_consistent_index(old_database, index))
+
+    cluster.start("etcd-1", "etcd-3", *CONTROLLERS)
+    with connect_member(cluster, "etcd-1") as connection:
+        def has_received_database():
+            # The command would go on to wait for a controller that leads.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run([BUDDY, "vouch", "--config", cluster.config], check=False, timeout=5)
+            return ("etcd_received_database_refused" in read_log(cluster, "etcd-1")
+                    or try_call(connection, "kv/range", **request))
+
+        wait_until(has_received_database, "etcd-1 accepts or refuses the database")
+    cluster.start("etcd-2")
+    records = call_member(cluster, "etcd-1", "kv/range", **request)["kvs"]
+    with check_known_bug():
+        assert last_record in records
 
 
 def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_cluster):

@@ -1,6 +1,10 @@
 """`status` tells whether the control plane survives the loss of one more etcd member."""
 
-from etcd_members import call_member, get_finding_messages
+import socket
+
+from control_plane import confirm_restore
+from etcd_members import (MEMBERS, call_member, connect_member, get_finding_messages,
+                          get_member_status, try_call, wait_for_control_leader)
 from harness import wait_until
 
 
@@ -26,3 +30,65 @@ def test_status_waits_for_every_etcd_member(create_cluster):
                cluster.run("status", "--wait", "1s", check=False).stderr, "the wait fails")
     cluster.start("etcd-2")
     cluster.wait_until_healthy()
+
+
+def list_voters(cluster, name):
+    """Returns the sorted names, with "" for a member that has not started."""
+    members = call_member(cluster, name, "cluster/member/list")["members"]
+    return sorted(member.get("name", "") for member in members if not member.get("isLearner"))
+
+
+def fail_first_join_of_sole_survivor(cluster):
+    """Leaves etcd-3 as the sole survivor, after etcd-1 has added itself and exited."""
+    cluster.kill("etcd-3")
+    cluster.destroy("etcd-1", "etcd-2")
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    confirm_restore(cluster)
+    member = cluster.get_processes()["etcd-1"]
+    # etcd exits while its metrics port is in use.
+    with socket.create_server((member["host"], member["first_port"] + 2)):
+        cluster.run("cluster", "start", "--dir", cluster.directory, "etcd-1", check=False)
+        wait_until(lambda: not cluster.get_processes()["etcd-1"]["pid"], "etcd-1 has exited")
+    assert len(call_member(cluster, "etcd-3", "cluster/member/list")["members"]) == 2
+
+
+def test_member_joins_a_sole_survivor_after_a_failed_start(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    fail_first_join_of_sole_survivor(cluster)
+    cluster.start("etcd-1", "etcd-2")
+    wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
+    cluster.wait_until_healthy()
+
+
+def test_failed_join_blocks_neither_the_log_nor_the_next_join(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    fail_first_join_of_sole_survivor(cluster)
+    wait_for_control_leader(cluster)
+    cluster.start("etcd-2")
+    wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS[1:], "etcd-2 has a vote")
+
+
+def test_sole_survivor_start_can_be_repeated_after_a_failed_join(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    fail_first_join_of_sole_survivor(cluster)
+    cluster.kill("etcd-3")
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    cluster.start("etcd-1", "etcd-2")
+    wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
+
+
+def test_removed_members_cannot_rejoin_when_their_units_restart(create_cluster):
+    """Follows "Remove a member" in docs/etcd.md."""
+    cluster = create_cluster("--servers", 2)
+    for name in ["etcd-3", "etcd-2"]:
+        identifier = get_member_status(cluster, name)["header"]["member_id"]
+        path = cluster.directory / f"config/etcd/{name}.toml"
+        moved_path = path.rename(cluster.directory / path.name)
+        with connect_member(cluster, "etcd-1") as connection:
+            wait_until(lambda: try_call(connection, "cluster/member/remove", ID=identifier) or
+                       name not in list_voters(cluster, "etcd-1"), f"{name} is removed")
+        assert path.name in cluster.run("etcd", "--config", path, check=False).stderr
+        moved_path.rename(path)
+        wait_until(lambda: not cluster.get_processes()[name]["pid"], f"{name} has exited")
+    assert list_voters(cluster, "etcd-1") == ["etcd-1"]
+    wait_for_control_leader(cluster)

@@ -57,7 +57,7 @@ bool ConfirmingClient::is_only_member(size_t address_index, CallTiming timing) {
     if (index != address_index) other_indexes.insert(index);
   }
   const auto members = call_membership(*client_, "list", Json::object(), timing, other_indexes);
-  return members && members->size() == 1;
+  return members && count_voters(*members) == 1;
 }
 
 }  // namespace buddy

@@ -54,6 +54,7 @@ std::vector<ListedMember> parse_members(Json& response) {
   for (Json& entry : response.at("members")) {
     ListedMember& member = members.emplace_back(
         ListedMember{std::stoull(entry.at("ID").get<std::string>()), entry.value("name", "")});
+    member.is_learner = entry.value("isLearner", false);
     for (const std::string url : entry["clientURLs"])
       member.client_address = url.substr(kScheme.size());
     for (const std::string url : entry.at("peerURLs")) {
@@ -68,8 +69,12 @@ MemberStatus parse_status(const Json& response) {
   const auto parse_integer = [](const Json& object, const char* key) {
     return std::stoull(object.value(key, "0"));
   };
+  auto errors = response.value("errors", std::vector<std::string>());
+  if (response.value("isLearner", false)) {
+    errors.emplace_back("it has no vote until it has caught up: restart it if that persists");
+  }
   return {.version = response.at("version"),
-          .errors = response.value("errors", std::vector<std::string>()),
+          .errors = std::move(errors),
           .cluster_identifier = parse_integer(response.at("header"), "cluster_id"),
           .identifier = parse_integer(response.at("header"), "member_id"),
           .leader = parse_integer(response, "leader"),
@@ -212,6 +217,10 @@ Result<> start_election(HttpsClient& peer_client, const MemberStatus& leader, ui
 
 std::string make_member_url(const std::string& address) {
   return std::string(kScheme) + address;
+}
+
+size_t count_voters(const std::vector<ListedMember>& members) {
+  return std::ranges::count(members, false, &ListedMember::is_learner);
 }
 
 Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,

@@ -61,7 +61,7 @@ Result<std::string> download_database(HttpsClient& client, Duration timeout);
 
 struct MemberStatus {
   std::string version;
-  std::vector<std::string> errors;  // Alarms, and the lack of a leader.
+  std::vector<std::string> errors;  // Alarms, and the lack of a leader or of a vote.
   uint64_t cluster_identifier = 0;
   uint64_t identifier = 0;
   uint64_t leader = 0;  // The leader's identifier, or 0.
@@ -87,10 +87,13 @@ struct ListedMember {
   std::string name;            // Empty for an added member until it has started.
   std::string client_address;  // Empty until the member has started.
   std::vector<std::string> peer_addresses;
+  bool is_learner = false;  // It receives the log, but counts in no majority.
 };
 
+size_t count_voters(const std::vector<ListedMember>& members);
+
 std::string make_member_url(const std::string& address);
-// `method` is "list", "add", "update" or "remove". Returns the resulting members.
+// `method` is "list", "add", "promote", "update" or "remove". Returns the resulting members.
 Result<std::vector<ListedMember>> call_membership(HttpsClient& client, const std::string& method,
                                                   const Json& request, CallTiming timing,
                                                   const std::set<size_t>& excluded_indexes = {});

@@ -146,9 +146,11 @@ class PollingMonitor final : public EtcdMonitor {
           {.name = member.name.empty() ? fmt::format("{:x}", member.identifier) : member.name,
            .address = member.client_address,
            .is_reachable = true,  // It is not polled, and must count as impaired, not as down.
-           .error = fmt::format("it has a vote, but is not in etcd_endpoints: restart the "
-                                "controllers with it, or run `etcdctl member remove {:x}`",
-                                member.identifier)});
+           .error =
+               fmt::format("it {}, but is not in etcd_endpoints: restart the controllers with it, "
+                           "or delete its configuration file, so that it cannot rejoin, and then "
+                           "run `etcdctl member remove {:x}`",
+                           member.is_learner ? "is a learner" : "has a vote", member.identifier)});
     }
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <sstream>
 
@@ -19,6 +20,7 @@ namespace {
 constexpr std::array<std::string_view, 2> kSupportedVersions = {"3.4", "3.5"};
 // After a crash, these can skip committed entries on one member.
 constexpr std::array<std::string_view, 3> kUnsafeVersions = {"3.5.0", "3.5.1", "3.5.2"};
+constexpr const char* kMinSoleSurvivorVersion = "3.4.14";  // etcd-io/etcd#12285
 constexpr std::string_view kVersionPrefix = "etcd Version: ";
 constexpr size_t kMaxVersionTextBytes = 256;
 
@@ -92,6 +94,14 @@ Result<> check_cluster_version(const EtcdProgram& program, std::string_view clus
                     "{} is etcd {}, which cannot join a cluster of version {}: install the "
                     "version that the other members run",
                     program.path, program.version, cluster_version);
+}
+
+Result<> check_sole_survivor_version(const EtcdProgram& program) {
+  if (strverscmp(program.version.c_str(), kMinSoleSurvivorVersion) >= 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} is etcd {}, but --sole-survivor needs {} or later: install that, or set "
+                    "etcd.program to it",
+                    program.path, program.version, kMinSoleSurvivorVersion);
 }
 
 }  // namespace buddy

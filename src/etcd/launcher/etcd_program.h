@@ -19,4 +19,7 @@ Result<EtcdProgram> inspect_etcd_program(const std::string& program);
 // etcd cannot join a cluster of a later minor version.
 Result<> check_cluster_version(const EtcdProgram& program, std::string_view cluster_version);
 
+// Fails for a version whose --force-new-cluster panics if the log has ever added a learner.
+Result<> check_sole_survivor_version(const EtcdProgram& program);
+
 }  // namespace buddy

@@ -166,6 +166,7 @@ class MemberLauncher {
       return make_error(ErrorCode::kUnavailable, "no member reports the cluster's version");
     }
     RETURN_IF_ERROR(check_cluster_version(program_, cluster_version));
+    RETURN_IF_ERROR(peers.check_no_other_learner());
     RETURN_IF_ERROR(peers.verify_leader_database());
     RETURN_IF_ERROR(peers.remove_old_identity());
     RETURN_IF_ERROR(directory_.discard_data());
@@ -178,6 +179,7 @@ class MemberLauncher {
 
   // A running peer would keep the old membership, and could form a second cluster.
   Result<StartPlan> plan_sole_survivor(MemberPeers& peers) const {
+    RETURN_IF_ERROR(check_sole_survivor_version(program_));
     if (endpoint_.get_report().state != MemberState::kUnproven) {
       return make_error(ErrorCode::kFailedPrecondition, "{} holds no usable etcd data",
                         options_.data_directory);
@@ -266,8 +268,12 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   if (!self) return self.error();
   const Result<EtcdProgram> program = inspect_etcd_program(options.etcd_program);
   if (!program) return program.error();
-  const Result<> hook =
-      install_rename_hook([&] { return remove_unverified_databases(options, *self); });
+  // At every start, because a member can also restart from a learner's disk.
+  const auto promote_member = [&] {
+    if (auto peers = MemberPeers::create(options, *self)) peers->promote_until_voter();
+  };
+  const Result<> hook = install_rename_hook(
+      [&] { return remove_unverified_databases(options, *self); }, promote_member);
   if (!hook) return hook.error();
   Result<std::vector<std::string>> arguments =
       MemberLauncher(options, *program, *self).prepare_start();

@@ -112,6 +112,13 @@ TEST(EtcdProgramTest, JoinsNoClusterOfALaterVersion) {
   EXPECT_FALSE(check_cluster_version({"etcd", "3.5.16"}, "3.6.0"));
 }
 
+TEST(EtcdProgramTest, SoleSurvivorNeedsAVersionThatHandlesLearners) {
+  EXPECT_FALSE(check_sole_survivor_version({"etcd", "3.4.9"}));
+  EXPECT_FALSE(check_sole_survivor_version({"etcd", "3.4.13"}));
+  EXPECT_TRUE(check_sole_survivor_version({"etcd", "3.4.14"}));
+  EXPECT_TRUE(check_sole_survivor_version({"etcd", "3.5.3"}));
+}
+
 TEST_F(MemberLauncherTest, OldDiskWaitsWhileTheLeaderIsDownAndTheThirdMemberLags) {
   const size_t leader = find_leader();
   const size_t old = (leader + 1) % 3;

@@ -4,6 +4,9 @@
 #include <charconv>
 #include <thread>
 
+#include <fmt/ranges.h>
+
+#include "common/log.h"
 #include "etcd/client/launcher_status.h"
 #include "etcd/launcher/rejoin_source.h"
 
@@ -14,6 +17,8 @@ constexpr Duration kMaxProbeTimeout = 4s;
 constexpr CallTiming kMembershipTiming{.timeout = 4s, .hedge_interval = 2s};
 constexpr int kMaxListingPolls = 50;
 constexpr Duration kListingPollInterval = 20ms;
+constexpr Duration kLearnerStartTimeout = 10s;
+constexpr Duration kPromotionPollInterval = 200ms;
 
 // Returns etcd's answer, a launcher's report, or null.
 Json parse_probe(const Result<HttpsResponse>& response) {
@@ -45,6 +50,12 @@ MemberReport parse_report(Result<HttpsResponse> response, const std::string& nam
   } catch (const Json::exception&) {
     return {name, MemberState::kUnreachable};
   }
+}
+
+Result<> change_member(HttpsClient& client, const std::string& method, const ListedMember& member) {
+  RETURN_IF_ERROR(call_membership(client, method, {{"ID", std::to_string(member.identifier)}},
+                                  kMembershipTiming));
+  return {};
 }
 
 }  // namespace
@@ -93,14 +104,47 @@ bool MemberPeers::is_majority_healthy() {
                          get_health_timing());
 }
 
-Result<> MemberPeers::verify_leader_database() {
+Result<std::vector<ListedMember>> MemberPeers::list_other_members() {
   // The list also has the members that have moved or joined since this configuration was written.
   auto members = call_membership(*cluster_client_, "list", Json::object(), get_health_timing());
   RETURN_IF_ERROR(members);
   std::erase_if(*members, [&](const ListedMember& member) {
     return member.name == self_.name || has_own_address(member);
   });
+  return members;
+}
+
+Result<> MemberPeers::verify_leader_database() {
+  auto members = list_other_members();
+  RETURN_IF_ERROR(members);
+  std::erase_if(*members, [](const ListedMember& member) { return member.is_learner; });
   return verify_rejoin_source(tls_, *members, get_health_timing());
+}
+
+Result<> MemberPeers::check_no_other_learner() {
+  const auto members = list_other_members();
+  RETURN_IF_ERROR(members);
+  const auto learner = std::ranges::find_if(*members, &ListedMember::is_learner);
+  if (learner != members->end()) {
+    const auto now = std::chrono::steady_clock::now();
+    // The deadline outlasts an identity, because a member that keeps exiting keeps changing its
+    // own.
+    if (!learner_deadline_) learner_deadline_ = now + kLearnerStartTimeout;
+    if (now < *learner_deadline_ || is_etcd_running(*learner)) {
+      return make_error(ErrorCode::kUnavailable, "the learner at {} joins first",
+                        fmt::join(learner->peer_addresses, ", "));
+    }
+    RETURN_IF_ERROR(change_member(*cluster_client_, "remove", *learner));
+  }
+  learner_deadline_.reset();
+  return {};
+}
+
+bool MemberPeers::is_etcd_running(const ListedMember& member) {
+  return std::ranges::any_of(peers_, [&](Peer& peer) {
+    return std::ranges::count(member.peer_addresses, peer.member.peer_address) > 0 &&
+           parse_probe(send_probe(peer, "/members")).is_array();
+  });
 }
 
 std::string MemberPeers::fetch_cluster_version() {
@@ -119,15 +163,19 @@ Result<> MemberPeers::remove_old_identity() {
   if (!members) return tl::unexpected(members.error());
   for (const ListedMember& member : *members) {
     if (member.name != self_.name && !has_own_address(member)) continue;
-    RETURN_IF_ERROR(call_membership(*cluster_client_, "remove",
-                                    {{"ID", std::to_string(member.identifier)}},
-                                    kMembershipTiming));
+    RETURN_IF_ERROR(change_member(*cluster_client_, "remove", member));
   }
   return {};
 }
 
 Result<std::vector<EtcdMember>> MemberPeers::add_new_identity() {
-  const Json request = {{"peerURLs", Json::array({make_member_url(self_.peer_address)})}};
+  const auto others = list_other_members();
+  RETURN_IF_ERROR(others);
+  // One more voter enlarges the majority only of an odd number of voters. With an even number,
+  // those that commit the addition remain a majority, and an immediate vote tolerates a failure
+  // sooner.
+  const Json request = {{"peerURLs", Json::array({make_member_url(self_.peer_address)})},
+                        {"isLearner", count_voters(*others) % 2 == 1}};
   const auto listed = call_membership(*cluster_client_, "add", request, kMembershipTiming);
   if (!listed) return tl::unexpected(listed.error());
   std::vector<EtcdMember> members;
@@ -141,6 +189,26 @@ Result<std::vector<EtcdMember>> MemberPeers::add_new_identity() {
     }
   }
   return members;
+}
+
+void MemberPeers::promote_until_voter() {
+  if (!cluster_client_) return;
+  // After a linearizable read, the answering member no longer lists this one's previous identity.
+  const Json read = {{"success", Json::array({make_range_operation("absent")})}};
+  for (;; std::this_thread::sleep_for(kPromotionPollInterval)) {
+    if (!run_transaction(*cluster_client_, read, kMembershipTiming)) continue;
+    const auto members =
+        call_membership(*cluster_client_, "list", Json::object(), kMembershipTiming);
+    if (!members) continue;
+    const auto self = std::ranges::find_if(
+        *members, [this](const ListedMember& member) { return has_own_address(member); });
+    if (self == members->end()) continue;
+    if (!self->is_learner) return;
+    // etcd refuses the promotion until the learner has stored most of the leader's log.
+    if (!self->name.empty() && change_member(*cluster_client_, "promote", *self)) {
+      return log_event(LogLevel::kInfo, "etcd_member_promoted", "name={}", self_.name);
+    }
+  }
 }
 
 Result<HttpsResponse> MemberPeers::send_probe(Peer& peer, const std::string& target) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,10 +28,16 @@ class MemberPeers {
   Result<> verify_leader_database();
   // Such as "3.4.0"; empty if no peer tells it.
   std::string fetch_cluster_version();
+  // Fails while another member is a learner, because etcd permits only one. Removes a learner
+  // whose etcd does not run after a timeout.
+  Result<> check_no_other_learner();
   // Removes every member that has this one's name or peer address.
   Result<> remove_old_identity();
   // Adds this member under a new identity. Returns one entry per peer address of each member.
+  // The identity is a learner if the others might otherwise need its vote to commit.
   Result<std::vector<EtcdMember>> add_new_identity();
+  // Call it after etcd has started. Returns once this member is a voter.
+  void promote_until_voter();
 
  private:
   static constexpr Duration kMinProbeTimeout = 500ms;
@@ -44,12 +52,15 @@ class MemberPeers {
   Result<HttpsResponse> send_probe(Peer& peer, const std::string& target);
   // For requests that need no disk, or one sync.
   CallTiming get_health_timing() const { return {2 * answer_timeout_, answer_timeout_ / 2}; }
+  Result<std::vector<ListedMember>> list_other_members();
+  bool is_etcd_running(const ListedMember& member);
   bool has_own_address(const ListedMember& member) const;
   void wait_until_peers_list(uint64_t identifier);
 
   EtcdMember self_;
   TlsFiles tls_;
   Duration answer_timeout_ = kMinProbeTimeout;  // Allows for the slowest answered probe.
+  std::optional<std::chrono::steady_clock::time_point> learner_deadline_;
   std::vector<Peer> peers_;
   std::unique_ptr<HttpsClient> cluster_client_;  // Null if there is no peer.
 };

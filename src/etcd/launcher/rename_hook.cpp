@@ -1,5 +1,6 @@
 #include "etcd/launcher/rename_hook.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ioctl.h>
@@ -10,12 +11,15 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <thread>
 
 #include "runtime/daemon_log.h"
 #include "runtime/file_descriptor.h"
 
 namespace buddy {
 namespace {
+
+constexpr int kChildSocket = STDERR_FILENO + 1;
 
 // One byte with one file descriptor, for sendmsg or recvmsg.
 class DescriptorMessage {
@@ -79,15 +83,27 @@ void answer_notifications(int listener, const std::function<Result<>()>& hook) {
   }
 }
 
-[[noreturn]] void run_child(pid_t parent, int socket, const std::function<Result<>()>& hook) {
+// The parent's end of `socket` is close-on-exec.
+void wait_for_exec(int socket) {
+  char byte = 0;
+  while (read(socket, &byte, 1) < 0 && errno == EINTR) {
+  }
+}
+
+[[noreturn]] void run_child(pid_t parent, int socket, const std::function<Result<>()>& hook,
+                            const std::function<void()>& after_exec) {
   // A signal to the whole process group must not make the parent's last renames fail.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   DescriptorMessage message;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
       recvmsg(socket, message.get_header(), 0) == 1 &&
-      dup2(message.get_descriptor(), STDIN_FILENO) >= 0) {
-    closefrom(STDERR_FILENO + 1);         // The parent's locks must end with the parent.
+      dup2(message.get_descriptor(), STDIN_FILENO) >= 0 && dup2(socket, kChildSocket) >= 0) {
+    closefrom(kChildSocket + 1);          // The parent's locks must end with the parent.
     install_daemon_log(LogLevel::kInfo);  // fork has not copied the log's thread.
+    std::thread([&after_exec] {
+      wait_for_exec(kChildSocket);
+      after_exec();
+    }).detach();
     answer_notifications(STDIN_FILENO, hook);
   }
   _exit(EXIT_FAILURE);
@@ -95,7 +111,8 @@ void answer_notifications(int listener, const std::function<Result<>()>& hook) {
 
 }  // namespace
 
-Result<> install_rename_hook(const std::function<Result<>()>& hook) {
+Result<> install_rename_hook(const std::function<Result<>()>& hook,
+                             const std::function<void()>& after_exec) {
   const auto make_system_error = [](std::string_view system_call) {
     return make_error(ErrorCode::kFailedPrecondition, "cannot intercept etcd's renames: {}: {}",
                       system_call, describe_errno(errno));
@@ -112,13 +129,15 @@ Result<> install_rename_hook(const std::function<Result<>()>& hook) {
   if (child < 0) return make_system_error("fork");
   if (child == 0) {
     parent_socket = FileDescriptor();
-    run_child(parent, child_socket.get(), hook);
+    run_child(parent, child_socket.get(), hook, after_exec);
   }
   const FileDescriptor listener = install_seccomp_filter();
   if (!listener.is_open()) return make_system_error("seccomp with a notification listener");
   if (sendmsg(parent_socket.get(), DescriptorMessage(listener.get()).get_header(), 0) != 1) {
     return make_system_error("sendmsg");
   }
+  // This duplicate stays open until exec.
+  if (fcntl(parent_socket.get(), F_DUPFD_CLOEXEC, 0) < 0) return make_system_error("fcntl");
   return {};
 }
 
