@@ -99,6 +99,17 @@ def test_guest_starts_after_a_client_was_killed_during_a_long_zeroing(cluster):
     assert subprocess.run(["timeout", "50", *command]).returncode == 0
 
 
+@pytest.mark.parametrize("script", ["h.zero(200 << 20, 0, nbd.CMD_FLAG_NO_HOLE)",
+                                    "h.pwrite(b'a' * (32 << 20), 0)"], ids=["zero", "write"])
+def test_reader_opens_and_reads_during_a_long_modification(cluster, script):
+    cluster.create_volume("disk", "256M", "--bandwidth", "256K")
+    with start_tool(sys.executable, "-m", "nbd", "-u", cluster.get_uri("disk"), "-c", script):
+        wait_until(lambda: cluster.get_volume("disk")["used_bytes"], "the modification runs")
+        command = ["qemu-io", "-r", "-f", "raw", "-c", "read 250M 4k", "-c", "read 0 4k",
+                   cluster.get_uri("disk")]
+        assert subprocess.run(["timeout", "50", *command]).returncode == 0
+
+
 def test_new_connection_inherits_the_debt_of_the_previous_one(cluster):
     cluster.create_volume("disk", "1M", "--bandwidth", "256K")
     start_time = time.monotonic()

@@ -13,11 +13,12 @@ constexpr size_t kMaxCommandCount = 256;
 constexpr Duration kAbandonedSocketTimeout = 1s;
 
 bool is_conflict(const NbdCommand& first, const NbdCommand& second) {
-  const auto starts_within = [](const nbd::RequestHeader& inner, const nbd::RequestHeader& outer) {
-    return inner.offset_bytes - outer.offset_bytes < outer.length_bytes;
+  const auto starts_within = [](const NbdCommand& inner, const NbdCommand& outer) {
+    return inner.get_next_offset_bytes() - outer.get_next_offset_bytes() <
+           outer.get_remaining_bytes();
   };
   return (first.is_modification() || second.is_modification()) &&
-         (starts_within(first.header, second.header) || starts_within(second.header, first.header));
+         (starts_within(first, second) || starts_within(second, first));
 }
 
 }  // namespace
@@ -66,8 +67,10 @@ void CommandQueue::release_commands(const std::function<bool(NbdCommand&)>& try_
     // The execution may close the socket, which stops this queue.
     Entry entry = std::move(entries_.front());
     entries_.pop_front();
-    if (!try_execute(entry.command)) return entries_.push_front(std::move(entry));
-    wake_other_queues();
+    const uint64_t split_bytes = entry.command.split_bytes;
+    const bool is_executed = try_execute(entry.command);
+    if (is_executed || entry.command.split_bytes != split_bytes) wake_other_queues();
+    if (!is_executed) return entries_.push_front(std::move(entry));
   }
 }
 

@@ -13,9 +13,13 @@ namespace buddy {
 
 struct NbdCommand {
   bool is_modification() const;
+  uint64_t get_next_offset_bytes() const { return header.offset_bytes + split_bytes; }
+  uint64_t get_remaining_bytes() const { return header.length_bytes - split_bytes; }
 
   nbd::RequestHeader header;
   Buffer payload;
+  // The prefix that has been submitted in parts. The rest keeps its position in the queue.
+  uint64_t split_bytes = 0;
 };
 
 // The commands that one connection has received and not yet submitted. The queues of one volume

@@ -13,12 +13,19 @@ constexpr uint64_t kCommandOverheadBytes = 1 * kKiB;
 constexpr size_t kMaxExtentCount = 8192;
 // On a volume with limits, this bounds how long one connection's commands delay another's.
 constexpr Duration kRateWindowDuration = 250ms;
+constexpr uint64_t kMinPartBytes = 64 * kKiB;
 constexpr Duration kCloseCheckInterval = 1s;
 
 uint64_t get_data_bytes(const nbd::RequestHeader& command) {
   const bool has_data = (command.command == nbd::kRead || command.command == nbd::kWrite) &&
                         command.length_bytes <= kMaxNbdPayloadBytes;
   return has_data ? command.length_bytes.value() : 0;
+}
+
+// What counts toward a bandwidth limit.
+uint64_t get_transfer_bytes(const nbd::RequestHeader& command) {
+  return (command.flags & nbd::kNoHole) != 0 ? command.length_bytes.value()
+                                             : get_data_bytes(command);
 }
 
 uint64_t get_memory_bytes(const nbd::RequestHeader& command) {
@@ -161,12 +168,28 @@ void NbdTransmission::execute_due_commands() {
 
 bool NbdTransmission::try_execute_command(NbdCommand& command) {
   const nbd::RequestHeader& header = command.header;
+  if (!part_result_) return false;
+  if (const Result<> result = *std::exchange(part_result_, Result<>()); !result) {
+    ++counters_.request_count;
+    handle_failure(header, result.error());
+    account_for_reply(header);
+    return true;
+  }
+  if (is_rate_window_full()) {
+    is_waiting_for_rate_window_ = true;
+    return false;
+  }
   nbd::ErrorNumber error = validate_command(header);
   std::optional<Result<>> access = Result<>();
   if (error == nbd::kSuccess && command.is_modification()) {
     access = negotiated_.handle->check_write_access();
     if (!access) return false;
     if (!*access) error = nbd::kNotPermitted;
+  }
+  if (const uint64_t part_bytes = error == nbd::kSuccess ? get_part_bytes(command) : 0;
+      part_bytes > 0) {
+    submit_part(command, part_bytes);
+    return false;
   }
   ++counters_.request_count;
   if (error == nbd::kSuccess && header.command != nbd::kFlush) {
@@ -212,7 +235,7 @@ nbd::ErrorNumber NbdTransmission::validate_command(const nbd::RequestHeader& hea
 
 template <typename Value>
 AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::RequestHeader& header) {
-  submitted_bytes_ += get_data_bytes(header);
+  submitted_bytes_ += get_transfer_bytes(header);
   return [this, command = commands_.insert(commands_.end(), header)](Result<Value> result) {
     if (!result) {
       handle_failure(*command, result.error());
@@ -224,11 +247,29 @@ AttachedVolume::Callback<Value> NbdTransmission::make_callback(const nbd::Reques
       send_result(*command, std::move(*result));
     }
     account_for_reply(*command);
-    submitted_bytes_ -= get_data_bytes(*command);
+    submitted_bytes_ -= get_transfer_bytes(*command);
     commands_.erase(command);
     if (std::exchange(is_waiting_for_rate_window_, false)) socket_.resume_input();
     if (is_idle()) on_idle_();
   };
+}
+
+uint64_t NbdTransmission::get_part_bytes(const NbdCommand& command) const {
+  if (!command.is_modification() || get_transfer_bytes(command.header) <= kMinPartBytes) return 0;
+  const uint64_t rate = negotiated_.handle->get_volume().get_info().max_bytes_per_second;
+  const uint64_t max_bytes = std::max(kMinPartBytes, rate / (1s / kRateWindowDuration));
+  if (rate == 0 || command.get_remaining_bytes() <= max_bytes) return 0;
+  return max_bytes - (command.get_next_offset_bytes() + max_bytes) % kBlockBytes;
+}
+
+void NbdTransmission::submit_part(NbdCommand& command, uint64_t length_bytes) {
+  part_result_.reset();
+  submit_modification(command, length_bytes, [this](Result<> result) {
+    part_result_ = std::move(result);
+    socket_.resume_input();
+    if (is_idle()) on_idle_();
+  });
+  command.split_bytes += length_bytes;
 }
 
 void NbdTransmission::submit_command(NbdCommand& command) {
@@ -239,18 +280,28 @@ void NbdTransmission::submit_command(NbdCommand& command) {
   switch (header.command) {
     case nbd::kRead:
       return volume.read_pieces(offset_bytes, length_bytes, make_callback<BufferList>(header));
-    case nbd::kWrite:
-      return volume.write(offset_bytes, std::move(command.payload), make_callback<void>(header));
     case nbd::kBlockStatus:
       return query_meta_contexts(volume, negotiated_.meta_contexts, offset_bytes, length_bytes,
                                  make_callback<ContextStatuses>(header));
     default:
-      if ((header.flags & nbd::kNoHole) != 0) {
-        return volume.provision_zeroes(offset_bytes, length_bytes, make_callback<void>(header));
-      }
-      // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
-      return volume.write_zeroes(offset_bytes, length_bytes, make_callback<void>(header));
+      return submit_modification(command, command.get_remaining_bytes(),
+                                 make_callback<void>(header));
   }
+}
+
+void NbdTransmission::submit_modification(const NbdCommand& command, uint64_t length_bytes,
+                                          AttachedVolume::Callback<void> callback) {
+  AttachedVolume& volume = negotiated_.handle->get_volume();
+  const uint64_t offset_bytes = command.get_next_offset_bytes();
+  if (command.header.command == nbd::kWrite) {
+    return volume.write(offset_bytes, command.payload.slice(command.split_bytes, length_bytes),
+                        std::move(callback));
+  }
+  if ((command.header.flags & nbd::kNoHole) != 0) {
+    return volume.provision_zeroes(offset_bytes, length_bytes, std::move(callback));
+  }
+  // A trim could be rounded inward, but clients are simpler if the whole range reads as zero.
+  volume.write_zeroes(offset_bytes, length_bytes, std::move(callback));
 }
 
 void NbdTransmission::handle_failure(const nbd::RequestHeader& command, const Error& error) {

@@ -29,7 +29,7 @@ class NbdTransmission {
   // Releases the memory of replies that have left the socket's queue.
   void release_sent_replies();
   void handle_close();
-  bool is_idle() const { return commands_.empty(); }
+  bool is_idle() const { return commands_.empty() && part_result_.has_value(); }
 
  private:
   enum class State { kHeader, kWaitingForMemory, kPayload, kReceived, kDisconnecting };
@@ -44,10 +44,17 @@ class NbdTransmission {
   // Whether the volume's limits would keep a further command waiting in the volume's one queue.
   bool is_rate_window_full() const;
   void execute_due_commands();
-  // Returns false while a write waits for access.
+  // Returns false while the command waits for access or the rate window, or has parts left.
   bool try_execute_command(NbdCommand& command);
   nbd::ErrorNumber validate_command(const nbd::RequestHeader& header) const;
+  // The length of the command's next part, or 0 if its rest can be submitted at once. Opens,
+  // attaches and other clients' I/O wait for a submitted write, so none may outlast the rate
+  // window.
+  uint64_t get_part_bytes(const NbdCommand& command) const;
+  void submit_part(NbdCommand& command, uint64_t length_bytes);
   void submit_command(NbdCommand& command);
+  void submit_modification(const NbdCommand& command, uint64_t length_bytes,
+                           AttachedVolume::Callback<void> callback);
 
   template <typename Value>
   AttachedVolume::Callback<Value> make_callback(const nbd::RequestHeader& header);
@@ -73,8 +80,10 @@ class NbdTransmission {
 
   CommandQueue queue_;
   std::list<nbd::RequestHeader> commands_;
-  uint64_t submitted_bytes_ = 0;  // The data of commands_.
+  uint64_t submitted_bytes_ = 0;  // What commands_ transfer.
   bool is_waiting_for_rate_window_ = false;
+  // Of the last part of the first command in queue_. Empty while that part is outstanding.
+  std::optional<Result<>> part_result_ = Result<>();
   MemoryBudget::Account memory_;
   const std::unique_ptr<Timer> close_check_timer_;
   // The part of memory_ that belongs to commands whose replies have been queued.

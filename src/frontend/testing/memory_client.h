@@ -16,6 +16,7 @@ namespace buddy::test {
 // What the test controls and observes. Every name other than "missing" is a volume with this data.
 struct MemoryCluster {
   std::vector<std::byte> data;
+  uint64_t max_bytes_per_second = 0;  // Reported, and not enforced.
   // Requests to the volume of this name wait.
   std::string stalled_name;
   // The result of every request, of every request for a claim, or of every record.
@@ -74,7 +75,9 @@ class MemoryVolume final : public OpenVolume {
         control_executor_(runtime, [] { return false; }) {}
 
   VolumeInfo get_info() const override {
-    return {.id = id_, .size_bytes = cluster_.data.size(), .owner = known_owner_};
+    VolumeInfo info{.id = id_, .size_bytes = cluster_.data.size(), .owner = known_owner_};
+    info.max_bytes_per_second = cluster_.max_bytes_per_second;
+    return info;
   }
 
   void read(uint64_t offset_bytes, uint64_t length_bytes, Callback<Buffer> callback) override {
