@@ -17,6 +17,10 @@ The first version lacked that last step, so a primary that crashed before it had
 `FullBuddyTest` showed it. If both members restart, the volume still waits for space, because the shorter log may be that
 of an old disk. That test skips these cases as a known bug.
 
+A later review found no local fix. An unacknowledged tail cannot be told from an acknowledged one whose buddy has an old
+disk, so it must be kept. No fixed reserve holds 4 MiB for each volume. Serving the other blocks meanwhile needs an epoch
+that starts with a tail on one member only, which was not attempted.
+
 ## Test
 
 `test_volume_serves_reads_after_its_full_buddy_restarts`.

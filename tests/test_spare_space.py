@@ -2,9 +2,9 @@
 
 import contextlib
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import BUDDY, MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 
 TIMEOUT_SECONDS = 20
@@ -19,6 +19,15 @@ def create_reserved_cluster(create_cluster):
 
 def kill_buddy(cluster, name):
     cluster.kill(cluster.get_volume(name)["buddy"])
+
+
+def kill_third_server(cluster):
+    """Returns the name of the only volume without a copy on it, and the names of the others."""
+    volumes = cluster.run_json("volume", "list")
+    healthy_name, = (volume["name"] for volume in volumes
+                     if "server-3" not in (volume["primary"], volume["buddy"]))
+    cluster.kill("server-3")
+    return healthy_name, [volume["name"] for volume in volumes if volume["name"] != healthy_name]
 
 
 def test_outage_stalls_no_write_while_the_disks_are_mostly_empty(create_cluster):
@@ -45,20 +54,44 @@ def test_write_is_answered_when_snapshots_have_used_the_spare_space(create_clust
     assert outcome == "ENOSPC"
 
 
-@known_bug("temporary buddies may fill the part of a reservation that is still unwritten")
 def test_outage_leaves_unwritten_reservations(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "128M")
     cluster.run("volume", "create", "disk", "--count", 3, "--size", "32M")
-    volumes = cluster.run_json("volume", "list")
-    cluster.kill("server-3")
-    for volume in volumes:
-        if "server-3" in (volume["primary"], volume["buddy"]):
-            assert TimedExport(cluster, volume["name"]).fill_range(0, 32 * MIB, b"a")[0] == "ok"
-    name, = (volume["name"] for volume in volumes
-             if "server-3" not in (volume["primary"], volume["buddy"]))
-    outcome, _ = TimedExport(cluster, name, TIMEOUT_SECONDS).fill_range(0, 32 * MIB, b"b")
-    with check_known_bug():
-        assert outcome == "ok"
+    healthy_name, degraded_names = kill_third_server(cluster)
+    exports = [TimedExport(cluster, name) for name in degraded_names]
+    # Each server can store 83 MiB, so one of these must wait.
+    with ThreadPoolExecutor(len(exports)) as executor:
+        fills = [executor.submit(export.fill_range, 0, 32 * MIB, b"a") for export in exports]
+        wait(fills, timeout=5)
+        outcome, _ = TimedExport(cluster, healthy_name, TIMEOUT_SECONDS).fill_range(
+            0, 32 * MIB, b"b")
+        cluster.start("server-3")
+    assert [outcome] + [fill.result()[0] for fill in fills] == ["ok"] * 3
+
+
+def test_write_waits_on_a_disk_that_degraded_volumes_have_filled(create_cluster):
+    cluster = create_cluster("--servers", 3, "--capacity", "128M")
+    size_bytes = 36 * MIB
+    cluster.run("volume", "create", "disk", "--count", 3, "--size", size_bytes)
+    cluster.down()
+    path, line = cluster.directory / "topology.toml", 'name = "server-1"\n'
+    path.write_text(path.read_text().replace(line, line + 'capacity = "256M"\n'))
+    cluster.up()
+    cluster.wait_until_healthy()
+    volumes = {volume["name"]: volume for volume in cluster.run_json("volume", "list")}
+    for name in volumes:  # An empty buddy would otherwise be complete, and get a reservation.
+        cluster.write_volume(name, b"a" * MIB)
+    healthy_name, degraded_names = kill_third_server(cluster)
+    # The temporary buddy on server-2 takes the reservation of the other degraded volume.
+    for name in sorted(degraded_names, key=lambda name: "server-2" in volumes[name].values()):
+        assert TimedExport(cluster, name).fill_range(0, size_bytes, b"a")[0] == "ok"
+    export = TimedExport(cluster, healthy_name)
+    with ThreadPoolExecutor(1) as executor:
+        fill = executor.submit(export.fill_range, 0, size_bytes, b"b")
+        assert wait([fill], timeout=10).not_done, fill.result()
+        cluster.start("server-3")
+    assert fill.result()[0] == "ok"
+    cluster.wait_until_healthy()
 
 
 def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
@@ -84,19 +117,13 @@ def test_rollback_leaves_a_buddy_without_spare_space(create_cluster):
     assert cluster.read_volume("disk", 64 * MIB) == b"a" * 64 * MIB
 
 
-@known_bug("a complete temporary buddy becomes the primary, which ignores its own spare space")
 def test_outage_of_unwritten_volumes_leaves_reserved_space(create_cluster):
     cluster = create_cluster("--servers", 3, "--capacity", "128M")
     size_bytes = 36 * MIB
     cluster.run("volume", "create", "disk", "--count", 3, "--size", size_bytes)
-    volumes = cluster.run_json("volume", "list")
-    healthy_name, = (volume["name"] for volume in volumes
-                     if "server-3" not in (volume["primary"], volume["buddy"]))
-    cluster.kill("server-3")
-    exports = [TimedExport(cluster, volume["name"], timeout_seconds=8) for volume in volumes
-               if volume["name"] != healthy_name]
+    healthy_name, degraded_names = kill_third_server(cluster)
+    exports = [TimedExport(cluster, name, timeout_seconds=8) for name in degraded_names]
     for export in exports:
         export.fill_range(0, size_bytes, b"a")  # It may wait for space.
     outcome, _ = TimedExport(cluster, healthy_name).fill_range(0, size_bytes, b"b")
-    with check_known_bug():
-        assert outcome == "ok"
+    assert outcome == "ok"

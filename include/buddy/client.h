@@ -113,7 +113,8 @@ class Volume {
   std::vector<ChangedRange> get_changes(const std::string& earlier_name, uint64_t offset_bytes,
                                         uint64_t length_bytes);
   // Waits for the outstanding requests, then frees the volume for another client. A request that
-  // awaits an absent copy of a damaged block fails with kTimeout after 3 s of that wait.
+  // awaits spare space, or an absent copy of a damaged block, fails with kTimeout after 3 s of that
+  // wait.
   void detach();
 
   // The library queues every request, so the caller must limit how many are outstanding.

@@ -20,6 +20,7 @@ constexpr auto kStatusMeanings = std::to_array<StatusMeaning>({
     {ReplyStatus::kRollingBack, ErrorCode::kUnavailable, "being rolled back or deleted"},
     {ReplyStatus::kWaitingForRepair, ErrorCode::kUnavailable,
      "waiting for an absent copy of a damaged block"},
+    {ReplyStatus::kWaitingForSpace, ErrorCode::kUnavailable, "waiting for spare disk space"},
     {ReplyStatus::kSuperseded, ErrorCode::kUnavailable, "superseded by a later connection"},
     {ReplyStatus::kGenerationMismatch, ErrorCode::kUnavailable, "in another attach generation"},
     {ReplyStatus::kAttachedElsewhere, ErrorCode::kAttachedElsewhere, "attached to another client"},

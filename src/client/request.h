@@ -40,6 +40,8 @@ struct VolumeRequest {
   uint32_t blocker_count = 0;
   // See RequestQueue::let_claims_overtake.
   bool awaits_repair = false;
+  // A part waits for spare space, so no further one is sent.
+  bool awaits_space = false;
   uint32_t unfinished_part_count = 0;
   // The length of the prefix that has been turned into parts.
   uint64_t split_bytes = 0;
@@ -69,6 +71,7 @@ struct RequestPart {
   MonotonicTime send_time{};
   // The attempt has no data, and only asks whether the server is the primary.
   bool is_probe = false;
+  bool is_deferred = false;  // Its last reply was kWaitingForSpace.
   // Set by FlowControl.
   uint64_t charged_bytes = 0;
   bool is_bulk = false;

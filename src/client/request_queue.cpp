@@ -8,6 +8,8 @@
 namespace buddy {
 namespace {
 
+constexpr size_t kExtendedAdmissionCount = 16 * kMaxRequestsInFlight;
+
 bool is_barrier(const VolumeRequest& request) {
   return request.operation == Operation::kAttach || request.operation == Operation::kDetach ||
          request.operation == Operation::kRequestClaim;
@@ -87,6 +89,11 @@ void RequestQueue::remove_blocker(RequestList::iterator blocked) {
   ready_.insert(std::ranges::lower_bound(ready_, blocked->deadline, {}, get_deadline), blocked);
 }
 
+void RequestQueue::set_extended_admission(bool is_extended) {
+  max_admitted_count_ = is_extended ? kExtendedAdmissionCount : kMaxRequestsInFlight;
+  admit_waiting_requests();
+}
+
 RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {
   const auto request = ready_[index];
   RequestPart part = split_next_part(request, max_bytes);
@@ -95,7 +102,7 @@ RequestPart RequestQueue::take_ready_part(size_t index, uint64_t max_bytes) {
 }
 
 void RequestQueue::admit_waiting_requests() {
-  while (!waiting_.empty() && admitted_.size() < kMaxRequestsInFlight) {
+  while (!waiting_.empty() && admitted_.size() < max_admitted_count_) {
     const auto request = waiting_.begin();
     VolumeRequest* last_blocker = nullptr;
     for (VolumeRequest& earlier : admitted_) {

@@ -29,8 +29,11 @@ class RequestQueue {
   // Whether an attach or a detach that was submitted by `submit_time` waits for `request`.
   bool blocks_attachment_change(RequestList::const_iterator request,
                                 MonotonicTime submit_time) const;
-  // For a request that the primary has refused until a repair. Its next attempt is like later I/O.
+  // For a request that the primary has refused until a repair, or until it has space. Its next
+  // attempt is like later I/O.
   void let_claims_overtake(RequestList::iterator request);
+  // While writes wait for space, more requests are admitted, so that others can overtake them.
+  void set_extended_admission(bool is_extended);
 
   // Whether a ready request has parts left.
   bool has_ready_part() const { return !ready_.empty(); }
@@ -42,7 +45,7 @@ class RequestQueue {
   void remove_blocker(RequestList::iterator blocked);
   void admit_waiting_requests();
 
-  // At most kMaxRequestsInFlight, which bounds the cost of the conflict checks.
+  size_t max_admitted_count_ = kMaxRequestsInFlight;  // Bounds the cost of the conflict checks.
   RequestList admitted_;
   RequestList waiting_;
   std::vector<RequestList::iterator> ready_;

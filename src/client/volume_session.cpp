@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kSpaceRetryDelay = 500ms;
 // A background detach has no deadline: this client's keepalives would otherwise hold the volume.
 constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
 // How long an attach or a detach waits behind a request that awaits a repair. All later requests
@@ -118,10 +119,12 @@ bool VolumeSession::handle_tick(MonotonicTime now) {
   }
   if (!route_ || queue_.is_empty()) return false;
   for (RequestPart& part : parts_) flow_control_.release_overdue_attempt(part, now);
+  check_deferred_parts(now);
   start_ready_parts();
 
   if (!parts_.empty() && measures_stall(parts_.front())) ++stalled_tick_count_;
-  request_age_ += kClientTickInterval;
+  // A wait for space is no backlog.
+  request_age_ = deferred_parts_.empty() ? request_age_ + kClientTickInterval : Duration::zero();
   handle_health_change();
   if (retry_delay_ == kMaxRetryDelay) route_->refresh(now);
   return true;
@@ -148,6 +151,10 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
     has_io_timed_out_ = false;
   }
   attach_.record_owner(part->operation, reply);
+  if (std::exchange(part->is_deferred, false)) {
+    part->request->awaits_space = false;
+    resumable_part_count_ = deferred_parts_.size();
+  }
   // The retries of an unavailable block could otherwise fill a window that never grows.
   if (reply.status == ReplyStatus::kOk || is_data_unavailable(reply.status))
     flow_control_.handle_reply(*part, reply, context_.runtime.get_time());
@@ -161,6 +168,8 @@ void VolumeSession::handle_reply(ServerLink& link, const ClientReply& reply, Buf
              reply.status == ReplyStatus::kWaitingForWriter &&
              queue_.has_blocked_control_request()) {
     requeue_claim(part);
+  } else if (reply.status == ReplyStatus::kWaitingForSpace) {
+    defer_part(part);
   } else {
     handle_refusal(*part, reply);
   }
@@ -248,10 +257,16 @@ void VolumeSession::start_ticks() {
   schedule_tick(*context_.session_timer);
 }
 
+bool VolumeSession::can_add_part() const {
+  return parts_.size() < kMaxRequestsInFlight &&
+         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight;
+}
+
 void VolumeSession::start_ready_parts() {
   if (is_resend_deferred_ && !retry_timer_->is_started()) send_unsent_parts();
-  while (queue_.has_ready_part() && parts_.size() < kMaxRequestsInFlight &&
-         bytes_in_flight_ + kMaxRequestBytes <= kMaxBytesInFlight) {
+  resume_deferred_parts();
+  queue_.set_extended_admission(!deferred_parts_.empty());
+  while (queue_.has_ready_part() && can_add_part()) {
     const std::optional<size_t> index = find_sendable_request();
     if (!index) return;
     const MonotonicTime now = context_.runtime.get_time();
@@ -288,9 +303,11 @@ std::optional<size_t> VolumeSession::find_sendable_request() {
     if (control == requests.end() || !check_window(**control)) return std::nullopt;
     return control - requests.begin();
   }
-  if (check_window(*requests.front())) return 0;
-  const auto small = std::ranges::find_if(
-      requests, [](RequestList::iterator request) { return FlowControl::is_small(*request); });
+  const auto first = std::ranges::find(requests, false, &VolumeRequest::awaits_space);
+  if (first != requests.end() && check_window(**first)) return first - requests.begin();
+  const auto small = std::find_if(first, requests.end(), [](RequestList::iterator request) {
+    return !request->awaits_space && FlowControl::is_small(*request);
+  });
   if (small == requests.end() || !check_window(**small)) return std::nullopt;
   return small - requests.begin();
 }
@@ -353,6 +370,7 @@ void VolumeSession::send_unsent_parts() {
 
 void VolumeSession::resend_in_new_epoch() {
   for (RequestPart& part : parts_) part.refusal_count = 0;
+  resumable_part_count_ = deferred_parts_.size();
   if (!is_bug_seeded("new_pair_inherits_backlog")) request_age_ = {};
   const ServerLink* primary = route_->get_primary();
   if (primary != nullptr && !is_bug_seeded("new_pair_inherits_small_window"))
@@ -364,14 +382,18 @@ void VolumeSession::resend_in_new_epoch() {
   }
 }
 
-void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+void VolumeSession::reset_backoff(RequestPart& served_part) {
   // A primary that has missed a resize serves some parts and refuses others. The backoff must then
   // still grow, because its limit starts a handover.
-  part->refusal_count = 0;
+  served_part.refusal_count = 0;
   if (last_refusal_ != ReplyStatus::kOk && std::ranges::none_of(parts_, is_persistently_refused)) {
     retry_delay_ = {};
     last_refusal_ = ReplyStatus::kOk;
   }
+}
+
+void VolumeSession::handle_success(PartIterator part, const ClientReply& reply, Buffer payload) {
+  reset_backoff(*part);
   if (part->operation == Operation::kDetach && attach_.handle_detach_success(reply)) {
     return send_part(*part);
   }
@@ -409,6 +431,44 @@ void VolumeSession::handle_refusal(RequestPart& part, const ClientReply& reply) 
     return send_part(part);
   }
   schedule_retry();
+}
+
+void VolumeSession::defer_part(PartIterator part) {
+  ++context_.counters.refusal_count;
+  reset_backoff(*part);
+  part->is_deferred = part->request->awaits_space = true;
+  queue_.let_claims_overtake(part->request);
+  bytes_in_flight_ -= part->get_transfer_bytes();
+  deferred_parts_.push_back(*part);
+  parts_.erase(part);
+  resumable_part_count_ = 0;
+}
+
+void VolumeSession::check_deferred_parts(MonotonicTime now) {
+  if (deferred_parts_.empty() || now < next_resume_time_) return;
+  next_resume_time_ = now + kSpaceRetryDelay;
+  resumable_part_count_ = std::max<size_t>(resumable_part_count_, 1);
+  const bool has_blocked_request = queue_.has_blocked_control_request();
+  const auto must_fail = [&](const RequestPart& part) {
+    return is_abandoned(*part.request) ||
+           (has_blocked_request &&
+            queue_.blocks_attachment_change(part.request, now - kRepairWaitTimeout));
+  };
+  for (auto part = std::ranges::find_if(deferred_parts_, must_fail); part != deferred_parts_.end();
+       part = std::ranges::find_if(deferred_parts_, must_fail)) {
+    fail_request(part->request, make_reply_error(name_, *part, ReplyStatus::kWaitingForSpace));
+  }
+}
+
+void VolumeSession::resume_deferred_parts() {
+  while (resumable_part_count_ > 0 && !deferred_parts_.empty() && can_add_part() &&
+         check_window(*deferred_parts_.front().request)) {
+    --resumable_part_count_;
+    RequestPart& part = parts_.emplace_back(deferred_parts_.front());
+    deferred_parts_.pop_front();
+    bytes_in_flight_ += part.get_transfer_bytes();
+    send_part(part);
+  }
 }
 
 // The primary delays a claim to give the last writer time to resume. After a gateway restart, that
@@ -475,7 +535,9 @@ void VolumeSession::fail_request(RequestList::iterator request, Error error) {
     abandon_attempt(part);
     bytes_in_flight_ -= part.get_transfer_bytes();
   }
-  std::erase_if(parts_, [&](const RequestPart& part) { return part.request == request; });
+  const auto is_failed = [&](const RequestPart& part) { return part.request == request; };
+  std::erase_if(parts_, is_failed);
+  deferred_parts_.remove_if(is_failed);
   request->error = std::move(error);
   finish_request(request);
 }
@@ -494,11 +556,13 @@ void VolumeSession::fail_attach(const Error& error) {
 
 Error VolumeSession::make_timeout_error() const {
   const ServerLink* primary = route_ ? route_->get_primary() : nullptr;
+  const ReplyStatus refusal =
+      deferred_parts_.empty() ? last_refusal_ : ReplyStatus::kWaitingForSpace;
   const std::string cause =
       primary == nullptr ? "the volume has not started"
-      : last_refusal_ == ReplyStatus::kOk
+      : refusal == ReplyStatus::kOk
           ? fmt::format("no reply from {}", primary->describe())
-          : fmt::format("{} refuses it as {}", primary->describe(), describe_status(last_refusal_));
+          : fmt::format("{} refuses it as {}", primary->describe(), describe_status(refusal));
   return {ErrorCode::kTimeout, fmt::format("volume '{}': request timed out: {}", name_, cause)};
 }
 

@@ -6,6 +6,7 @@
 // anything else is sent. A later request therefore carries a higher number or a higher epoch, and
 // once it has succeeded the abandoned attempt can no longer enter the log.
 
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -83,6 +84,7 @@ class VolumeSession final : public ServerLink::User,
   void enqueue(VolumeRequest request, Duration timeout);
   void start_ticks();
   void start_ready_parts();
+  bool can_add_part() const;
   std::optional<size_t> find_sendable_request();
   bool check_window(const VolumeRequest& request);
   bool is_throttled();
@@ -93,8 +95,12 @@ class VolumeSession final : public ServerLink::User,
   void send_unsent_parts();
   void resend_in_new_epoch();
 
+  void reset_backoff(RequestPart& served_part);
   void handle_success(PartIterator part, const ClientReply& reply, Buffer payload);
   void handle_refusal(RequestPart& part, const ClientReply& reply);
+  void defer_part(PartIterator part);
+  void check_deferred_parts(MonotonicTime now);
+  void resume_deferred_parts();
   void requeue_claim(PartIterator part);
   bool must_abandon_request(RequestList::iterator request, ReplyStatus refusal) const;
   void handle_final_error(const RequestPart& part, ReplyStatus status);
@@ -136,6 +142,11 @@ class VolumeSession final : public ServerLink::User,
   // The parts in flight: sent, or waiting for the link, flow_control_ or retry_timer_.
   std::vector<RequestPart> parts_;
   uint64_t bytes_in_flight_ = 0;
+  // The parts that wait for spare space, outside the limits of parts_. They are repeated one at a
+  // time until one gets another reply.
+  std::list<RequestPart> deferred_parts_;
+  size_t resumable_part_count_ = 0;
+  MonotonicTime next_resume_time_{};
   FlowControl flow_control_;
   bool is_resend_deferred_ = false;  // A part waits for flow_control_.
   VolumeThrottle throttle_;

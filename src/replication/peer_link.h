@@ -5,6 +5,7 @@
 
 #include "common/identifiers.h"
 #include "health/health.h"
+#include "replication/space_shortage.h"
 #include "rpc/channel.h"
 #include "rpc/control.pb.h"
 #include "rpc/peer_messages.h"
@@ -30,8 +31,8 @@ class PeerLink {
   // The link is too new for a measurement.
   virtual bool is_connecting() const = 0;
   virtual proto::ServerCondition get_condition() const = 0;
-  // Of the peer's disk. See spare_space.h.
-  virtual bool lacks_spare_space() const = 0;
+  // Of the peer's disk.
+  virtual SpaceShortage get_space_shortage() const = 0;
 
   // Sends a heartbeat at the end of this loop iteration, and notifies the replica of `volume` when
   // get_echoed_number() has reached the result. Every Leave that the peer has sent in the current

@@ -40,8 +40,7 @@ class ReplicaHost : public ControlSender {
   // Empty if this server has no replica of `volume`.
   virtual VolumeView get_view(VolumeId volume) const = 0;
   virtual proto::ServerCondition get_condition() const = 0;
-  // See spare_space.h.
-  virtual bool lacks_spare_space() const = 0;
+  virtual SpaceShortage get_space_shortage() const = 0;
 
   virtual std::shared_ptr<PeerLink> get_link(DiskId peer) = 0;
 

@@ -14,31 +14,52 @@ uint64_t compute_max_held_bytes(const VolumeView& view) {
 }
 
 // CopyState::snapshot_bytes omits the replaced blocks that the store has yet to find.
-uint64_t estimate_held_bytes(const CopyState& copy, const VolumeView& view) {
+uint64_t estimate_held_bytes(const CopyState& copy, const VolumeView& view, uint64_t write_bytes) {
   const uint64_t excess_bytes =
-      subtract_saturating(copy.stored_bytes + copy.tail_bytes, view.size_bytes);
+      subtract_saturating(copy.stored_bytes + copy.tail_bytes + write_bytes, view.size_bytes);
   return std::min(std::max(copy.snapshot_bytes, excess_bytes), compute_max_held_bytes(view));
 }
 
 }  // namespace
 
-uint64_t compute_claimed_bytes(const CopyState& copy, const VolumeView& view, DiskId disk) {
-  if (!view.is_reserved(disk)) return copy.stored_bytes + copy.tail_bytes;
-  return view.size_bytes +
-         std::max(view.get_lineage().snapshot_bytes(), estimate_held_bytes(copy, view));
+SpaceClaim& SpaceClaim::operator+=(const SpaceClaim& other) {
+  used_bytes += other.used_bytes;
+  reserved_bytes += other.reserved_bytes;
+  claimed_bytes += other.claimed_bytes;
+  uncertain_bytes += other.uncertain_bytes;
+  return *this;
 }
 
-bool has_exhausted_snapshot_headroom(const CopyState& copy, const VolumeView& view) {
-  // The controller renews a headroom of 1% even on a disk without spare space.
-  const uint64_t min_headroom_bytes = copy.stored_bytes / 50;
-  return view.get_lineage().snapshot_bytes() <
-         std::min(estimate_held_bytes(copy, view) + min_headroom_bytes,
-                  compute_max_held_bytes(view));
+SpaceClaim& SpaceClaim::operator-=(const SpaceClaim& other) {
+  used_bytes -= other.used_bytes;
+  reserved_bytes -= other.reserved_bytes;
+  claimed_bytes -= other.claimed_bytes;
+  uncertain_bytes -= other.uncertain_bytes;
+  return *this;
 }
 
-bool has_uncertain_claim(const CopyState& copy, const VolumeView& view) {
-  return estimate_held_bytes(copy, view) >
-         std::max(copy.snapshot_bytes, view.get_lineage().snapshot_bytes());
+SpaceClaim compute_space_claim(const CopyState& copy, const VolumeView& view, DiskId disk) {
+  const uint64_t stored_bytes = copy.stored_bytes + copy.tail_bytes;
+  if (!view.is_reserved(disk)) return {.used_bytes = stored_bytes, .claimed_bytes = stored_bytes};
+  const uint64_t held_bytes = estimate_held_bytes(copy, view, /*write_bytes=*/0);
+  const uint64_t reserved_bytes =
+      view.size_bytes + std::max(view.get_lineage().snapshot_bytes(), held_bytes);
+  // Any excess is replaced blocks.
+  const uint64_t used_bytes = std::min(stored_bytes, reserved_bytes);
+  const bool is_pair_reserved = view.is_reserved(view.primary) && view.is_reserved(view.buddy);
+  return {.used_bytes = used_bytes,
+          .reserved_bytes = reserved_bytes,
+          .claimed_bytes = is_pair_reserved ? reserved_bytes : used_bytes,
+          .uncertain_bytes = subtract_saturating(held_bytes, copy.snapshot_bytes)};
+}
+
+bool exceeds_snapshot_headroom(const CopyState& copy, const VolumeView& view,
+                               uint64_t write_bytes) {
+  const uint64_t reserved_bytes = view.get_lineage().snapshot_bytes();
+  if (reserved_bytes >= compute_max_held_bytes(view)) return false;
+  // The controller raises the reservation to the held bytes even without spare space.
+  return (copy.snapshot_bytes > 0 && copy.snapshot_bytes >= reserved_bytes) ||
+         estimate_held_bytes(copy, view, write_bytes) > reserved_bytes;
 }
 
 uint64_t sum_stored_reservations(const Store& store) {

@@ -1,21 +1,32 @@
 #pragma once
 
-// A disk has *spare space* until it is nearly full, and copies have reserved or filled the rest. A
-// copy without a reservation, and snapshots that have outgrown theirs, may grow only until then.
+// A disk has *spare space* until its copies have reserved or filled nearly all of it. A copy
+// without a reservation, and snapshots that have outgrown theirs, may grow only until then.
 
 #include "replication/volume_view.h"
 #include "storage/store.h"
 
 namespace buddy {
 
-// The bytes of the disk that `copy` has reserved or filled.
-uint64_t compute_claimed_bytes(const CopyState& copy, const VolumeView& view, DiskId disk);
+// What one copy, or a sum of copies, takes of a disk.
+struct SpaceClaim {
+  uint64_t used_bytes = 0;
+  // The reservation, and what snapshots hold beyond it. 0 without a reservation.
+  uint64_t reserved_bytes = 0;
+  // What is not spare. The volumes that have a member without a reservation share the unwritten
+  // parts of their reservations. An outage would otherwise stall writes on mostly empty disks.
+  uint64_t claimed_bytes = 0;
+  // The part of reserved_bytes that counts as held, but that a merge may find to be replaced.
+  uint64_t uncertain_bytes = 0;
 
-// Whether the next overwrite may take the snapshots of `copy` beyond their reservation.
-bool has_exhausted_snapshot_headroom(const CopyState& copy, const VolumeView& view);
+  SpaceClaim& operator+=(const SpaceClaim& other);
+  SpaceClaim& operator-=(const SpaceClaim& other);
+};
 
-// Whether compute_claimed_bytes includes blocks that a merge of the index may find to be replaced.
-bool has_uncertain_claim(const CopyState& copy, const VolumeView& view);
+SpaceClaim compute_space_claim(const CopyState& copy, const VolumeView& view, DiskId disk);
+
+// Whether a write of `write_bytes` may take the snapshots of `copy` beyond their reservation.
+bool exceeds_snapshot_headroom(const CopyState& copy, const VolumeView& view, uint64_t write_bytes);
 
 // What the copies of `store` need according to their stored views: the size and the snapshots'
 // blocks of each complete member with a reservation.

@@ -154,6 +154,9 @@ enum class ReplyStatus : uint64_t {
   kRollingBack = 7,
   // A block is damaged, and a copy that may hold it is awaited.
   kWaitingForRepair = 8,
+  // A write needs spare space. Its repetitions tell the primary that it still waits, so they must
+  // be less than kServerHoldTimeout apart.
+  kWaitingForSpace = 9,
 
   // Final.
 

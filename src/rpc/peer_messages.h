@@ -32,7 +32,7 @@ struct PeerHeartbeat {
   int64_t echoed_time = 0;
   uint32_t condition = 0;  // A proto::ServerCondition.
   uint16_t needs_link = 0;
-  uint16_t lacks_spare_space = 0;
+  uint16_t space_shortage = 0;  // A SpaceShortage.
 };
 
 // Primary to buddy: continue `epoch` on this channel.

@@ -31,7 +31,8 @@ DiskService::DiskService(Runtime& runtime, const ServerOptions& options, Store& 
       links_(make_link_context(), addresses_),
       clients_(runtime, store.get_disk_id(),
                [this](PendingRequest request) {
-                 spare_space_.record_write(request.data.size());
+                 if (request.header.operation == Operation::kWrite)
+                   spare_space_.record_write(request.header.volume, request.data.size());
                  replicas_.handle_request(std::move(request));
                }),
       control_(runtime, options, store, make_control_handlers()),
@@ -148,7 +149,8 @@ LinkContext DiskService::make_link_context() {
               [this](const std::shared_ptr<PeerLink>& link, Frame& frame) {
                 if (frame.type == FrameType::kAppend) {
                   statistics_.record_foreground(runtime_.get_time());
-                  spare_space_.record_write(frame.payload.size());
+                  if (Append append; frame.decode_header(append))
+                    spare_space_.record_write(append.volume, frame.payload.size());
                 }
                 return replicas_.handle_peer_frame(link, frame);
               },
@@ -164,7 +166,7 @@ ControlSession::Handlers DiskService::make_control_handlers() {
   };
   const auto complete_heartbeat = [this](proto::Heartbeat& heartbeat) {
     heartbeat.set_condition(condition_);
-    heartbeat.set_lacks_spare_space(spare_space_.is_exhausted());
+    heartbeat.set_lacks_spare_space(get_space_shortage() != SpaceShortage::kNone);
     heartbeat.set_is_disk_lagging(disk_monitor_.is_lagging() &&
                                   !is_bug_seeded("lagging_disk_is_candidate"));
     heartbeat.set_rate_lease_number(fill_sender_.get_lease_number());
@@ -212,6 +214,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
   for (const uint64_t disk : message.overdue_disks()) links_.probe_peer(DiskId{disk});
   for (const uint64_t disk : message.silent_zone_disks()) links_.suspect_peer(DiskId{disk});
   replicas_.handle_controller_message(message);
+  for (const auto& view : message.views()) spare_space_.record_change(VolumeId{view.volume()});
   for (const auto& cancellation : message.fill_cancellations()) {
     fill_sender_.cancel_order(Epoch{cancellation.number()});
   }
@@ -219,6 +222,7 @@ void DiskService::handle_controller_message(const proto::ControllerMessage& mess
     const VolumeId volume{release.volume()};
     if (replicas_.release_copy(volume, Epoch{release.number()})) {
       fill_sender_.cancel_volume_orders(volume);
+      spare_space_.record_change(volume);
     }
   }
   for (const auto& log : message.kept_logs()) repairer_.apply_kept_log(log);

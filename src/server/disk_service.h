@@ -50,7 +50,7 @@ class DiskService final : private ReplicaHost {
   DamageTracker& get_damage_tracker() override { return damage_; }
   VolumeView get_view(VolumeId volume) const override;
   proto::ServerCondition get_condition() const override { return condition_; }
-  bool lacks_spare_space() const override { return spare_space_.is_exhausted(); }
+  SpaceShortage get_space_shortage() const override { return spare_space_.get_shortage(); }
   std::shared_ptr<PeerLink> get_link(DiskId peer) override { return links_.get_link(peer); }
   proto::ServerMessage& get_control_batch() override { return control_.get_batch(); }
   void expedite_control_batch() override { control_.expedite_batch(); }
@@ -103,7 +103,7 @@ class DiskService final : private ReplicaHost {
                                         .ignores_rate_limits = true});
   ReplicaTable replicas_;
   SpareSpaceMonitor spare_space_{
-      store_, replicas_, [this] { links_.set_lacks_spare_space(spare_space_.is_exhausted()); }};
+      store_, replicas_, [this] { links_.set_space_shortage(spare_space_.get_shortage()); }};
   FillSender fill_sender_;
   FillReceiver fill_receiver_;
   Scrubber scrubber_;

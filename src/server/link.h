@@ -20,7 +20,7 @@ struct LinkContext {
   DiskId disk{};
   std::string address;
   proto::ServerCondition condition = proto::CONDITION_HEALTHY;
-  bool lacks_spare_space = false;
+  SpaceShortage space_shortage = SpaceShortage::kNone;
   // Returns false if the frame is malformed.
   std::function<bool(const std::shared_ptr<PeerLink>&, Frame&)> on_frame;
   // A session began, or the health changed. It must not call back into the link.
@@ -45,7 +45,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
   Duration get_round_trip() const override { return monitor_.get_round_trip(); }
   bool is_connecting() const override { return monitor_.is_connecting(); }
   proto::ServerCondition get_condition() const override { return peer_condition_; }
-  bool lacks_spare_space() const override { return peer_lacks_spare_space_; }
+  SpaceShortage get_space_shortage() const override { return peer_space_shortage_; }
   uint64_t request_echo(VolumeId volume) override;
   uint64_t get_echoed_number() const override { return echoed_number_; }
   void record_reply(MonotonicTime send_time, Duration round_trip) override {
@@ -103,7 +103,7 @@ class Link final : public PeerLink, private Connection::Handler, private Channel
 
   ChannelMonitor monitor_;
   proto::ServerCondition peer_condition_ = proto::CONDITION_HEALTHY;
-  bool peer_lacks_spare_space_ = false;
+  SpaceShortage peer_space_shortage_ = SpaceShortage::kNone;
   int wait_count_ = 0;
   std::weak_ptr<PeerLink> handle_;
   MonotonicTime last_needed_time_;

@@ -31,8 +31,8 @@ void LinkTable::set_condition(proto::ServerCondition condition) {
   for (const auto& [peer, link] : links_) link->send_heartbeat();
 }
 
-void LinkTable::set_lacks_spare_space(bool lacks_spare_space) {
-  context_.lacks_spare_space = lacks_spare_space;
+void LinkTable::set_space_shortage(SpaceShortage shortage) {
+  context_.space_shortage = shortage;
   for (const auto& [peer, link] : links_) link->send_heartbeat();
 }
 

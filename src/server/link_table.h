@@ -19,7 +19,7 @@ class LinkTable {
   // Keeps warm links to `partners`, so that a failover needs no new connection.
   void set_partners(const google::protobuf::RepeatedField<uint64_t>& partners);
   void set_condition(proto::ServerCondition condition);
-  void set_lacks_spare_space(bool lacks_spare_space);
+  void set_space_shortage(SpaceShortage shortage);
   // Does nothing without a link to `peer`.
   void probe_peer(DiskId peer);
   void suspect_peer(DiskId peer);

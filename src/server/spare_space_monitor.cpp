@@ -1,51 +1,82 @@
 #include "server/spare_space_monitor.h"
 
 #include "common/log.h"
-#include "replication/spare_space.h"
 
 namespace buddy {
 namespace {
 
-// For the writes that are in flight when the spare space ends, and for the lag of the estimates.
-constexpr uint64_t kMarginPercent = 2;
-// Below this used share, unwritten reservations count as spare: an outage of thin volumes would
-// otherwise stall writes on mostly empty disks.
-constexpr uint64_t kMinUsedPercent = 95;
+// The rest is for the writes in flight when the spare space ends, and for the lag of the estimates.
+constexpr uint64_t kMaxClaimedPercent = 98;
+constexpr uint64_t kNearlyFullPercent = 95;
 
 }  // namespace
 
-void SpareSpaceMonitor::update() {
-  uint64_t claimed_bytes = 0;
-  uint64_t used_bytes = 0;
-  bool is_uncertain = false;
-  const auto& replicas = replicas_.get_replicas();
-  const VolumeView missing_view;
-  for (const VolumeId volume : store_.list_copies()) {
-    const auto replica = replicas.find(volume);
-    const VolumeView& view = replica == replicas.end() ? missing_view : replica->second.get_view();
-    const CopyState& copy = *store_.find_copy(volume);
-    const uint64_t copy_bytes = compute_claimed_bytes(copy, view, store_.get_disk_id());
-    claimed_bytes += copy_bytes;
-    // Any excess is replaced blocks.
-    used_bytes += std::min(copy.stored_bytes + copy.tail_bytes, copy_bytes);
-    is_uncertain |= has_uncertain_claim(copy, view);
+size_t SpareSpaceMonitor::update() {
+  if (unscanned_volumes_.empty()) {
+    unscanned_volumes_ = store_.list_copies();
+    // The store no longer lists a released copy.
+    std::erase_if(unscanned_volumes_, [this](VolumeId id) { return entries_.contains(id); });
+    for (const auto& [volume, entry] : entries_) unscanned_volumes_.push_back(volume);
   }
-  const uint64_t percent_bytes = store_.get_space_usage().capacity_bytes / 100;
-  remaining_bytes_ =
-      std::max(subtract_saturating(percent_bytes * (100 - kMarginPercent), claimed_bytes),
-               subtract_saturating(percent_bytes * kMinUsedPercent, used_bytes));
-  store_.set_eager_merges(remaining_bytes_ == 0 && is_uncertain);
-  if (is_exhausted_ == (remaining_bytes_ == 0)) return;
-  is_exhausted_ = !is_exhausted_;
-  log_event(LogLevel::kWarning, "spare_space_changed", "claimed_bytes={} used_bytes={}",
-            claimed_bytes, used_bytes);
-  on_changed_();
+  for (size_t count = 0; count < kScannedCopiesPerUpdate && !unscanned_volumes_.empty(); ++count) {
+    record_change(unscanned_volumes_.back());
+    unscanned_volumes_.pop_back();
+  }
+  return examine_changed_copies();
 }
 
-void SpareSpaceMonitor::record_write(uint64_t size_bytes) {
-  if (is_exhausted_ || size_bytes == 0) return;
+void SpareSpaceMonitor::record_change(VolumeId volume) {
+  if (!std::exchange(entries_[volume].is_changed, true)) changed_volumes_.push_back(volume);
+}
+
+void SpareSpaceMonitor::record_write(VolumeId volume, uint64_t size_bytes) {
+  if (size_bytes > remaining_bytes_) examine_changed_copies();
+  // The store has yet to receive this write.
   remaining_bytes_ = subtract_saturating(remaining_bytes_, size_bytes);
-  if (remaining_bytes_ == 0) update();
+  record_change(volume);
+}
+
+size_t SpareSpaceMonitor::examine_changed_copies() {
+  const auto& replicas = replicas_.get_replicas();
+  const VolumeView missing_view;
+  for (const VolumeId volume : changed_volumes_) {
+    Entry& entry = entries_.at(volume);
+    total_ -= entry.claim;
+    const CopyState* copy = store_.find_copy(volume);
+    if (copy == nullptr || !copy->exists) {
+      entries_.erase(volume);
+      continue;
+    }
+    const auto replica = replicas.find(volume);
+    const VolumeView& view = replica == replicas.end() ? missing_view : replica->second.get_view();
+    entry = {compute_space_claim(*copy, view, store_.get_disk_id())};
+    total_ += entry.claim;
+  }
+  const size_t count = changed_volumes_.size();
+  changed_volumes_.clear();
+  update_shortage();
+  return count;
+}
+
+void SpareSpaceMonitor::update_shortage() {
+  const uint64_t max_claimed_bytes = capacity_bytes_ / 100 * kMaxClaimedPercent;
+  const uint64_t spare_bytes = subtract_saturating(max_claimed_bytes, total_.claimed_bytes);
+  const uint64_t free_bytes =
+      subtract_saturating(capacity_bytes_ / 100 * kNearlyFullPercent, total_.used_bytes);
+  // A disk with free space can wait for a merge before it fails writes.
+  const uint64_t reserved_bytes =
+      total_.reserved_bytes - (free_bytes > 0 ? total_.uncertain_bytes : 0);
+  const SpaceShortage shortage = spare_bytes > 0                       ? SpaceShortage::kNone
+                                 : reserved_bytes >= max_claimed_bytes ? SpaceShortage::kPermanent
+                                 : free_bytes == 0                     ? SpaceShortage::kTemporary
+                                                                       : SpaceShortage::kReserved;
+  remaining_bytes_ = shortage == SpaceShortage::kNone ? spare_bytes : free_bytes;
+  store_.set_eager_merges(total_.uncertain_bytes > 0 && spare_bytes == 0 &&
+                          (free_bytes == 0 || total_.reserved_bytes >= max_claimed_bytes));
+  if (std::exchange(shortage_, shortage) == shortage) return;
+  log_event(LogLevel::kWarning, "spare_space_changed", "shortage={} claimed_bytes={} used_bytes={}",
+            to_integer(shortage), total_.claimed_bytes, total_.used_bytes);
+  on_changed_();
 }
 
 }  // namespace buddy

@@ -33,6 +33,9 @@ class DiskPresence {
   bool is_running(const Disk& disk) const;
   // Its pairs serve no write until an overdue operation has finished.
   bool is_hung(const Disk& disk) const;
+  bool lacks_spare_space(const Disk& disk) const {
+    return monitor_.get_status(disk).lacks_spare_space;
+  }
   IntactCopies get_intact_copies() const { return monitor_.get_intact_copies(); }
   // Processes that run may not have connected yet.
   bool is_starting() const;

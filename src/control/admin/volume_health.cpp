@@ -131,6 +131,14 @@ VolumeHealth assess_volume(const ClusterState& state, const DiskPresence& disks,
             /*is_recovery_blocked=*/true};
   }
 
+  const auto is_limited_by_space = [&](const Copy& copy) {
+    return !copy.is_reserved && volume.is_member(copy.disk) &&
+           disks.lacks_spare_space(*state.disks.find(copy.disk));
+  };
+  if (std::ranges::any_of(volume.copies, is_limited_by_space)) {
+    return make_degraded("writes wait, because a member has neither a reservation nor spare space",
+                         "the return of the absent member, or a server with spare space");
+  }
   if (has_member(Presence::kDisconnected)) {
     return make_degraded("a member reaches its peers but not the leader",
                          "that member's connection to the leader");

@@ -75,13 +75,17 @@ bool ReplacementFinder::is_replacement_allowed() const {
 
 const Disk* ReplacementFinder::find_replacement() const {
   const Disk* replacement = find_retained_copy();
-  if (replacement == nullptr && may_join_empty()) {
-    replacement = placement_.choose_empty_buddy(
-        volume_, member_, [this](const Disk& disk) { return !is_reported_faulty(disk); });
+  const auto is_allowed = [this](const Disk& disk) { return !is_reported_faulty(disk); };
+  if (replacement == nullptr && may_join_empty())
+    replacement = placement_.choose_empty_buddy(volume_, member_, is_allowed);
+  if (replacement == nullptr && !is_bug_seeded("last_resort_is_no_candidate"))
+    replacement = find_last_resort();
+  // Reads, trims and attaches need a buddy, but none of its space.
+  if (replacement == nullptr && may_join_empty() &&
+      decode_report(request_).partner_health == Health::kUnreachable) {
+    return placement_.choose_empty_buddy(volume_, member_, is_allowed, /*ignores_floor=*/true);
   }
-  return replacement != nullptr || is_bug_seeded("last_resort_is_no_candidate")
-             ? replacement
-             : find_last_resort();
+  return replacement;
 }
 
 Candidate ReplacementFinder::rate_disk(const Disk& disk) const {

@@ -402,6 +402,16 @@ void LineageService::handle_report(const Disk& sender, const proto::LineageRepor
       subtract_saturating(lineage.snapshot_bytes(),
                           std::max(estimate_held_bytes(*volume, report), lineage.held_bytes())),
       lineage);
+  // A renewed headroom would let the snapshots keep growing into reserved space.
+  const bool lacks_spare_space = std::ranges::any_of(volume->copies, [this](const Copy& copy) {
+    return copy.is_reserved &&
+           context_.monitor.get_status(context_.get_disk(copy.disk)).lacks_spare_space;
+  });
+  if (lacks_spare_space) {
+    const uint64_t max_bytes =
+        std::max(volume->get_lineage().snapshot_bytes(), report.held_bytes());
+    lineage.set_snapshot_bytes(std::min(lineage.snapshot_bytes(), max_bytes));
+  }
   queue_lineage(context_, *volume, std::move(lineage));
 }
 

@@ -254,16 +254,15 @@ bool Placement::has_failing_loop(const ServerRecord& server, const DiskFilter& i
 }
 
 const Disk* Placement::choose_empty_buddy(const Volume& volume, const Disk& proposer,
-                                          const DiskFilter& is_allowed) {
+                                          const DiskFilter& is_allowed, bool ignores_floor) {
   const Disk& absent = context_.get_disk(volume.get_other_member(proposer.id));
   const uint32_t floor_percent = context_.state.settings.space_floor_percent();
   const auto get_score = [&](const Disk& disk) -> std::optional<Score> {
     const ServerRecord& server = *disk.server;
     if (&server == proposer.server || volume.find_copy(disk.id) != nullptr) return std::nullopt;
     const uint64_t limit_bytes = get_percentage(disk.capacity_bytes, 100 - floor_percent);
-    if (context_.monitor.get_status(disk).used_bytes >= limit_bytes || !is_allowed(disk)) {
-      return std::nullopt;
-    }
+    const bool has_space = context_.monitor.get_status(disk).used_bytes < limit_bytes;
+    if (!(has_space || ignores_floor) || !is_allowed(disk)) return std::nullopt;
     const bool is_failing =
         (&server == absent.server && !absent.is_lost) || has_failing_loop(server, is_allowed);
     const int penalty =

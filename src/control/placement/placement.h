@@ -62,7 +62,7 @@ class Placement {
   // that the target of a rebuild may be a retained copy without a reservation.
   const Disk* choose_copy_target(const Volume& volume, const Disk& remaining_member);
   const Disk* choose_empty_buddy(const Volume& volume, const Disk& proposer,
-                                 const DiskFilter& is_allowed);
+                                 const DiskFilter& is_allowed, bool ignores_floor = false);
 
  private:
   // Lower is better. The first element is a penalty, and the second a load.

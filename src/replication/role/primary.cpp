@@ -98,7 +98,10 @@ void Primary::handle_request(PendingRequest request) {
     return wait_for_commit({std::move(waiter), entry->sequence});
   }
   merge_cache_.acquire(request.header);
-  if (!append_queue_.empty() || !try_append(request)) append_queue_.push_back(std::move(request));
+  if (append_queue_.empty() && try_append(request)) return;
+  const bool is_zeroing = request.header.operation == Operation::kZero;
+  append_queue_.push_back(std::move(request));
+  if (is_zeroing) append_zeroings();
 }
 
 void Primary::handle_join_reply(const JoinReply& reply) {
@@ -131,12 +134,9 @@ void Primary::poll() {
   if (!has_requests()) return;
   advance_queues();
   const MonotonicTime now = host_.get_runtime().get_time();
-  while (!append_queue_.empty() && is_limited_by_snapshots()) {
+  while (!append_queue_.empty() && is_limited_by_snapshots(append_queue_.front())) {
     const PendingRequest& request = append_queue_.front();
-    if (request.header.operation != Operation::kWrite ||
-        now < request.arrival_time + kSnapshotSpaceTimeout) {
-      break;
-    }
+    if (now < request.arrival_time + kSnapshotSpaceTimeout) break;
     send_refusal(request, ReplyStatus::kNoSpace);
     merge_cache_.release(request.header);
     append_queue_.pop_front();
@@ -240,7 +240,18 @@ void Primary::advance_queues() {
     commit_queue_.pop_front();
   }
   while (!append_queue_.empty() && try_append(append_queue_.front())) append_queue_.pop_front();
+  append_zeroings();
   lineage_.advance();
+}
+
+// Zeroings overtake a write that lacks space. A client sends no overlapping requests at once, and
+// the fence refuses an attempt that it has abandoned.
+void Primary::append_zeroings() {
+  if (append_queue_.empty() || !lacks_space(append_queue_.front())) return;
+  for (auto request = append_queue_.begin(); request != append_queue_.end();) {
+    const bool is_finished = request->header.operation == Operation::kZero && try_append(*request);
+    request = is_finished ? append_queue_.erase(request) : std::next(request);
+  }
 }
 
 bool Primary::try_append(PendingRequest& request) {
@@ -257,8 +268,11 @@ bool Primary::try_append(PendingRequest& request) {
   const BlockRange range = get_block_range(header);
   const EntryKind kind =
       header.operation == Operation::kWrite ? EntryKind::kWrite : EntryKind::kZero;
-  if (kind == EntryKind::kWrite && is_limited_by_snapshots()) return false;
-  if (!log_.can_append(kind, range.block_count)) return false;
+  if (must_defer_write(request)) {
+    defer_write(request);
+    return true;
+  }
+  if (is_limited_by_snapshots(request) || !log_.can_append(kind, range.block_count)) return false;
   LogEntry entry{.kind = kind,
                  .first_block = range.first_block,
                  .block_count = range.block_count,
@@ -361,11 +375,46 @@ ClientReply Primary::make_reply(const PendingRequest& request, ReplyStatus statu
   return reply;
 }
 
-bool Primary::is_limited_by_snapshots() const {
-  // Writes only wait for a buddy without a reservation, which is replaced or gets one.
-  const bool lacks_spare_space =
-      host_.lacks_spare_space() || (get_link().lacks_spare_space() && !log_.is_buddy_limited());
-  return lacks_spare_space && has_exhausted_snapshot_headroom(log_.get_copy(), view_);
+bool Primary::has_deferred_write() const {
+  return deferral_expiry_ != MonotonicTime::min() &&
+         host_.get_runtime().get_time() < deferral_expiry_;
+}
+
+bool Primary::awaits_spare_space() const {
+  return (has_deferred_write() || fence_.get_rollback_snapshot() != 0) && log_.is_buddy_limited();
+}
+
+SpaceShortage Primary::get_space_shortage() const {
+  return std::max(host_.get_space_shortage(), get_link().get_space_shortage());
+}
+
+bool Primary::is_limited_by_snapshots(const PendingRequest& request) const {
+  return request.header.operation == Operation::kWrite &&
+         get_space_shortage() >= SpaceShortage::kTemporary &&
+         exceeds_snapshot_headroom(log_.get_copy(), view_,
+                                   get_block_range(request.header).block_count * kBlockBytes);
+}
+
+bool Primary::must_defer_write(const PendingRequest& request) const {
+  const SpaceShortage shortage = get_space_shortage();
+  if (request.header.operation != Operation::kWrite || shortage == SpaceShortage::kNone)
+    return false;
+  const auto is_temporarily_full = [](const auto& member) {
+    return member.get_condition() == proto::CONDITION_FULL_DISK &&
+           member.get_space_shortage() == SpaceShortage::kTemporary;
+  };
+  return log_.is_buddy_limited() || log_.is_primary_limited() || is_temporarily_full(host_) ||
+         is_temporarily_full(get_link()) ||
+         (shortage == SpaceShortage::kTemporary && is_limited_by_snapshots(request));
+}
+
+void Primary::defer_write(const PendingRequest& request) {
+  merge_cache_.release(request.header);
+  deferral_expiry_ = host_.get_runtime().get_time() + kServerHoldTimeout;
+  // Only a buddy is replaced. After kUnavailable, the client asks the members to swap their roles.
+  const bool needs_swap =
+      log_.is_primary_limited() && view_.is_buddy_complete && !log_.is_buddy_limited();
+  send_refusal(request, needs_swap ? ReplyStatus::kUnavailable : ReplyStatus::kWaitingForSpace);
 }
 
 bool Primary::lacks_space(const PendingRequest& request) const {
@@ -373,7 +422,7 @@ bool Primary::lacks_space(const PendingRequest& request) const {
   if (request.header.operation == Operation::kZero)
     return is_full && !host_.get_store().can_write(0);
   return request.header.operation == Operation::kWrite &&
-         (is_full || log_.is_buddy_full() || is_limited_by_snapshots());
+         (is_full || log_.is_buddy_full() || is_limited_by_snapshots(request));
 }
 
 void Primary::refuse_requests(MonotonicTime arrived_before, ReplyStatus status) {

@@ -14,7 +14,8 @@ namespace buddy {
 // A write passes through the append queue, the log and the commit queue. A read first waits in the
 // commit queue for the uncommitted entries that overlap it. A reply that depends on no entry
 // of its own waits until the buddy has confirmed the epoch after the request's arrival. A request
-// that spends kServerHoldTimeout in these queues is refused.
+// that spends kServerHoldTimeout in these queues is refused. A write that needs spare space waits
+// in its client instead, where it delays no other request.
 class Primary {
  public:
   // `view` outlives this object. See PrimaryLog for the other parameters.
@@ -24,14 +25,11 @@ class Primary {
   Epoch get_epoch() const { return log_.get_epoch(); }
   PeerLink& get_link() const { return log_.get_link(); }
 
-  bool has_requests() const { return count_requests() > 0; }
+  bool has_requests() const { return count_requests() > 0 || has_deferred_write(); }
   // A request has waited for its commit for kMaxDetectionTime.
   bool has_backlog() const;
   // A write or a rollback waits, because the buddy has neither a reservation nor spare space.
-  bool awaits_spare_space() const {
-    return (!append_queue_.empty() || fence_.get_rollback_snapshot() != 0) &&
-           log_.is_buddy_limited();
-  }
+  bool awaits_spare_space() const;
   // See PrimaryLog.
   bool is_tail_unacknowledged() const { return log_.is_tail_unacknowledged(); }
   bool is_blocked_by_full_buddy() const { return log_.find_blocking_entry() != nullptr; }
@@ -63,6 +61,8 @@ class Primary {
   };
 
   size_t count_requests() const;
+  // A client is about to repeat a write that got kWaitingForSpace.
+  bool has_deferred_write() const;
   ReplyStatus validate_request(const PendingRequest& request);
   ReplyStatus check_snapshot(Sequence snapshot) const;
   void change_attachment(PendingRequest request);
@@ -71,6 +71,7 @@ class Primary {
   void advance_queues();
   // Appends the write or refuses it, and returns true; or returns false if it has to wait.
   bool try_append(PendingRequest& request);
+  void append_zeroings();
   void wait_for_commit(CommitWaiter waiter);
   void finish_request(CommitWaiter waiter);
   void start_query(Waiter waiter);
@@ -79,8 +80,13 @@ class Primary {
   void send_confirmed_replies();
   void send_refusal(const PendingRequest& request, ReplyStatus status);
   ClientReply make_reply(const PendingRequest& request, ReplyStatus status) const;
-  // An overwrite could take the snapshots into space that other volumes have reserved.
-  bool is_limited_by_snapshots() const;
+  // The worse one of the members.
+  SpaceShortage get_space_shortage() const;
+  // `request` could take the snapshots into space that other volumes have reserved.
+  bool is_limited_by_snapshots(const PendingRequest& request) const;
+  // `request` is a write that lacks space only while some copy has no reservation.
+  bool must_defer_write(const PendingRequest& request) const;
+  void defer_write(const PendingRequest& request);
   // Whether `request` has waited because a member has no space for it.
   bool lacks_space(const PendingRequest& request) const;
   void refuse_requests(MonotonicTime arrived_before, ReplyStatus status);
@@ -98,6 +104,7 @@ class Primary {
   std::map<uint64_t, Waiter> queries_;     // Reading from the store.
   uint64_t query_count_ = 0;
   bool is_scanning_ = false;
+  MonotonicTime deferral_expiry_ = MonotonicTime::min();
   MonotonicTime next_contest_report_time_ = MonotonicTime::min();
   std::deque<UnconfirmedReply> unconfirmed_replies_;  // Ascending by confirmation_number.
 };

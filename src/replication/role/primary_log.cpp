@@ -16,7 +16,8 @@ constexpr Duration kFullBuddyTimeout = 1s;
 PrimaryLog::PrimaryLog(ReplicaHost& host, VolumeId volume, const VolumeView& view,
                        std::shared_ptr<PeerLink> link, uint64_t joined_session,
                        std::function<void()> on_writable)
-    : runtime_(host.get_runtime()),
+    : host_(host),
+      runtime_(host.get_runtime()),
       volume_(volume),
       view_(view),
       epoch_(view.epoch),
@@ -48,7 +49,8 @@ const LogEntry* PrimaryLog::find_blocking_entry() const {
 }
 
 bool PrimaryLog::can_append(EntryKind kind, uint64_t block_count) {
-  if (kind == EntryKind::kWrite && (is_buddy_full() || is_buddy_limited())) return false;
+  if (kind == EntryKind::kWrite && (is_buddy_full() || is_buddy_limited() || is_primary_limited()))
+    return false;
   const uint64_t data_bytes = kind == EntryKind::kWrite ? block_count * kBlockBytes : 0;
   const CopyState& copy = get_copy();
   return copy.tail.size() < kMaxTailEntries && copy.tail_bytes + data_bytes <= kMaxTailBytes &&

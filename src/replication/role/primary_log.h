@@ -44,13 +44,18 @@ class PrimaryLog {
   bool is_buddy_full() const { return link_->get_condition() == proto::CONDITION_FULL_DISK; }
   // The buddy has no reservation, and its disk no spare space.
   bool is_buddy_limited() const {
-    return link_->lacks_spare_space() && !view_.is_reserved(link_->get_peer());
+    return link_->get_space_shortage() != SpaceShortage::kNone &&
+           !view_.is_reserved(link_->get_peer());
+  }
+  // The same for this copy.
+  bool is_primary_limited() const {
+    return host_.get_space_shortage() != SpaceShortage::kNone && !view_.is_reserved(view_.primary);
   }
   // The write or zeroing that a full buddy has left unstored for kFullBuddyTimeout, or null. Every
   // later entry waits for it, so the epoch must end.
   const LogEntry* find_blocking_entry() const;
 
-  // If false, an acknowledgement or on_writable will follow, unless the buddy lacks space.
+  // If false, an acknowledgement or on_writable will follow, unless a member lacks space.
   bool can_append(EntryKind kind, uint64_t block_count);
   // Assigns the entry's sequence and returns it.
   Sequence append(LogEntry entry);
@@ -67,6 +72,7 @@ class PrimaryLog {
   void record_buddy_progress(Sequence durable_sequence);
   void commit_entries();
 
+  const ReplicaHost& host_;
   Runtime& runtime_;
   const VolumeId volume_;
   const VolumeView& view_;

@@ -19,7 +19,7 @@ class MockHost : public ReplicaHost {
   MOCK_METHOD(DamageTracker&, get_damage_tracker, (), (override));
   MOCK_METHOD(VolumeView, get_view, (VolumeId), (const, override));
   MOCK_METHOD(proto::ServerCondition, get_condition, (), (const, override));
-  MOCK_METHOD(bool, lacks_spare_space, (), (const, override));
+  MOCK_METHOD(SpaceShortage, get_space_shortage, (), (const, override));
   MOCK_METHOD(std::shared_ptr<PeerLink>, get_link, (DiskId), (override));
   MOCK_METHOD(proto::ServerMessage&, get_control_batch, (), (override));
   MOCK_METHOD(void, expedite_control_batch, (), (override));
