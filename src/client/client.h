@@ -152,7 +152,7 @@ class AttachedVolume {
   virtual void get_block_status(uint64_t offset_bytes, uint64_t length_bytes,
                                 Callback<std::vector<BlockStatus>> callback) = 0;
   // Waits for the submitted requests, then frees the volume for another client. Those that await
-  // a repair fail with kUnavailable within the stall bound.
+  // a repair or spare space fail with kUnavailable within the stall bound.
   virtual void detach(Callback<void> callback) = 0;
 };
 
