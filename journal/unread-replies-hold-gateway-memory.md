@@ -26,3 +26,6 @@ tell that from a close. One volume has at most 21 requests of 32 MiB at the defa
 move buffers to a disk or close connections. Neither was attempted.
 
 **Tests.** `tests/test_nbd_unread_replies.py` and `MemoryBudgetTest`, each with one expected failure for the open part.
+
+**Rerun.** The original script awaits each reader's reply, which the readers beyond the volume's share no longer get. Without that
+wait, both writes succeed. With readers of 31 volumes, the large write still waits, and the small one after its kill succeeds.

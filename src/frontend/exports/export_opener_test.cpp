@@ -650,5 +650,23 @@ TEST_F(ExportOpenerTest, RejectsInvalidNames) {
   EXPECT_TRUE(cluster.attach_force_flags.empty());
 }
 
+TEST_F(ExportOpenerTest, BrokenSessionsOfAVolumeShareOneRefresh) {
+  for (int index = 0; index < 200; ++index) {
+    open_as(kRemote, fmt::format("disk+{}", index)).stream.reset();
+  }
+  world.run_for(10s);
+  for (const bool has_restart : {false, true}) {
+    cluster.inspect_count = cluster.lookup_count = 0;
+    if (has_restart) {
+      cut_gateway_power();
+      connect();
+    }
+    world.run_for(10s);
+    EXPECT_GE(cluster.inspect_count, 2);
+    EXPECT_LE(cluster.inspect_count, 20);
+    EXPECT_LE(cluster.lookup_count, 1);
+  }
+}
+
 }  // namespace
 }  // namespace buddy::test

@@ -169,6 +169,8 @@ void SessionTable::abandon_session(const std::shared_ptr<Session>& session) {
 void SessionTable::update_retained_exports() {
   retention_timer_->start(kRetentionInterval);
   recorder_.retry_releases();
+  std::vector<SessionList> batches;
+  std::map<std::pair<std::string_view, const Export*>, size_t> batch_indexes;
   for (const auto& [name, session] : sessions_) {
     if (session->is_durable) recorder_.record_session(session);
     const SessionRecord& record = session->record;
@@ -180,45 +182,64 @@ void SessionTable::update_retained_exports() {
       release_export(session);
     } else if (runtime_.get_time() >= session->next_refresh_time) {
       session->next_refresh_time = runtime_.get_time() + kRefreshInterval;
-      refresh_session(session);
+      const auto [entry, is_new] =
+          batch_indexes.try_emplace({name, session->retained_export.get()}, batches.size());
+      if (is_new) batches.emplace_back();
+      batches[entry->second].push_back(session);
     }
   }
+  for (const SessionList& batch : batches) refresh_sessions(batch);
 }
 
-void SessionTable::refresh_session(const std::shared_ptr<Session>& session) {
-  // The client and the export own these callbacks, which must therefore not own the session.
-  const std::weak_ptr<Session> weak = session;
-  const auto check_claim = [this, weak](const Result<AttachmentStatus>& status) {
-    const std::shared_ptr<Session> checked = weak.lock();
-    if (checked == nullptr || !checked->sockets.empty()) return;
-    if (!status && !is_retryable(status.error().code)) return abandon_session(checked);
-    if (!status || checked->retained_export == nullptr) return;
-    const VolumeInfo info = checked->retained_export->data->get_info();
-    if (!is_same_export(checked->record, info) || !checked->may_write(info)) {
-      return abandon_session(checked);
+void SessionTable::refresh_sessions(const SessionList& sessions) {
+  const std::string& name = sessions.front()->record.volume_name;
+  // The client and the export own these callbacks, which must therefore not own the sessions.
+  const std::vector<std::weak_ptr<Session>> weak_sessions(sessions.begin(), sessions.end());
+  const auto check_claims = [this, weak_sessions](const Result<AttachmentStatus>& status) {
+    // The sessions own the export, which must not destroy this callback during the loop.
+    std::shared_ptr<Export> target;
+    for (const auto& weak : weak_sessions) {
+      const std::shared_ptr<Session> session = weak.lock();
+      if (session == nullptr || !session->sockets.empty()) continue;
+      if (target == nullptr) target = session->retained_export;
+      check_claim(session, status);
     }
-    // Without a holder, the previous gateway process has seen the connection end.
-    checked->is_idle_holder |=
-        checked->awaits_first_reconnect && status->holder && checked->is_last_writer(info) &&
-        !is_anonymous(options_, checked->record) &&
-        options_.get_process_state(checked->record.origin) == ProcessState::kRunning;
-    if (!checked->is_idle_holder) return;
-    on_idle_holder_(checked, checked->retained_export);
-    // A new primary must learn that this holder is idle, or it would refuse a forced rollback.
-    checked->next_refresh_time = runtime_.get_time();
   };
-  const auto inspect = [this, weak, check_claim](const Result<std::shared_ptr<Export>>& target) {
-    if (!target) return check_claim(tl::unexpected(target.error()));
-    const std::shared_ptr<Session> opened = weak.lock();
-    if (opened == nullptr || opened->record.is_abandoned || opened->record.is_ended) return;
-    opened->retained_export = *target;
-    const bool is_idle =
-        std::ranges::all_of(list_sessions(opened->record.volume_name),
-                            [](const auto& other) { return other->sockets.empty(); });
-    (*target)->volume->inspect_attachment(is_idle, check_claim);
+  const auto inspect = [=, this](const Result<std::shared_ptr<Export>>& target) {
+    if (!target) return check_claims(tl::unexpected(target.error()));
+    bool is_retained = false;
+    for (const auto& weak : weak_sessions) {
+      const std::shared_ptr<Session> opened = weak.lock();
+      if (opened == nullptr || opened->record.is_abandoned || opened->record.is_ended) continue;
+      opened->retained_export = *target;
+      is_retained = true;
+    }
+    if (!is_retained) return;
+    const bool is_idle = std::ranges::all_of(
+        list_sessions(name), [](const auto& other) { return other->sockets.empty(); });
+    (*target)->volume->inspect_attachment(is_idle, check_claims);
   };
-  if (session->retained_export != nullptr) return inspect(session->retained_export);
-  exports_.open_export(session->record.volume_name, inspect);
+  if (const auto target = sessions.front()->retained_export) return inspect(target);
+  exports_.open_export(name, inspect);
+}
+
+void SessionTable::check_claim(const std::shared_ptr<Session>& session,
+                               const Result<AttachmentStatus>& status) {
+  if (!status && !is_retryable(status.error().code)) return abandon_session(session);
+  if (!status || session->retained_export == nullptr) return;
+  const VolumeInfo info = session->retained_export->data->get_info();
+  if (!is_same_export(session->record, info) || !session->may_write(info)) {
+    return abandon_session(session);
+  }
+  // Without a holder, the previous gateway process has seen the connection end.
+  session->is_idle_holder |=
+      session->awaits_first_reconnect && status->holder && session->is_last_writer(info) &&
+      !is_anonymous(options_, session->record) &&
+      options_.get_process_state(session->record.origin) == ProcessState::kRunning;
+  if (!session->is_idle_holder) return;
+  on_idle_holder_(session, session->retained_export);
+  // A new primary must learn that this holder is idle, or it would refuse a forced rollback.
+  session->next_refresh_time = runtime_.get_time();
 }
 
 void SessionTable::release_export(const std::shared_ptr<Session>& session) const {

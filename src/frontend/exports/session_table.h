@@ -55,7 +55,9 @@ class SessionTable {
   void abandon_session(const std::shared_ptr<Session>& session);
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
-  void refresh_session(const std::shared_ptr<Session>& session);
+  // Sends one request for all `sessions`, which have the same volume name and retained export.
+  void refresh_sessions(const SessionList& sessions);
+  void check_claim(const std::shared_ptr<Session>& session, const Result<AttachmentStatus>& status);
   void release_export(const std::shared_ptr<Session>& session) const;
 
   Runtime& runtime_;

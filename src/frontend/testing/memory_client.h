@@ -35,6 +35,8 @@ struct MemoryCluster {
   uint64_t provisioned_bytes = 0;
   std::function<void()> on_reconnect;
   size_t detach_count = 0;
+  size_t inspect_count = 0;
+  size_t lookup_count = 0;
   size_t request_count = 0;
 };
 
@@ -161,6 +163,7 @@ class MemoryVolume final : public OpenVolume {
   }
 
   void inspect_attachment(bool /*is_idle*/, Callback<AttachmentStatus> callback) override {
+    ++cluster_.inspect_count;
     control_executor_.post([=, this] {
       known_owner_ = owner_;
       callback(AttachmentStatus{});
@@ -234,6 +237,7 @@ class MemoryClient final : public Client {
   }
 
   void look_up_volume(const std::string& name, Callback<VolumeInfo> callback) override {
+    ++cluster_.lookup_count;
     executor_.post([=, this] {
       if (name == "missing") return callback(make_error(ErrorCode::kNotFound, "no such volume"));
       callback(VolumeInfo{.size_bytes = cluster_.data.size()});
