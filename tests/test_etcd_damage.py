@@ -1,8 +1,12 @@
 """One damaged or old etcd disk never outvotes or blocks the two intact ones."""
 
 import contextlib
+import os
+import re
 import shutil
+import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -176,6 +180,35 @@ def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
     cluster.kill(leader)
     cluster.start(leader, intact_member)
     assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
+
+
+def count_sockets(pid):
+    return sum(path.is_socket() for path in Path(f"/proc/{pid}/fd").iterdir())
+
+
+def test_lagging_member_keeps_a_valid_database_whose_sender_stops_answering(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    cluster.kill(*CONTROLLERS)
+    cluster.pause("etcd-3")
+    compact_raft_logs(cluster, "etcd-1")
+    leader = find_etcd_leader(cluster, ["etcd-1", "etcd-2"])
+    processes = cluster.get_processes()
+    pid = processes["etcd-3"]["pid"]
+    child_pid, = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    idle_socket_count = count_sockets(child_pid)
+    path = get_database_path(cluster, "etcd-3")
+    inode = path.stat().st_ino
+    os.kill(pid, signal.SIGCONT)
+    # The verification begins at the second connection, and can be shorter than wait_until's poll.
+    deadline = time.monotonic() + 60
+    while count_sockets(child_pid) < idle_socket_count + 2 and path.stat().st_ino == inode:
+        assert time.monotonic() < deadline, "etcd-3 receives no database"
+        time.sleep(0.001)
+    os.kill(processes[leader]["pid"], signal.SIGSTOP)
+    append_raft_entries(cluster, "etcd-3", 1)
+    log = read_log(cluster, "etcd-3")
+    cluster.resume(leader)
+    assert not re.search('database_refused.*reason="(it cannot|no second member|etcd:)', log)
 
 
 @known_bug("no second member confirms the received database while the others cannot commit")

@@ -272,8 +272,9 @@ Error execute_etcd_member(const EtcdMemberOptions& options) {
   const auto promote_member = [&] {
     if (auto peers = MemberPeers::create(options, *self)) peers->promote_until_voter();
   };
+  bool is_vote_needed = false;
   const Result<> hook = install_rename_hook(
-      [&] { return remove_unverified_databases(options, *self); }, promote_member);
+      [&] { return remove_unverified_databases(options, *self, is_vote_needed); }, promote_member);
   if (!hook) return hook.error();
   Result<std::vector<std::string>> arguments =
       MemberLauncher(options, *program, *self).prepare_start();

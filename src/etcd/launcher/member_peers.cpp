@@ -114,11 +114,11 @@ Result<std::vector<ListedMember>> MemberPeers::list_other_members() {
   return members;
 }
 
-Result<> MemberPeers::verify_leader_database() {
+Result<> MemberPeers::verify_leader_database(const std::function<void()>& on_damage) {
   auto members = list_other_members();
   RETURN_IF_ERROR(members);
   std::erase_if(*members, [](const ListedMember& member) { return member.is_learner; });
-  return verify_rejoin_source(tls_, *members, get_health_timing());
+  return verify_rejoin_source(tls_, *members, get_health_timing(), on_damage);
 }
 
 Result<> MemberPeers::check_no_other_learner() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,7 +26,7 @@ class MemberPeers {
   // Whether the other members commit a transaction.
   bool is_majority_healthy();
   // See verify_rejoin_source.
-  Result<> verify_leader_database();
+  Result<> verify_leader_database(const std::function<void()>& on_damage = [] {});
   // Such as "3.4.0"; empty if no peer tells it.
   std::string fetch_cluster_version();
   // Fails while another member is a learner, because etcd permits only one. Removes a learner

@@ -55,7 +55,7 @@ Result<> verify_member_database(const RunningMember& member, uint64_t min_last_i
 }  // namespace
 
 Result<> verify_rejoin_source(const TlsFiles& tls, const std::vector<ListedMember>& peers,
-                              CallTiming status_timing) {
+                              CallTiming status_timing, const std::function<void()>& on_damage) {
   std::vector<RunningMember> members;
   for (const ListedMember& peer : peers) {
     Result<RunningMember> member = contact_member(tls, peer, status_timing);
@@ -77,6 +77,7 @@ Result<> verify_rejoin_source(const TlsFiles& tls, const std::vector<ListedMembe
     return make_error(ErrorCode::kUnavailable, "it cannot verify the database of {}: {}",
                       leader->name, verification.error().message);
   }
+  on_damage();
   log_event(LogLevel::kError, "etcd_database_damaged", "name={} reason=\"{}\"", leader->name,
             verification.error().message);
   for (const RunningMember& member : members) {

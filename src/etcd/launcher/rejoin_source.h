@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "etcd/client/etcd_api.h"
@@ -10,7 +11,8 @@ namespace buddy {
 // and has every record that another of `peers` has. A leader with a damaged file is asked to hand
 // over. Fails with kDamaged if no other member can take over, and otherwise with a retryable error.
 // A peer has `status_timing` to answer.
+// Calls `on_damage` as soon as the leader's database has proved damaged.
 Result<> verify_rejoin_source(const TlsFiles& tls, const std::vector<ListedMember>& peers,
-                              CallTiming status_timing);
+                              CallTiming status_timing, const std::function<void()>& on_damage);
 
 }  // namespace buddy
