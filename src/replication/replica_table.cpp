@@ -65,6 +65,12 @@ bool ReplicaTable::handle_peer_frame(const std::shared_ptr<PeerLink>& link, Fram
       host_.get_repairer().handle_request(link, request);
       return true;
     }
+    case FrameType::kBackgroundBlockRequest: {
+      BackgroundBlockRequest request;
+      if (!frame.decode_header(request)) return false;
+      host_.get_repairer().handle_request(link, request);
+      return true;
+    }
     case FrameType::kBlockReply: {
       BlockReply reply;
       if (!frame.decode_header(reply)) return false;

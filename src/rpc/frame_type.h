@@ -31,6 +31,7 @@ enum class FrameType : uint16_t {
   kBlockRequest = 43,
   kBlockReply = 44,
   kForwardedView = 45,
+  kBackgroundBlockRequest = 46,  // repair_messages.h.
 
   // Fill source and fill target: fill_messages.h.
   kFillOpen = 64,

@@ -18,6 +18,7 @@ constexpr Duration kIdleAllowedDelay = 20ms;
 constexpr uint64_t kIdleMinBytesPerSecond = 256 * kKiB;
 constexpr size_t kMaxOpenFills = 4;
 constexpr Duration kReconnectDelay = 500ms;
+constexpr Duration kMinRateRequestInterval = 500ms;
 constexpr Duration kReplyTimeout = 5s;
 // Exceeds a lease and the delay of a reply together.
 constexpr Duration kMaxTargetClockLag = 2 * kReplyTimeout;
@@ -28,10 +29,10 @@ FillFlow::FillFlow(FlowContext& context, DiskId target)
     : context_(context),
       runtime_(context.host.get_runtime()),
       target_(target),
-      advance_timer_(runtime_.create_timer([this] { advance_fills(); })) {}
+      advance_timer_(runtime_.create_timer([this] { advance_flow(); })) {}
 
 bool FillFlow::is_idle() const {
-  return fills_.empty() && !connection_ && pacer_.get_rate(runtime_.get_time()) == 0;
+  return fills_.empty() && repairs_.empty() && !connection_ && pacer_.get_rate(runtime_.get_time()) == 0;
 }
 
 void FillFlow::add_order(const proto::FillOrder& order) {
@@ -52,6 +53,24 @@ void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
     return VolumeId{entry.second.order.volume()} == volume && entry.first.second <= number;
   };
   if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
+}
+
+void FillFlow::add_repair_reply(const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data) {
+  const MonotonicTime now = runtime_.get_time();
+  if (MonotonicTime(Duration(message.target_time)) >= target_expiry_) {
+    pacer_.set_lease(0, pacer_.get_expiry(), now);
+  }
+  repairs_.drop_expired_replies(now);
+  repairs_.add_reply(link, message.request.request_id, std::move(data), now);
+  request_repair_rate();
+  schedule_advance();
+}
+
+void FillFlow::request_repair_rate() {
+  const MonotonicTime now = runtime_.get_time();
+  if (repairs_.empty() || now < next_rate_request_time_ || context_.host.get_control_session() == 0) return;
+  next_rate_request_time_ = now + kMinRateRequestInterval;
+  context_.host.get_control_batch().add_repair_targets(to_integer(target_));
 }
 
 void FillFlow::set_lease(const proto::FlowRate& rate, MonotonicTime expiry,
@@ -102,6 +121,7 @@ uint64_t FillFlow::get_chunk_bytes() const {
 
 void FillFlow::report_progress() {
   const MonotonicTime now = runtime_.get_time();
+  request_repair_rate();
   // Feedback may have been disabled.
   schedule_advance();
   for (const auto& [key, fill] : fills_) {
@@ -186,10 +206,22 @@ void FillFlow::schedule_advance(Duration delay) {
   advance_timer_->start(delay);
 }
 
-void FillFlow::advance_fills() {
-  charge_traffic();
+void FillFlow::advance_flow() {
   const MonotonicTime now = runtime_.get_time();
-  if (fills_.empty() || pacer_.get_rate(now) == 0) return;
+  charge_traffic();
+  repairs_.drop_expired_replies(now);
+  if (pacer_.get_rate(now) == 0) return;
+  if (!std::exchange(is_fill_turn_, false) && !repairs_.empty()) {
+    if (!try_pay(RepairReplyQueue::compute_reply_cost(), /*is_repair=*/true)) return;
+    repairs_.send_reply(now);
+  }
+  advance_fills();
+  if (!is_fill_turn_ && !repairs_.empty()) schedule_advance();
+}
+
+void FillFlow::advance_fills() {
+  const MonotonicTime now = runtime_.get_time();
+  if (fills_.empty()) return;
   const bool is_urgent = fills_.begin()->second.order.priority() == kUnavailableVolumePriority;
   if (std::exchange(is_urgent_, is_urgent) != is_urgent) window_ = {};
   if (!connection_) {
@@ -243,10 +275,15 @@ bool FillFlow::advance_fill(const FillKey& key, Fill& fill) {
   return true;
 }
 
-bool FillFlow::try_pay(FillCost cost) {
+bool FillFlow::try_pay(FillCost cost, bool is_repair) {
   const Duration delay = pacer_.try_consume(cost, runtime_.get_time());
-  if (delay > Duration::zero()) schedule_advance(delay);
-  return delay == Duration::zero();
+  if (delay > Duration::zero()) {
+    is_fill_turn_ = !is_repair && has_repair_paid_last_;
+    schedule_advance(delay);
+    return false;
+  }
+  has_repair_paid_last_ = is_repair;
+  return true;
 }
 
 template <typename Header>

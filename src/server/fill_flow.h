@@ -10,6 +10,7 @@
 #include "server/connection.h"
 #include "server/fill_pacer.h"
 #include "server/foreground_baseline.h"
+#include "server/repair_reply_queue.h"
 #include "server/traffic_statistics.h"
 
 namespace buddy {
@@ -26,13 +27,13 @@ struct FlowContext {
 
 // Sends this server's fills to one target, in priority order as fast as the lease and the
 // window allow. The first few are open at once, so that small fills do not each wait for a round
-// trip.
+// trip. The blocks for the target's background repairs alternate with the fills' frames.
 class FillFlow : private Connection::Handler {
  public:
   FillFlow(FlowContext& context, DiskId target);
 
   bool has_orders() const { return !fills_.empty(); }
-  // It has no orders, lease or connection. The connection outlasts its last fill by a few seconds,
+  // It has no orders, repairs, lease or connection. The connection outlasts its last fill by a few seconds,
   // because paced rejoins bring the small fills one at a time.
   bool is_idle() const;
 
@@ -41,6 +42,7 @@ class FillFlow : private Connection::Handler {
   void cancel_order(Epoch number);
   // Drops the volume's orders numbered up to `number`.
   void cancel_orders_through(VolumeId volume, Epoch number);
+  void add_repair_reply(const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data);
   // The lease ends at `expiry`, or when a reply shows `target_expiry` on the target's clock.
   void set_lease(const proto::FlowRate& rate, MonotonicTime expiry, MonotonicTime target_expiry);
 
@@ -78,11 +80,13 @@ class FillFlow : private Connection::Handler {
   void schedule_advance(Duration delay = Duration::zero());
   void record_delay(const SentFrame& sent, const FillReply& reply);
   uint64_t get_chunk_bytes() const;
+  void request_repair_rate();
+  void advance_flow();
   void advance_fills();
   // Returns false if the flow must wait before it sends anything else.
   bool advance_fill(const FillKey& key, Fill& fill);
   // Returns false, and schedules another attempt, if the pacer cannot pay `cost` yet.
-  bool try_pay(FillCost cost);
+  bool try_pay(FillCost cost, bool is_repair = false);
   template <typename Header>
   bool try_send(const FillKey& key, const Fill& fill, const Header& header, const Buffer& payload);
   void report_fill(const Fill& fill, bool has_failed);
@@ -91,6 +95,11 @@ class FillFlow : private Connection::Handler {
   Runtime& runtime_;
   const DiskId target_;
   std::map<FillKey, Fill> fills_;
+  RepairReplyQueue repairs_;
+  MonotonicTime next_rate_request_time_ = MonotonicTime::min();
+  // A repair has paid last, and a fill's frame is waiting for the pacer.
+  bool is_fill_turn_ = false;
+  bool has_repair_paid_last_ = false;
   FillPacer pacer_;
   MonotonicTime target_expiry_{};
   // From the connection's latest reply.

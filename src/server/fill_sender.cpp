@@ -3,7 +3,16 @@
 #include <algorithm>
 #include <limits>
 
+#include "replication/repair/block_repairer.h"
+
 namespace buddy {
+
+FillSender::FillSender(FlowContext context) : context_(context) {
+  context_.host.get_repairer().set_background_sender(
+      [this](const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data) {
+        get_flow(link->get_peer()).add_repair_reply(link, message, std::move(data));
+      });
+}
 
 bool FillSender::has_orders() const {
   return std::ranges::any_of(flows_, [](const auto& entry) { return entry.second.has_orders(); });

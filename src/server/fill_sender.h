@@ -9,7 +9,8 @@ namespace buddy {
 // Carries out the controller's fill orders and rate leases, with one flow per target.
 class FillSender {
  public:
-  explicit FillSender(FlowContext context) : context_(context) {}
+  // Registers with the host's BlockRepairer, whose background replies share the flows' leases.
+  explicit FillSender(FlowContext context);
 
   bool has_orders() const;
   bool has_flows() const { return !flows_.empty(); }

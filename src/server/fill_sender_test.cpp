@@ -1,6 +1,7 @@
 #include "server/fill_sender.h"
 
 #include "replication/lineage/snapshot_list.h"
+#include "replication/repair/block_repairer.h"
 #include "server/testing/mock_host.h"
 #include "storage/testing/store_fixture.h"
 
@@ -11,8 +12,6 @@ namespace {
 class FillSenderTest : public storage::StoreTestBase {
  protected:
   FillSenderTest() {
-    ON_CALL(replica_host, get_runtime).WillByDefault(testing::ReturnRef(host));
-    ON_CALL(replica_host, get_store).WillByDefault(testing::ReturnRef(*store));
     write_blocks(kVolume, 0, 1);
     for (const uint64_t number : {5, 6}) {
       proto::FillOrder order;
@@ -23,11 +22,19 @@ class FillSenderTest : public storage::StoreTestBase {
     }
   }
 
+  ReplicaHost& configure_host() {
+    ON_CALL(replica_host, get_runtime).WillByDefault(testing::ReturnRef(host));
+    ON_CALL(replica_host, get_store).WillByDefault(testing::ReturnRef(*store));
+    ON_CALL(replica_host, get_repairer).WillByDefault(testing::ReturnRef(repairer.emplace(replica_host)));
+    return replica_host;
+  }
+
   testing::NiceMock<MockHost> replica_host;
+  std::optional<BlockRepairer> repairer;
   AddressBook addresses;
   TrafficStatistics statistics;
   ForegroundBaseline baseline;
-  FillSender sender{{replica_host, {}, addresses, statistics, baseline}};
+  FillSender sender{{configure_host(), {}, addresses, statistics, baseline}};
 };
 
 TEST_F(FillSenderTest, CancellationDropsOnlyItsOrder) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/seeded_bug.h"
+#include "control/recovery/fill_priority.h"
 #include "rpc/fill_cost.h"
 #include "rpc/timing.h"
 
@@ -23,6 +24,11 @@ constexpr uint64_t kReplyBurstBytes = 2 * kKiB;
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 // A source that has died under a much higher budget must not stop the re-copy of its data.
 constexpr double kMaxOutdatedShare = 0.1;
+// A damaged block may have one intact copy, so only the fills of unavailable volumes precede repairs.
+// Repairs often cannot use their rate, so they leave the other fills a share of each link.
+constexpr uint32_t kRepairPriority = to_integer(FillPriority::kUnderReplicated);
+constexpr double kMaxRepairShare = 0.5;
+constexpr double kMaxRepairRatePerFlow = 4 * kMiB;
 
 // Allocating takes about a microsecond per flow, so these keep it to a few percent of a core.
 constexpr Duration kMinAllocationInterval = 20ms;
@@ -85,6 +91,26 @@ void BudgetAllocator::clear_demand(FlowId id) {
   has_new_demands_ = true;
 }
 
+void BudgetAllocator::renew_repair_demand(FlowId id, const LinkPath& path, MonotonicTime now) {
+  repair_expiries_[id] = now + kRateLeaseDuration;
+  Flow& flow = sources_[id.source].flows[id.target];
+  if (flow.repair_serial_number != 0) return;
+  flow.repair_serial_number = ++last_serial_number_;
+  if (flow.reserved_rate == 0 && flow.serial_number == 0) flow.demand.path = path;
+  has_new_demands_ = true;
+}
+
+void BudgetAllocator::expire_repair_demands(MonotonicTime now) {
+  std::erase_if(repair_expiries_, [&](const auto& entry) {
+    if (now < entry.second) return false;
+    Flow& flow = sources_.at(entry.first.source).flows.at(entry.first.target);
+    flow.repair_serial_number = 0;
+    if (flow.serial_number == 0) flow.fair_rate = 0;
+    has_new_demands_ = true;
+    return true;
+  });
+}
+
 void BudgetAllocator::update_leases(MonotonicTime now) {
   if (now < first_lease_time_ || now < next_update_time_) return;
   if (now >= next_sweep_time_) {
@@ -92,6 +118,7 @@ void BudgetAllocator::update_leases(MonotonicTime now) {
     has_new_demands_ |= silent_flows_.update_flows();
     ceilings_.lower_ceilings([this](FlowId id) { return get_needed_ceiling(id); });
   }
+  expire_repair_demands(now);
   if (has_new_demands_ && now >= next_allocation_time_) {
     compute_fair_rates();
     next_allocation_time_ = now + allocation_interval_;
@@ -138,8 +165,12 @@ std::vector<BudgetAllocator::Flow*> BudgetAllocator::select_flows(
   for (auto& [disk, source] : sources_) {
     for (auto& [target, flow] : source.flows) {
       flow.fair_rate = 0;
-      if (flow.serial_number == 0) continue;
-      candidates.emplace_back(flow.demand.priority, flow.serial_number, &flow);
+      const bool has_repairs = flow.repair_serial_number != 0;
+      if (flow.serial_number != 0 && (!has_repairs || flow.demand.priority <= kRepairPriority)) {
+        candidates.emplace_back(flow.demand.priority, flow.serial_number, &flow);
+      } else if (has_repairs) {
+        candidates.emplace_back(kRepairPriority, flow.repair_serial_number, &flow);
+      }
     }
   }
   std::ranges::sort(candidates);
@@ -197,20 +228,45 @@ void BudgetAllocator::compute_capacities(const std::vector<uint32_t>& flow_count
 void BudgetAllocator::compute_fair_rates() {
   has_new_demands_ = false;
   std::vector<uint32_t> flow_counts(links_.get_link_count());
-  const std::vector<Flow*> flows = select_flows(flow_counts);
+  std::vector<Flow*> flows = select_flows(flow_counts);
   compute_capacities(flow_counts);
+  std::vector<Flow*> repair_flows;
+  std::ranges::copy_if(flows, std::back_inserter(repair_flows),
+                       [](const Flow* flow) { return flow->repair_serial_number != 0; });
+  if (!repair_flows.empty()) {
+    std::erase_if(flows, [](const Flow* flow) { return flow->serial_number == 0; });
+    std::ranges::stable_sort(flows, {}, [](const Flow* flow) { return flow->demand.priority; });
+  }
 
   std::vector<double> remaining(link_capacities_.begin(), link_capacities_.end());
   for (size_t first = 0; first < flows.size();) {
     const uint32_t priority = flows[first]->demand.priority;
+    if (priority >= kRepairPriority) add_repair_rates(std::exchange(repair_flows, {}), remaining);
     std::vector<WeightedFlow> group;
     for (size_t index = first; index < flows.size(); ++index) {
       if (flows[index]->demand.priority != priority) break;
       group.push_back({flows[index]->demand.path, flows[index]->demand.weight});
     }
     for (const double rate : share_capacities(group, remaining)) {
-      flows[first++]->fair_rate = static_cast<uint64_t>(rate);
+      flows[first++]->fair_rate += static_cast<uint64_t>(rate);
     }
+  }
+  add_repair_rates(repair_flows, remaining);
+}
+
+// Subtracts the added rates from `capacities`.
+void BudgetAllocator::add_repair_rates(const std::vector<Flow*>& flows, std::vector<double>& capacities) {
+  if (flows.empty()) return;
+  std::vector<WeightedFlow> group;
+  group.reserve(flows.size());
+  for (const Flow* flow : flows) group.push_back({flow->demand.path});
+  std::vector<double> repair_capacities = capacities;
+  for (double& capacity : repair_capacities) capacity *= kMaxRepairShare;
+  const std::vector<double> rates = share_capacities(group, repair_capacities);
+  for (size_t index = 0; index < flows.size(); ++index) {
+    const double rate = std::min(rates[index], kMaxRepairRatePerFlow);
+    flows[index]->fair_rate += static_cast<uint64_t>(rate);
+    for (const uint32_t link : group[index].path) capacities[link] -= rate;
   }
 }
 
@@ -253,7 +309,7 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
     is_raised |= rate > flow.leased_rate;
     has_rate |= rate > 0;
     flow.leased_rate = rate;
-    const bool is_finished = flow.serial_number == 0 && flow.reserved_rate == 0;
+    const bool is_finished = flow.serial_number == 0 && flow.repair_serial_number == 0 && flow.reserved_rate == 0;
     entry = is_finished ? source.flows.erase(entry) : std::next(entry);
   }
   if (is_lowered) {

@@ -53,6 +53,8 @@ class BudgetAllocator {
   void set_budgets(const Budgets& budgets);
   void set_demand(FlowId id, const FlowDemand& demand);
   void clear_demand(FlowId id);
+  // Adds a rate for background repairs to the flow, for kRateLeaseDuration.
+  void renew_repair_demand(FlowId id, const LinkPath& path, MonotonicTime now);
 
   // Reallocates and renews leases as far as is due; call it every few milliseconds.
   void update_leases(MonotonicTime now);
@@ -71,6 +73,8 @@ class BudgetAllocator {
     FlowDemand demand;
     // Orders the flows by age. 0 once the demand has been cleared.
     uint64_t serial_number = 0;
+    // The same for its repairs.
+    uint64_t repair_serial_number = 0;
     uint64_t fair_rate = 0;
     uint64_t leased_rate = 0;
     // The highest rate that the source may be obeying.
@@ -98,7 +102,9 @@ class BudgetAllocator {
 
   std::vector<Flow*> select_flows(std::vector<uint32_t>& flow_counts);
   void compute_capacities(const std::vector<uint32_t>& flow_counts);
+  void expire_repair_demands(MonotonicTime now);
   void compute_fair_rates();
+  static void add_repair_rates(const std::vector<Flow*>& flows, std::vector<double>& capacities);
   bool has_large_change(const Source& source) const;
   void update_lease(DiskId disk, Source& source, MonotonicTime now);
   void send_lease(DiskId disk, Source& source, MonotonicTime now);
@@ -116,6 +122,7 @@ class BudgetAllocator {
   RateCeilings ceilings_;
   Budgets budgets_{};
   std::map<DiskId, Source> sources_;
+  std::map<FlowId, MonotonicTime> repair_expiries_;
   std::vector<uint64_t> link_capacities_;
   std::vector<uint64_t> link_rates_;
   uint64_t last_serial_number_ = 0;

@@ -45,6 +45,10 @@ CopyOperations::CopyOperations(LeaderContext& context, ServerSessions& sessions,
 void CopyOperations::handle_message(const Disk& sender, const proto::ServerMessage& message) {
   for (const proto::FillResult& result : message.fill_results()) handle_fill_result(sender, result);
   for (const proto::FillReport& report : message.fill_reports()) handle_fill_report(sender, report);
+  for (const uint64_t id : message.repair_targets()) {
+    const Disk* target = context_.state.disks.find(DiskId{id});
+    if (target != nullptr && target != &sender) planner_->on_repair_demand(sender.id, target->id);
+  }
   if (!message.copy_reports().empty()) handle_copy_reports(sender, message);
 }
 

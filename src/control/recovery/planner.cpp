@@ -97,6 +97,12 @@ class Planner final : public RecoveryPlanner {
       sizes_.record_full_copy_progress(*volume, fill->flow.target, added_bytes);
   }
 
+  void on_repair_demand(DiskId source, DiskId target) override {
+    const FlowId id{source, target};
+    allocator_.renew_repair_demand(id, usage_.get_path(id), get_time());
+    request_tick();
+  }
+
   void on_copy_report(DiskId disk, const proto::CopyReport& report) override {
     const Volume* volume = state_.volumes.find(VolumeId{report.volume()});
     if (volume != nullptr) sizes_.record_report(*volume, disk, report);

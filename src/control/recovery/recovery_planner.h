@@ -138,6 +138,8 @@ class RecoveryPlanner {
   virtual void on_fill_ended(VolumeId volume, Epoch number, FillOutcome outcome) = 0;
   // Progress of a running fill: block data sent under this number.
   virtual void on_fill_progress(VolumeId volume, Epoch number, uint64_t sent_bytes) = 0;
+  // See ServerMessage.repair_targets. Both disks are in the state.
+  virtual void on_repair_demand(DiskId source, DiskId target) = 0;
   // For copies that have a record.
   virtual void on_copy_report(DiskId disk, const proto::CopyReport& report) = 0;
 

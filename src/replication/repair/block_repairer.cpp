@@ -20,10 +20,21 @@ BlockRepairer::BlockRepairer(ReplicaHost& host)
 
 void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                                   const std::vector<DiskId>& sources, Callback callback) {
-  const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback)});
+  start_repairs(volume, blocks, sources, std::move(callback), /*is_background=*/false);
+}
+
+void BlockRepairer::repair_blocks_in_background(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                                  const std::vector<DiskId>& sources, Callback callback) {
+  start_repairs(volume, blocks, sources, std::move(callback), /*is_background=*/true);
+}
+
+void BlockRepairer::start_repairs(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                                  const std::vector<DiskId>& sources, Callback callback, bool is_background) {
+  const MonotonicTime now = host_.get_runtime().get_time();
+  const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback), is_background, now});
   for (const DamagedBlock& block : blocks) {
     Repair& repair = repairs_[++last_request_id_];
-    repair = {volume, block, {}, {}, host_.get_runtime().get_time() + kRepairTimeout, group};
+    repair = {volume, block, {}, {}, now + kRepairTimeout, group};
     for (const DiskId source : sources) repair.unanswered_links.push_back(host_.get_link(source));
   }
   poll_timer_->start(Duration::zero());
@@ -56,6 +67,16 @@ void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
              [link, request_id = request.request_id](BlockOutcome outcome, const Buffer& data) {
                link->send(BlockReply{request_id, outcome}, data);
              });
+}
+
+void BlockRepairer::handle_request(const std::shared_ptr<PeerLink>& link,
+                                   const BackgroundBlockRequest& message) {
+  const auto on_read = [this, link, message](BlockOutcome outcome, Buffer data) {
+    if (outcome == BlockOutcome::kFound) return background_sender_(link, message, std::move(data));
+    link->send(BlockReply{message.request.request_id, outcome});
+  };
+  const BlockRequest& request = message.request;
+  find_block(request.volume, {request.block, request.version}, lifetime_.guard(on_read));
 }
 
 void BlockRepairer::find_block(VolumeId volume, DamagedBlock block,
@@ -121,6 +142,7 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
   const auto found = repairs_.find(reply.request_id);
   if (found == repairs_.end() || found->second.is_local) return;
   Repair& repair = found->second;
+  repair.request_sessions.erase(sender);
   if (!host_.get_store().find_copy(repair.volume)->exists) {
     finish_repair(reply.request_id, RepairOutcome::kUnavailable);
   } else if (reply.outcome == BlockOutcome::kFound && data.size() == kBlockBytes) {
@@ -142,27 +164,43 @@ void BlockRepairer::handle_reply(DiskId sender, const BlockReply& reply, Buffer 
   }
 }
 
+void BlockRepairer::send_request(uint64_t request_id, Repair& repair, PeerLink& link) {
+  const BlockRequest request{repair.volume, request_id, repair.block.block, repair.block.version};
+  if (!repair.group->is_background) return link.send(request);
+  const uint64_t session = link.get_session();
+  if (session == 0 || std::exchange(repair.request_sessions[link.get_peer()], session) == session) return;
+  link.send(BackgroundBlockRequest{request, host_.get_runtime().get_time().time_since_epoch().count()});
+}
+
 // Requests are repeated because a link may be new, or a source's watermark may lag.
 void BlockRepairer::poll() {
   const MonotonicTime now = host_.get_runtime().get_time();
   std::vector<std::pair<uint64_t, RepairOutcome>> finished;
   std::vector<uint64_t> reread_ids;
-  for (const auto& [request_id, repair] : repairs_) {
+  size_t background_count = 0;
+  for (auto& [request_id, repair] : repairs_) {
     if (repair.is_local) {
       if (!repair.is_reading_store) reread_ids.push_back(request_id);
       continue;
     }
     std::vector<std::shared_ptr<PeerLink>> links = repair.unanswered_links;
     std::ranges::copy(repair.unreadable_links, std::back_inserter(links));
-    if (now >= repair.deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {
+    const Group& group = *repair.group;
+    const bool may_await_budget = group.is_background && !(repair.unanswered_links.empty() && repair.request_sessions.empty());
+    const MonotonicTime deadline =
+        may_await_budget ? group.progress_time + kBackgroundRepairTimeout : repair.deadline;
+    if (now >= deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {
       finished.emplace_back(request_id, repair.unanswered_links.empty()
                                             ? RepairOutcome::kLost
                                             : RepairOutcome::kUnavailable);
     } else {
-      for (const auto& link : links) {
-        link->send(
-            BlockRequest{repair.volume, request_id, repair.block.block, repair.block.version});
+      // A source that keeps answering kUnknown must not keep the later blocks from being requested.
+      if (group.is_background && (!repair.is_requested || !repair.request_sessions.empty()) &&
+          ++background_count > kMaxBackgroundRequestCount) {
+        continue;
       }
+      repair.is_requested = true;
+      for (const auto& link : links) send_request(request_id, repair, *link);
     }
   }
   if (repairs_.size() > finished.size()) poll_timer_->start(kHeartbeatInterval);
@@ -174,6 +212,9 @@ void BlockRepairer::finish_repair(uint64_t request_id, RepairOutcome outcome) {
   const Repair repair = std::move(repairs_.extract(request_id).mapped());
   RepairResult& result = repair.group->result;
   result.outcome = std::max(result.outcome, outcome);
+  if (outcome != RepairOutcome::kUnavailable) {
+    repair.group->progress_time = host_.get_runtime().get_time();
+  }
   if (outcome != RepairOutcome::kRepaired) result.unrepaired_blocks.push_back(repair.block);
   if (outcome == RepairOutcome::kUnavailable) {
     for (const auto& link : repair.unanswered_links) {

@@ -9,6 +9,7 @@
 #include "common/lifetime.h"
 #include "replication/replica_host.h"
 #include "rpc/peer_messages.h"
+#include "rpc/repair_messages.h"
 
 namespace buddy {
 
@@ -34,6 +35,9 @@ struct RepairResult {
 class BlockRepairer {
  public:
   using Callback = std::function<void(const RepairResult&)>;
+  // Sends the block that a request has asked for, once the re-copy budget allows it.
+  using BackgroundSender =
+      std::function<void(const std::shared_ptr<PeerLink>&, const BackgroundBlockRequest&, Buffer)>;
 
   explicit BlockRepairer(ReplicaHost& host);
 
@@ -41,14 +45,19 @@ class BlockRepairer {
   // the call.
   void repair_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      const std::vector<DiskId>& sources, Callback callback);
+  // The same within the re-copy budget. A source that gets no rate counts as unanswered.
+  void repair_blocks_in_background(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                                   const std::vector<DiskId>& sources, Callback callback);
   // After a failed repair_blocks call at `start_time`: reads `blocks` from this store, at least
   // once, and until the timeout of that call while they are unreadable. Stores them anew if that
   // succeeds.
   void reread_blocks(VolumeId volume, const std::vector<DamagedBlock>& blocks,
                      MonotonicTime start_time, Callback callback);
 
+  void set_background_sender(BackgroundSender sender) { background_sender_ = std::move(sender); }
   void apply_kept_log(const proto::KeptLog& log);
   void handle_request(const std::shared_ptr<PeerLink>& link, const BlockRequest& request);
+  void handle_request(const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message);
   void handle_reply(DiskId sender, const BlockReply& reply, Buffer data);
 
   uint64_t get_repaired_count() const { return repaired_count_; }
@@ -58,6 +67,9 @@ class BlockRepairer {
     size_t remaining_count = 0;
     RepairResult result;
     Callback callback;
+    bool is_background = false;
+    // When the group started, or the sources last settled one of its blocks.
+    MonotonicTime progress_time{};
   };
 
   struct Repair {
@@ -70,8 +82,14 @@ class BlockRepairer {
     std::shared_ptr<Group> group;
     bool is_local = false;  // See reread_blocks.
     bool is_reading_store = false;
+    bool is_requested = false;
+    // By source, the link session of the background request that awaits a reply.
+    std::map<DiskId, uint64_t> request_sessions;
   };
 
+  void start_repairs(VolumeId volume, const std::vector<DamagedBlock>& blocks,
+                     const std::vector<DiskId>& sources, Callback callback, bool is_background);
+  void send_request(uint64_t request_id, Repair& repair, PeerLink& link);
   // Looks for one version in this store. The callback may run inside the call.
   void find_block(VolumeId volume, DamagedBlock block,
                   const std::function<void(BlockOutcome, Buffer)>& callback);
@@ -80,6 +98,7 @@ class BlockRepairer {
   void finish_repair(uint64_t request_id, RepairOutcome outcome);
 
   ReplicaHost& host_;
+  BackgroundSender background_sender_;
   std::map<uint64_t, Repair> repairs_;
   uint64_t last_request_id_;
   uint64_t repaired_count_ = 0;

@@ -15,7 +15,7 @@ constexpr size_t kMaxStoredRangeCount = 32;
 // Reading a bad sector can take seconds, so checks become rare while the sources stay the same.
 constexpr Duration kMinCheckInterval = 500ms;
 constexpr Duration kMaxCheckInterval = 30s;
-// Repairs are outside the re-copy budget, so they have a low limit of their own: 4 MiB/s.
+// Checks bypass the disk scheduler, so they are limited to 4 MiB/s under any re-copy budget.
 constexpr Duration kDelayPerBlock = 1ms;
 constexpr uint64_t kChunkBlocks = 32;
 constexpr Duration kDurabilityPollInterval = 10ms;
@@ -235,7 +235,7 @@ void DamageTracker::handle_scan(const ScanResult& result) {
   const Duration delay =
       kDelayPerBlock * (count_data_bytes(result.extents) / kBlockBytes + damaged.size());
   if (damaged.empty()) return check_timer_->start(delay);
-  host_.get_repairer().repair_blocks(
+  host_.get_repairer().repair_blocks_in_background(
       check_->volume, damaged, check_->sources,
       check_->lifetime.guard([this, delay, extents = result.extents](const RepairResult& repair) {
         check_->remaining.add_blocks(repair.unrepaired_blocks);

@@ -3,12 +3,12 @@
 #include "admin/snapshot_requests.h"
 #include "rpc/peer_messages.h"
 #include "simulator/known_miss.h"
-#include "simulator/scenarios/scenario_fixture.h"
+#include "simulator/scenarios/damage_fixture.h"
 
 namespace buddy {
 namespace {
 
-class RecopyLimitTest : public ScenarioTest {
+class RecopyLimitTest : public DamageTest {
  protected:
   // Freezes old_primary during a full copy, and returns the bytes that it sends when it resumes
   // after the budget has become `budget`.
@@ -31,6 +31,18 @@ class RecopyLimitTest : public ScenarioTest {
     cluster->run_for(10s);
     return cluster->get_fill_bytes() - initial_bytes;
   }
+
+  // Starts a cluster with `budget`. The result counts the block data that repairs send.
+  std::shared_ptr<uint64_t> start_counting_repairs(uint64_t budget) {
+    start_cluster();
+    EXPECT_TRUE(cluster->execute_request(make_budget_request(budget)));
+    cluster->run_for(3s);
+    auto repaired_bytes = std::make_shared<uint64_t>(0);
+    cluster->get_frame_monitor().add_observer([repaired_bytes](const ObservedFrame& frame) {
+      if (frame.type == BlockReply::kType) *repaired_bytes += frame.payload.size();
+    });
+    return repaired_bytes;
+  }
 };
 
 TEST_F(RecopyLimitTest, FrozenSourceSendsNothingAfterRecopyWasPaused) {
@@ -47,18 +59,31 @@ TEST_F(RecopyLimitTest, FrozenSourceAndTargetObserveALoweredBudget) {
 
 TEST_F(RecopyLimitTest, RepairsStayWithinTheBudget) {
   constexpr uint64_t kBudget = 16 * kKiB;
-  start_cluster();
-  ASSERT_TRUE(cluster->execute_request(make_budget_request(kBudget)));
-  cluster->run_for(3s);
-  const auto repaired_bytes = std::make_shared<uint64_t>(0);
-  cluster->get_frame_monitor().add_observer([repaired_bytes](const ObservedFrame& frame) {
-    if (frame.type == BlockReply::kType) *repaired_bytes += frame.payload.size();
-  });
+  const auto repaired_bytes = start_counting_repairs(kBudget);
   // No guest reads the buddy's blocks, so only the scrub finds them.
   cluster->add_bad_sectors(*old_buddy, kPrefilledBlocks);
   ASSERT_TRUE(cluster->run_until([&] { return *repaired_bytes > 0; }, 60min));
   cluster->run_for(9s);
-  check_known_miss(*repaired_bytes, 10 * kBudget, 8, "repairs have a rate limit of their own");
+  EXPECT_LE(*repaired_bytes, 10 * kBudget);
+  EXPECT_GE(*repaired_bytes, 3 * kBudget);
+}
+
+TEST_F(RecopyLimitTest, BackgroundRepairsWaitWhileRecopyIsPaused) {
+  const auto repaired_bytes = start_counting_repairs(0);
+  cluster->add_bad_sectors(*old_buddy, kPrefilledBlocks);
+  const auto is_damaged = [&] { return cluster->get_state().has_damaged_member(cluster->get_volume(volume)); };
+  ASSERT_TRUE(cluster->run_until(is_damaged, 60min));
+  cluster->run_for(20s);
+  EXPECT_EQ(*repaired_bytes, 0U);
+  ASSERT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
+  EXPECT_TRUE(cluster->run_until([&] { return !is_damaged(); }, 1min));
+}
+
+TEST_F(RecopyLimitTest, ReadRepairsItsBlockWhileRecopyIsPaused) {
+  const auto repaired_bytes = start_counting_repairs(0);
+  damage_block(*old_primary, kBlock);
+  EXPECT_TRUE(read_block(kBlock));
+  EXPECT_GT(*repaired_bytes, 0U);
 }
 
 TEST_F(RecopyLimitTest, CloneResumesItsCopyAfterAFailover) {
