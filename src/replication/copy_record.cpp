@@ -23,6 +23,10 @@ SequenceRanges get_finished_ranges(const FillProgress& progress) {
   return progress.next_block == kMaxVolumeBlocks ? progress.ranges : SequenceRanges();
 }
 
+bool is_parent_copy(const SequenceRanges& ranges) {
+  return ranges == SequenceRanges{{0, kParentVersion}};
+}
+
 void replace_ranges(const SequenceRanges& ranges, RangeMessages& messages) {
   messages.Clear();
   encode_ranges(ranges, messages);
@@ -35,6 +39,7 @@ void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& desti
   *destination.mutable_filled_ranges() = source.filled_ranges();
   destination.set_has_parent_blocks(source.has_parent_blocks());
   destination.set_is_former_clone(source.is_former_clone());
+  destination.set_parent_resume_block(source.parent_resume_block());
 }
 
 // record.is_former_clone outlasts the stored view that has named the parent.
@@ -103,6 +108,21 @@ void store_finished_fill(Store& store, VolumeId volume) {
   record.set_has_parent_blocks(has_parent_blocks(*copy));
   replace_ranges(list_filled_ranges(*copy), *record.mutable_filled_ranges());
   store_record(store, record);
+}
+
+void store_parent_progress(Store& store, VolumeId volume, const SequenceRanges& ranges) {
+  const CopyState* copy = store.find_copy(volume);
+  if (copy == nullptr || !is_parent_copy(copy->fill_progress.ranges) || is_parent_copy(ranges))
+    return;
+  proto::VolumeView record = decode_record(*copy);
+  record.set_volume(to_integer(volume));
+  record.set_parent_resume_block(copy->fill_progress.next_block);
+  store_record(store, record);
+}
+
+uint64_t load_resume_block(const CopyState& copy, const SequenceRanges& ranges) {
+  if (copy.fill_progress.ranges == ranges) return copy.fill_progress.next_block;
+  return is_parent_copy(ranges) ? decode_record(copy).parent_resume_block() : 0;
 }
 
 SequenceRanges list_filled_ranges(const CopyState& copy) {

@@ -27,6 +27,11 @@ SequenceRanges load_damaged_blocks(const CopyState& copy);
 void store_skipped_range(Store& store, VolumeId volume, SequenceRange range);
 // Call it before another fill replaces the copy's fill progress.
 void store_finished_fill(Store& store, VolumeId volume);
+// Call it before a fill of `ranges` stores its progress, which may replace that of the parent's
+// copy.
+void store_parent_progress(Store& store, VolumeId volume, const SequenceRanges& ranges);
+// The first block that the copy may lack of a fill of `ranges`.
+uint64_t load_resume_block(const CopyState& copy, const SequenceRanges& ranges);
 // The ranges of the fills that have finished since a view last showed the copy as complete.
 SequenceRanges list_filled_ranges(const CopyState& copy);
 // The sequences that have reached the copy neither through its log nor through a fill. Unlike the

@@ -32,7 +32,8 @@ FillFlow::FillFlow(FlowContext& context, DiskId target)
       advance_timer_(runtime_.create_timer([this] { advance_flow(); })) {}
 
 bool FillFlow::is_idle() const {
-  return fills_.empty() && repairs_.empty() && !connection_ && pacer_.get_rate(runtime_.get_time()) == 0;
+  return fills_.empty() && repairs_.empty() && !connection_ &&
+         pacer_.get_rate(runtime_.get_time()) == 0;
 }
 
 void FillFlow::add_order(const proto::FillOrder& order) {
@@ -55,7 +56,8 @@ void FillFlow::cancel_orders_through(VolumeId volume, Epoch number) {
   if (std::erase_if(fills_, is_cancelled) > 0) schedule_advance();
 }
 
-void FillFlow::add_repair_reply(const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data) {
+void FillFlow::add_repair_reply(const std::shared_ptr<PeerLink>& link,
+                                const BackgroundBlockRequest& message, Buffer data) {
   const MonotonicTime now = runtime_.get_time();
   if (MonotonicTime(Duration(message.target_time)) >= target_expiry_) {
     pacer_.set_lease(0, pacer_.get_expiry(), now);
@@ -68,7 +70,8 @@ void FillFlow::add_repair_reply(const std::shared_ptr<PeerLink>& link, const Bac
 
 void FillFlow::request_repair_rate() {
   const MonotonicTime now = runtime_.get_time();
-  if (repairs_.empty() || now < next_rate_request_time_ || context_.host.get_control_session() == 0) return;
+  if (repairs_.empty() || now < next_rate_request_time_ || context_.host.get_control_session() == 0)
+    return;
   next_rate_request_time_ = now + kMinRateRequestInterval;
   context_.host.get_control_batch().add_repair_targets(to_integer(target_));
 }

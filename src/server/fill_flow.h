@@ -33,8 +33,8 @@ class FillFlow : private Connection::Handler {
   FillFlow(FlowContext& context, DiskId target);
 
   bool has_orders() const { return !fills_.empty(); }
-  // It has no orders, repairs, lease or connection. The connection outlasts its last fill by a few seconds,
-  // because paced rejoins bring the small fills one at a time.
+  // It has no orders, repairs, lease or connection. The connection outlasts its last fill by a few
+  // seconds, because paced rejoins bring the small fills one at a time.
   bool is_idle() const;
 
   // Replaces the volume's lower-numbered order.
@@ -42,7 +42,8 @@ class FillFlow : private Connection::Handler {
   void cancel_order(Epoch number);
   // Drops the volume's orders numbered up to `number`.
   void cancel_orders_through(VolumeId volume, Epoch number);
-  void add_repair_reply(const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data);
+  void add_repair_reply(const std::shared_ptr<PeerLink>& link,
+                        const BackgroundBlockRequest& message, Buffer data);
   // The lease ends at `expiry`, or when a reply shows `target_expiry` on the target's clock.
   void set_lease(const proto::FlowRate& rate, MonotonicTime expiry, MonotonicTime target_expiry);
 

@@ -8,10 +8,11 @@
 namespace buddy {
 
 FillSender::FillSender(FlowContext context) : context_(context) {
-  context_.host.get_repairer().set_background_sender(
-      [this](const std::shared_ptr<PeerLink>& link, const BackgroundBlockRequest& message, Buffer data) {
-        get_flow(link->get_peer()).add_repair_reply(link, message, std::move(data));
-      });
+  context_.host.get_repairer().set_background_sender([this](const std::shared_ptr<PeerLink>& link,
+                                                            const BackgroundBlockRequest& message,
+                                                            Buffer data) {
+    get_flow(link->get_peer()).add_repair_reply(link, message, std::move(data));
+  });
 }
 
 bool FillSender::has_orders() const {

@@ -25,7 +25,8 @@ class FillSenderTest : public storage::StoreTestBase {
   ReplicaHost& configure_host() {
     ON_CALL(replica_host, get_runtime).WillByDefault(testing::ReturnRef(host));
     ON_CALL(replica_host, get_store).WillByDefault(testing::ReturnRef(*store));
-    ON_CALL(replica_host, get_repairer).WillByDefault(testing::ReturnRef(repairer.emplace(replica_host)));
+    ON_CALL(replica_host, get_repairer)
+        .WillByDefault(testing::ReturnRef(repairer.emplace(replica_host)));
     return replica_host;
   }
 

@@ -24,8 +24,8 @@ constexpr uint64_t kReplyBurstBytes = 2 * kKiB;
 constexpr uint64_t kMinRatePerFlow = 16 * kKiB;
 // A source that has died under a much higher budget must not stop the re-copy of its data.
 constexpr double kMaxOutdatedShare = 0.1;
-// A damaged block may have one intact copy, so only the fills of unavailable volumes precede repairs.
-// Repairs often cannot use their rate, so they leave the other fills a share of each link.
+// A damaged block may have one intact copy, so only the fills of unavailable volumes precede
+// repairs. Repairs often cannot use their rate, so they leave the other fills a share of each link.
 constexpr uint32_t kRepairPriority = to_integer(FillPriority::kUnderReplicated);
 constexpr double kMaxRepairShare = 0.5;
 constexpr double kMaxRepairRatePerFlow = 4 * kMiB;
@@ -255,7 +255,8 @@ void BudgetAllocator::compute_fair_rates() {
 }
 
 // Subtracts the added rates from `capacities`.
-void BudgetAllocator::add_repair_rates(const std::vector<Flow*>& flows, std::vector<double>& capacities) {
+void BudgetAllocator::add_repair_rates(const std::vector<Flow*>& flows,
+                                       std::vector<double>& capacities) {
   if (flows.empty()) return;
   std::vector<WeightedFlow> group;
   group.reserve(flows.size());
@@ -309,7 +310,8 @@ void BudgetAllocator::update_lease(DiskId disk, Source& source, MonotonicTime no
     is_raised |= rate > flow.leased_rate;
     has_rate |= rate > 0;
     flow.leased_rate = rate;
-    const bool is_finished = flow.serial_number == 0 && flow.repair_serial_number == 0 && flow.reserved_rate == 0;
+    const bool is_finished =
+        flow.serial_number == 0 && flow.repair_serial_number == 0 && flow.reserved_rate == 0;
     entry = is_finished ? source.flows.erase(entry) : std::next(entry);
   }
   if (is_lowered) {

@@ -11,7 +11,7 @@ std::optional<uint64_t> find_resume_block(const Store& store, VolumeId volume, E
   const CopyState* copy = store.find_copy(volume);
   if (copy == nullptr) return 0;
   if (number < (copy->exists ? copy->fill_fence : copy->promise)) return std::nullopt;
-  return copy->exists && copy->fill_progress.ranges == ranges ? copy->fill_progress.next_block : 0;
+  return copy->exists ? load_resume_block(*copy, ranges) : 0;
 }
 
 bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload payload,
@@ -29,6 +29,7 @@ bool store_fill_chunk(ReplicaHost& host, const FillData& header, FillPayload pay
       !merge_snapshots(store, header.volume, payload.snapshots))
     return false;
   store_finished_fill(store, header.volume);
+  store_parent_progress(store, header.volume, payload.ranges);
   const std::vector<DamagedBlock> damaged = list_damaged_blocks(payload.extents);
   if (!damaged.empty() && !is_bug_seeded("fill_target_ignores_damage_markers")) {
     // Creates the copy, so that the damage is recorded before the progress that includes it.

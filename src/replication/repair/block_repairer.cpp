@@ -23,15 +23,19 @@ void BlockRepairer::repair_blocks(VolumeId volume, const std::vector<DamagedBloc
   start_repairs(volume, blocks, sources, std::move(callback), /*is_background=*/false);
 }
 
-void BlockRepairer::repair_blocks_in_background(VolumeId volume, const std::vector<DamagedBlock>& blocks,
-                                  const std::vector<DiskId>& sources, Callback callback) {
+void BlockRepairer::repair_blocks_in_background(VolumeId volume,
+                                                const std::vector<DamagedBlock>& blocks,
+                                                const std::vector<DiskId>& sources,
+                                                Callback callback) {
   start_repairs(volume, blocks, sources, std::move(callback), /*is_background=*/true);
 }
 
 void BlockRepairer::start_repairs(VolumeId volume, const std::vector<DamagedBlock>& blocks,
-                                  const std::vector<DiskId>& sources, Callback callback, bool is_background) {
+                                  const std::vector<DiskId>& sources, Callback callback,
+                                  bool is_background) {
   const MonotonicTime now = host_.get_runtime().get_time();
-  const auto group = std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback), is_background, now});
+  const auto group =
+      std::make_shared<Group>(Group{blocks.size(), {}, std::move(callback), is_background, now});
   for (const DamagedBlock& block : blocks) {
     Repair& repair = repairs_[++last_request_id_];
     repair = {volume, block, {}, {}, now + kRepairTimeout, group};
@@ -168,8 +172,10 @@ void BlockRepairer::send_request(uint64_t request_id, Repair& repair, PeerLink& 
   const BlockRequest request{repair.volume, request_id, repair.block.block, repair.block.version};
   if (!repair.group->is_background) return link.send(request);
   const uint64_t session = link.get_session();
-  if (session == 0 || std::exchange(repair.request_sessions[link.get_peer()], session) == session) return;
-  link.send(BackgroundBlockRequest{request, host_.get_runtime().get_time().time_since_epoch().count()});
+  if (session == 0 || std::exchange(repair.request_sessions[link.get_peer()], session) == session)
+    return;
+  link.send(
+      BackgroundBlockRequest{request, host_.get_runtime().get_time().time_since_epoch().count()});
 }
 
 // Requests are repeated because a link may be new, or a source's watermark may lag.
@@ -186,7 +192,8 @@ void BlockRepairer::poll() {
     std::vector<std::shared_ptr<PeerLink>> links = repair.unanswered_links;
     std::ranges::copy(repair.unreadable_links, std::back_inserter(links));
     const Group& group = *repair.group;
-    const bool may_await_budget = group.is_background && !(repair.unanswered_links.empty() && repair.request_sessions.empty());
+    const bool may_await_budget = group.is_background && !(repair.unanswered_links.empty() &&
+                                                           repair.request_sessions.empty());
     const MonotonicTime deadline =
         may_await_budget ? group.progress_time + kBackgroundRepairTimeout : repair.deadline;
     if (now >= deadline || std::ranges::none_of(links, &PeerLink::is_reachable)) {

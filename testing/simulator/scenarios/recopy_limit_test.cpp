@@ -71,7 +71,9 @@ TEST_F(RecopyLimitTest, RepairsStayWithinTheBudget) {
 TEST_F(RecopyLimitTest, BackgroundRepairsWaitWhileRecopyIsPaused) {
   const auto repaired_bytes = start_counting_repairs(0);
   cluster->add_bad_sectors(*old_buddy, kPrefilledBlocks);
-  const auto is_damaged = [&] { return cluster->get_state().has_damaged_member(cluster->get_volume(volume)); };
+  const auto is_damaged = [&] {
+    return cluster->get_state().has_damaged_member(cluster->get_volume(volume));
+  };
   ASSERT_TRUE(cluster->run_until(is_damaged, 60min));
   cluster->run_for(20s);
   EXPECT_EQ(*repaired_bytes, 0U);
@@ -102,8 +104,7 @@ TEST_F(RecopyLimitTest, CloneResumesItsCopyAfterAFailover) {
   }
   ASSERT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }, 10min));
   // Each member needs the parent once.
-  check_known_miss(cluster->get_fill_bytes(), 2 * kPrefilledBytes * 11 / 10, 2,
-                   "a replay replaces the stored progress of the parent's copy");
+  EXPECT_LE(cluster->get_fill_bytes(), 2 * kPrefilledBytes * 11 / 10);
 }
 
 TEST_F(RecopyLimitTest, ReplayBehindALongQueueMeetsItsDeadline) {
