@@ -361,5 +361,21 @@ TEST_F(BudgetAllocatorTest, HoldsBudgetsUnderRandomChurnDelaysAndFailovers) {
   }
 }
 
+TEST_F(BudgetAllocatorTest, RepairsShareALinkWithFillsUntilTheirDemandExpires) {
+  set_budgets({4 * kMiB, kBudget, kBudget});
+  add_flow(0, 1, /*priority=*/3);
+  for (int count = 0; count < 3; ++count) {
+    allocator_->renew_repair_demand({DiskId{0}, DiskId{2}},
+                                    BudgetLinks::get_path(locations_[0], locations_[2]), now_);
+    run_for(1s);
+    expect_budgets_held();
+  }
+  EXPECT_THAT(get_rate(0, 1), is_nearly(2 * kMiB));
+  EXPECT_THAT(get_rate(0, 2), is_nearly(2 * kMiB));
+  run_for(2s);
+  EXPECT_THAT(get_rate(0, 1), is_nearly(4 * kMiB));
+  EXPECT_EQ(get_rate(0, 2), 0);
+}
+
 }  // namespace
 }  // namespace buddy
