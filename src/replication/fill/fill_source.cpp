@@ -134,8 +134,8 @@ void FillSource::confirm_parent_loss(const std::vector<DamagedBlock>& blocks,
       on_lost();
     }
   };
-  host_.get_repairer().repair_blocks(source_volume_, blocks, sources,
-                                     lifetime_.guard(std::move(on_repaired)));
+  host_.get_repairer().repair_blocks_in_background(source_volume_, blocks, sources,
+                                                   lifetime_.guard(std::move(on_repaired)));
 }
 
 void FillSource::accept_scan(ScanResult result, uint64_t max_data_bytes) {
