@@ -10,6 +10,8 @@ import pytest
 
 from harness import MIB, wait_until
 from known_bugs import check_known_bug, known_bug
+from namespaces import in_private_namespaces, run_tool
+from read_errors import UnreliableFile
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
 
 # In the superblock: after the envelope and nine 64-bit fields. See docs/storage-format.md.
@@ -154,3 +156,33 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
         released = cluster.run_json("vouch", "--force")
         assert [disk["truncated_volume_count"] for disk in released["disks"]] == [1]
         assert handle.pread(BLOCK_BYTES, 0) == OLD_BLOCK
+
+
+@in_private_namespaces
+def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_cluster):
+    run_tool("ip", "link", "set", "lo", "up")
+    cluster = create_cluster("--servers", 3, "--capacity", "1G")
+    volume = cluster.create_volume("disk")
+    truncated, partner = volume["buddy"], volume["primary"]
+    controllers = list(cluster.get_processes("controller"))
+    process_ids = [cluster.get_processes()[name]["pid"] for name in (truncated, partner)]
+    with cluster.connect("disk") as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        cluster.kill(*controllers)
+        handle.pwrite(NEW_BLOCK, 0)
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        cluster.kill(truncated, partner)
+        zero_log_from_block(get_store(cluster, truncated), NEW_BLOCK)
+        with UnreliableFile(get_store(cluster, partner)) as file:
+            file.unreadable_data = NEW_BLOCK
+            cluster.start(*controllers, truncated, partner)
+            buffer = nbd.Buffer(BLOCK_BYTES)
+            cookie = handle.aio_pread(buffer, 0)
+            handle.poll(READ_WAIT_MILLISECONDS)
+            file.unreadable_data = None
+            cluster.kill(partner)
+            cluster.start(partner)
+            while not handle.aio_command_completed(cookie):
+                handle.poll(-1)
+            assert buffer.to_bytearray() == NEW_BLOCK

@@ -461,6 +461,12 @@ void Replica::try_accept_prepare() {
 
   const CopyState* copy = store.find_copy(volume_);
   const Sequence last_sequence = copy == nullptr ? 0 : copy->get_last_sequence();
+  if (prepare.is_other_member != 0 && prepare.is_proposer_truncated != 0 && copy != nullptr &&
+      find_last_damaged_sequence(*copy) > prepare.start_sequence + received->tail.size()) {
+    log_event(LogLevel::kError, "last_write_unreadable",
+              "volume={} action=\"restart this server when its disk reads again\"", volume_);
+    return refuse(PrepareOutcome::kRefused);
+  }
   if (prepare.is_other_member != 0 && prepare.is_proposer_restarted != 0 && copy != nullptr &&
       last_sequence >= prepare.keep_through &&
       must_use_other_log(*copy, prepare, received->tail.size()) &&

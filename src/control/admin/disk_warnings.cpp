@@ -126,7 +126,8 @@ void describe_restarts(const ClusterState& state, proto::ClusterStatus& status) 
       add_finding(status, proto::VERDICT_CRITICAL, "truncated_copies_wait",
                   fmt::format("restarted servers have dropped the torn or damaged last writes of "
                               "{} volume(s), which may have been acknowledged: start the absent "
-                              "partners, or give up those writes with `buddy vouch --force`",
+                              "partners, restart those with read errors, or give up those writes "
+                              "with `buddy vouch --force`",
                               reason.volume_count()));
     }
     if (reason.reason() != kWaitingMemberReason) continue;

@@ -16,7 +16,8 @@ inline constexpr std::string_view kWaitingMemberReason =
     "a member restarted while its partner is absent, so its disk could be an old copy";
 // The same for `buddy vouch --force`.
 inline constexpr std::string_view kTruncatedMemberReason =
-    "a member restarted without its torn or damaged last writes, and its partner is absent";
+    "a member restarted without its torn or damaged last writes, and its partner is absent or "
+    "damaged";
 
 struct VolumeHealth {
   proto::VolumeState state = proto::VOLUME_HEALTHY;

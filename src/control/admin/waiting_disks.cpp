@@ -10,7 +10,10 @@ const Disk* find_waiting_member(const ClusterState& state, const DiskPresence& d
     const Disk& partner = *state.disks.find(volume.get_other_member(id));
     const bool needs_partner =
         (volume.epoch < member.start_epoch && !partner.is_lost) || member.is_truncated(volume);
-    if (needs_partner && disks.is_running(member) && !disks.is_running(partner)) return &member;
+    const bool has_partner =
+        disks.is_running(partner) &&
+        !(member.is_truncated(volume) && partner.find_damage(volume.id) != nullptr);
+    if (needs_partner && disks.is_running(member) && !has_partner) return &member;
   }
   return nullptr;
 }

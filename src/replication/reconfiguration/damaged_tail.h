@@ -5,7 +5,8 @@
 // The logs of two members differ only in their length, so an entry that both hold is as good as
 // committed. A proposer therefore starts the new epoch after its last damaged entry. Each member
 // applies its own version, and the damaged blocks are then repaired like any others. If the other
-// member lacks that entry, it was never acknowledged, and the shorter log is used instead.
+// member lacks that entry, it was never acknowledged, and the shorter log is used instead. A
+// truncated log proves no such thing, so that pair waits.
 
 #include <algorithm>
 #include <deque>
