@@ -322,6 +322,25 @@ def test_old_disk_is_not_used_while_an_added_server_is_missing(create_cluster):
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 
+def test_added_server_without_its_store_does_not_satisfy_the_inventory(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    backup = back_up_control_plane(cluster)
+    cluster.up("--servers", 3)
+    destroy_control_plane(cluster)
+    cluster.kill("server-3")
+    store = cluster.directory / "data/server-3/loop-0.store"
+    store.rename(store.with_suffix(".moved"))
+    cluster.start("server-3")
+    restore_control_plane(cluster, backup)
+    wait_until(lambda: cluster.get_servers().get("server-3", {}).get("state") == "up",
+               "the empty store has registered")
+    assert "server-3" in cluster.run_failing("control", "confirm")
+    cluster.kill("server-3")
+    store.with_suffix(".moved").rename(store)
+    cluster.start("server-3")
+    confirm_restore(cluster)
+
+
 def test_confirmation_accounts_for_every_server_of_a_current_inventory(create_cluster):
     cluster = create_cluster("--servers", 3)
     cluster.kill("server-3")

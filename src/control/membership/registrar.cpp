@@ -233,7 +233,9 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
   const proto::ServerDescription& description = message.registration().description();
   RETURN_IF_ERROR(check_server(description, /*is_replacement=*/true));
   const auto server = context_.state.servers.find(description.name());
+  bool has_predecessor = false;
   if (server != context_.state.servers.end()) {
+    has_predecessor = server->second.removal_term > context_.state.restored_term;
     for (const DiskId id : server->second.disks) {
       const Disk& old_disk = context_.get_disk(id);
       if (old_disk.loop_index != description.loop_index()) continue;
@@ -258,7 +260,9 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
       set_server_mode(server->second, proto::MODE_ACTIVE, {});
     }
   }
-  record_process(connection, message);
+  has_predecessor |= retired_loops_.contains({description.name(), description.loop_index()});
+  record_process(connection, message,
+                 /*is_empty_start=*/!has_predecessor && message.registration().cluster_id() == 0);
   return {};
 }
 
@@ -304,7 +308,8 @@ Result<> Registrar::check_server(const proto::ServerDescription& description, bo
   return {};
 }
 
-void Registrar::record_process(ConnectionId connection, const proto::ServerMessage& message) {
+void Registrar::record_process(ConnectionId connection, const proto::ServerMessage& message,
+                               bool is_empty_start) {
   const proto::Heartbeat& heartbeat = message.heartbeat();
   const proto::ServerDescription& description = message.registration().description();
   const bool is_first = message.registration().is_first();
@@ -316,6 +321,8 @@ void Registrar::record_process(ConnectionId connection, const proto::ServerMessa
   disk_entry.set_incarnation(heartbeat.incarnation());
   disk_entry.set_position(heartbeat.durable_position());
   if (is_first) disk_entry.set_start_epoch(to_integer(context_.allocate_epoch()));
+  if (is_empty_start && context_.state.is_restore_unconfirmed)
+    disk_entry.set_empty_start_term(context_.state.term);
   *disk_entry.mutable_truncated_volumes() = message.registration().truncated_volumes();
   if (!disk_entry.truncated_volumes().empty())
     disk_entry.set_truncation_epoch(to_integer(context_.allocate_epoch()));
@@ -379,6 +386,8 @@ void Registrar::retire_surplus_disks() {
 }
 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {
+  if (disk.empty_start_term <= context_.state.restored_term)
+    retired_loops_.emplace(disk.server->name, disk.loop_index);
   log_event(LogLevel::kWarning, "disk_retired", "server={} disk={:016x} copies={} reason=\"{}\"",
             disk.server->name, disk.id, disk.volumes.size(), reason);
   if (connection != ConnectionId{}) waiting_registrations_[connection].is_queued = true;

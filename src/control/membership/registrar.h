@@ -63,7 +63,8 @@ class Registrar {
   // Fails if the store is not the latest state of `disk`.
   Result<> check_store_is_current(const proto::ServerMessage& message, const Disk& disk) const;
   Result<> check_server(const proto::ServerDescription& description, bool is_replacement);
-  void record_process(ConnectionId connection, const proto::ServerMessage& message);
+  void record_process(ConnectionId connection, const proto::ServerMessage& message,
+                      bool is_empty_start = false);
   void accept_process(ConnectionId connection, const proto::Heartbeat& heartbeat, bool is_first);
   // Records as lost the disks of event loops that their server no longer has. One that may hold a
   // last copy stays absent, and is checked again.
@@ -93,6 +94,8 @@ class Registrar {
   std::set<DiskId> queued_placeholders_;
   // Of each server's last accepted process, until it has no disk with a higher loop_index.
   std::map<std::string, uint32_t> loop_counts_;
+  // The loops whose disks this leader has retired, which explains their new stores.
+  std::set<std::pair<std::string, uint32_t>> retired_loops_;
   std::unique_ptr<Timer> surplus_timer_;
 };
 

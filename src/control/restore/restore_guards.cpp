@@ -46,20 +46,25 @@ Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSe
 }
 
 Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request) {
+  const auto has_started_empty = [&](DiskId id) {
+    return state.disks.find(id)->empty_start_term > state.restored_term;
+  };
   std::vector<std::string> missing_names;
   for (const std::string& name : request.expected_servers()) {
     const auto server = state.servers.find(name);
     // A server that the backup lists as removed may have rejoined since.
     if (server == state.servers.end() ||
+        std::ranges::any_of(server->second.disks, has_started_empty) ||
         (server->second.disks.empty() && server->second.removal_term <= state.restored_term)) {
       missing_names.push_back(quote_text(name));
     }
   }
   if (missing_names.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "servers of the inventory have not registered since the restore, and may have "
-                    "later writes: {}; start them, or pass --lost NAME for each one that is "
-                    "permanently lost or retired",
+                    "servers of the inventory have not registered since the restore, or only with "
+                    "a new store, and may have later writes: {}; start them with their stores, or "
+                    "pass --lost NAME for each one that is "
+                    "permanently lost, retired or new",
                     format_names(missing_names, kMaxListedServerCount));
 }
 

@@ -19,7 +19,8 @@ Result<> check_name_confirmed(const ClusterState& state, const std::string& name
 Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSelection& names,
                                   proto::LogEntry& entry);
 
-// Fails unless each of request.expected_servers has a disk, or was removed after the restore.
+// Fails unless each of request.expected_servers has a disk and none with a later empty_start_term,
+// or was removed after the restore.
 Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request);
 
 }  // namespace buddy

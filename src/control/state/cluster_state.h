@@ -135,6 +135,9 @@ struct Disk {
   // Those with CopyState::is_truncated when that process registered, and an epoch drawn then.
   std::set<VolumeId> truncated_volumes;
   Epoch truncation_epoch{};
+  // The term in which it joined with a new store and without a recorded predecessor, or 0. After a
+  // restore, its server may have another store that is only not mounted.
+  uint64_t empty_start_term = 0;
   bool is_lost = false;
   // It has never registered, and is recorded as lost only because a volume names it as a member.
   // The server and the addresses are those of the other member.

@@ -268,17 +268,28 @@ class ControlPlaneRestore {
     return {};
   }
 
-  Result<> confirm_restore() {
+  // The operator passes --lost for a server that runs with a new store.
+  proto::AdminRequest make_confirmation() {
+    const ClusterState& state = cluster_.get_state();
     proto::AdminRequest request;
+    proto::ConfirmRestore& confirmation = *request.mutable_confirm_restore();
     for (const SimulatedServer& server : cluster_.get_servers()) {
-      if (!server.is_destroyed() && !server.is_duplicate())
-        request.mutable_confirm_restore()->add_expected_servers(server.get_name());
+      const bool has_new_store = std::ranges::any_of(state.disks_by_index, [&](const Disk* disk) {
+        return !disk->is_lost && disk->server->name == server.get_name() &&
+               disk->empty_start_term > state.restored_term;
+      });
+      if (!server.is_destroyed() && !server.is_duplicate() && !has_new_store)
+        confirmation.add_expected_servers(server.get_name());
     }
+    return request;
+  }
+
+  Result<> confirm_restore() {
     // A disk that replaces a quarantined one may have only just registered.
-    if (!cluster_.execute_request(request)) {
+    if (!cluster_.execute_request(make_confirmation())) {
       RETURN_IF_ERROR(delete_refused_store());
       cluster_.run_for(kReportDelay);
-      RETURN_IF_ERROR(cluster_.execute_request(request));
+      RETURN_IF_ERROR(cluster_.execute_request(make_confirmation()));
     }
     return {};
   }
