@@ -24,6 +24,12 @@ tag on the new volume needs `volume forget-clients`. The control plane keeps 10,
 None was built. Refusing every tag after every forced deletion needs no keys, but breaks scripts that recreate a
 volume. Reading the keys without a reservation misses a client that opens the volume before the deletion.
 
+The first version also passed on the keys of ended processes, which the model that tested the gateway found. The gateway
+marked their records abandoned within 0.5 s, which admits a deletion, but removed them only every 10 s. After 1,025 fio jobs
+over a name's lifetime, each new volume of that name refused every untagged process. The gateway now removes those records
+in place of marking them. The key of a process that still runs at the deletion stays until `forget-clients`.
+
 ## Test
 
-`test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway`.
+`test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway` and
+`test_ended_processes_do_not_restrict_later_volumes_of_the_name`.

@@ -1,13 +1,14 @@
 """A client's session outlasts changes to its gateway's settings, files and address."""
 
 import contextlib
+import sys
 
 import pytest
 
 from gateways import Gateway
 from harness import KIB, connect_uri, wait_until
 from known_bugs import check_known_bug, known_bug
-from nbd_tools import start_qemu, try_write
+from nbd_tools import run_tool, start_qemu, try_write
 from proxies import start_single_process_proxy
 
 
@@ -172,6 +173,27 @@ def test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_g
     assert try_write(cluster.get_uri("disk+new"), 0x22) == (delete_volume != delete_without_servers)
     cluster.run("volume", "forget-clients", "disk")
     assert try_write(cluster.get_uri("disk+vm"), 0x33)
+
+
+def test_ended_processes_do_not_restrict_later_volumes_of_the_name(cluster):
+    # Each child exits without NBD_CMD_DISC. Their total exceeds ClientKeySet::kMaxKeyCount.
+    program = """
+import nbd, os, sys
+handle = nbd.NBD()  # A parent that opens no export would count as a proxy.
+handle.connect_uri(sys.argv[1])
+handle.shutdown()
+for _ in range(22):
+    for _ in range(10):
+        if os.fork() == 0:
+            nbd.NBD().connect_uri(sys.argv[1])
+            os._exit(0)
+    assert not any(os.wait()[1] for _ in range(10))
+"""
+    for _ in range(6):
+        run_tool(sys.executable, "-c", program, cluster.get_uri("disk"))
+        cluster.run("volume", "delete", "disk")
+        cluster.create_volume("disk")
+    assert try_write(cluster.get_uri("disk"), 0x11)
 
 
 @pytest.mark.parametrize("has_proxy", [

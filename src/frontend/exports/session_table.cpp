@@ -38,7 +38,7 @@ SessionTable::SessionTable(Runtime& runtime, const GatewayOptions& options, Expo
       recorder_(exports, std::move(on_recorded)),
       cleanup_timer_(runtime.create_timer([this] {
         cleanup_timer_->start(kCleanupInterval);
-        remove_ended_processes();
+        std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
         verify_files();
       })),
       retention_timer_(runtime.create_timer([this] { update_retained_exports(); })) {}
@@ -149,7 +149,6 @@ void SessionTable::wait_for_files(std::list<SessionFile>::iterator first,
 }
 
 void SessionTable::remove_ended_processes() {
-  std::erase_if(client_processes_, std::not_fn(options_.is_process_running));
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     Session& session = *(next++)->second;
     if (session.is_broken && session.sockets.empty() &&
@@ -169,13 +168,15 @@ void SessionTable::abandon_session(const std::shared_ptr<Session>& session) {
 void SessionTable::update_retained_exports() {
   retention_timer_->start(kRetentionInterval);
   recorder_.retry_releases();
+  // An abandoned record would admit a deletion, which passes its key to the name's next volume.
+  remove_ended_processes();
   std::vector<SessionList> batches;
   std::map<std::pair<std::string_view, const Export*>, size_t> batch_indexes;
   for (const auto& [name, session] : sessions_) {
     if (session->is_durable) recorder_.record_session(session);
     const SessionRecord& record = session->record;
     if (!session->is_broken || !session->sockets.empty() || record.is_abandoned) continue;
-    if (record.role == SessionRole::kReader || has_client_ended(options_, record)) {
+    if (record.role == SessionRole::kReader) {
       abandon_session(session);
     } else if (session->is_idle_holder &&
                options_.get_process_state(record.origin) == ProcessState::kEnded) {
