@@ -116,6 +116,16 @@ TEST_F(SnapshotScenarioTest, PreCopyForADrainKeepsOldVersions) {
   EXPECT_TRUE(std::ranges::equal(read_snapshot(get_buddy()).span(), expected.span()));
 }
 
+// Without the list, the new member would not know which block versions a snapshot keeps.
+TEST_F(SnapshotScenarioTest, NewMemberListsTheSnapshotsBeforeItsFill) {
+  overwrite_snapshot();
+  ASSERT_TRUE(execute_request(make_budget_request(0)));
+  const CopyState& copy = get_copy(replace_buddy());
+  ASSERT_EQ(copy.fill_fence, Epoch{});
+  const Sequence snapshot = cluster->get_volume(volume).get_lineage().snapshots(0).sequence();
+  EXPECT_EQ(copy.snapshots, std::vector{snapshot});
+}
+
 // The deletion removes every trace of the rollback from the control log.
 TEST_F(SnapshotScenarioTest, DiskFromBeforeARollbackWaitsForItsPartner) {
   start_cluster();
