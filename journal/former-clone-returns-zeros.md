@@ -8,12 +8,16 @@ member was accepted, and returned zeros once its partner failed.
 
 **Cause.** Only that flag made a member look for the evidence of the parent's blocks.
 
-**Fix.** A member also looks for it if its own stored view has named a parent, as a restore already did. The copy's record
-remembers that, because a replaced member stores a later view before it rejoins.
+**Fix.** A member also looks for it if its own stored view has named a parent and it has never received a fill. The copy's
+record remembers that, because a replaced member stores a later view before it rejoins.
 
-**Cost, and why this was first rejected.** An intact copy that missed the view of its independence under the first 0.2.0 release, and
-whose last fill under that release was another one, looks the same. Its disk is now quarantined and rebuilt. The first attempt
-preferred the risk of zeros to that. No program of 0.2.0 was at hand, so only the simulator has tested this.
+**Failed attempt.** The check first applied after a fill too. But the first 0.2.0 release let any later fill replace the
+evidence, so an intact copy that had also missed the view of its independence got its whole disk quarantined. The
+simulator confirmed that. No program of 0.2.0 was at hand, so its records are forged from a reading of its source.
 
-**Tests.** `FormerCloneTest.UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros` and
-`IntactMemberThatMissedAnEarlierReleasesLastViewIsKept`.
+**Open.** An old disk that had received any fill of that clone, or part of its parent, is still accepted if its store
+position does not reveal it. An intact copy can have the same view and progress
+(`OldDiskOfAnEarlierReleasesCloneWithAnotherFillReturnsNoZeros`, an expected failure).
+
+**Tests.** `FormerCloneTest.UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros`, `FormerCloneTest.IntactMember*` and
+`CopyRecordTest.FormerCloneOfEarlierReleaseNeedsNoEvidence`.

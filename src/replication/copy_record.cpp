@@ -42,10 +42,15 @@ void copy_local_fields(const proto::VolumeView& source, proto::VolumeView& desti
   destination.set_parent_resume_block(source.parent_resume_block());
 }
 
-// record.is_former_clone outlasts the stored view that has named the parent.
-bool is_former_clone(const proto::VolumeView& record, const proto::Lineage& lineage) {
-  return needs_parent_blocks(lineage, record.lineage()) ||
-         (record.is_former_clone() && !lineage.has_parent());
+// Whether `copy` must have evidence of the parent's blocks. Under the first 0.2.0 release any later
+// fill replaced it, so the stored view counts only on a copy that has never received a fill.
+// record.is_former_clone outlasts that view.
+bool needs_parent_evidence(const CopyState& copy, const proto::VolumeView& record,
+                           const proto::Lineage& lineage) {
+  if (lineage.has_parent()) return false;
+  const bool has_fill = copy.fill_fence != Epoch{} || !copy.fill_progress.ranges.empty();
+  return lineage.has_copied_parent() || record.is_former_clone() ||
+         (record.lineage().has_parent() && !has_fill);
 }
 
 }  // namespace
@@ -62,7 +67,7 @@ void store_view(Store& store, const proto::VolumeView& view) {
   if (view.epoch() < stored.epoch()) return;
   proto::VolumeView record = view;
   copy_local_fields(stored, record);
-  record.set_is_former_clone(is_former_clone(stored, view.lineage()));
+  record.set_is_former_clone(needs_parent_evidence(*copy, stored, view.lineage()));
   if (Epoch{view.epoch()} == copy->promise && is_complete_member(view, store.get_disk_id())) {
     record.clear_skipped_ranges();
     record.clear_filled_ranges();
@@ -143,7 +148,7 @@ bool has_parent_blocks(const CopyState& copy) {
 }
 
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage) {
-  return is_former_clone(decode_record(copy), lineage) && !has_parent_blocks(copy);
+  return needs_parent_evidence(copy, decode_record(copy), lineage) && !has_parent_blocks(copy);
 }
 
 }  // namespace buddy

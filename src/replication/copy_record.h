@@ -42,7 +42,8 @@ SequenceRanges list_missing_ranges(const CopyState& copy);
 // outside the log, so neither the promise nor the watermark shows that an old disk lacks them.
 bool has_parent_blocks(const CopyState& copy);
 // Whether `copy` would return zeros for the parent's blocks if it served a volume with `lineage`.
-// A former clone of release 0.2.0 is known only to a copy that has not stored its independence.
+// A former clone of release 0.2.0 is known only to a copy that has stored neither its independence
+// nor a fill.
 bool lacks_parent_blocks(const CopyState& copy, const proto::Lineage& lineage);
 
 }  // namespace buddy

@@ -1,6 +1,7 @@
 // Clones whose parent the control log does not name correctly.
 
 #include "admin/snapshot_requests.h"
+#include "simulator/known_miss.h"
 #include "simulator/scenarios/new_client.h"
 #include "simulator/scenarios/scenario_fixture.h"
 
@@ -50,6 +51,28 @@ class FormerCloneTest : public ScenarioTest {
     EXPECT_TRUE(cluster->execute_request(make_budget_request(100 * kMiB)));
     EXPECT_TRUE(cluster->run_until([&] { return cluster->get_state().clones.empty(); }));
     return old_disk;
+  }
+
+  // Stores a finished replay as release 0.2.0 did, which kept no record of the previous fill.
+  void replace_fill_progress(const SimulatedServer& member) {
+    Store& store = *member.list_stores().front();
+    const Epoch fill_number = std::max(store.find_copy(volume)->fill_fence, Epoch{1});
+    store.write_extents(volume, fill_number, {},
+                        {{{kParentVersion, kParentVersion + 1}}, kMaxVolumeBlocks});
+    cluster->run_for(1s);
+  }
+
+  void expect_member_with_old_view_is_kept(bool has_later_fill) {
+    SimulatedServer& member = get_buddy();
+    Store& store = *member.list_stores().front();
+    const std::string dependent_record = store.find_copy(volume)->record;
+    copy_parent();
+    remove_copied_parent_flags();
+    if (has_later_fill) replace_fill_progress(member);
+    store.set_copy_record(volume, dependent_record);
+    const DiskId disk = store.get_disk_id();
+    EXPECT_TRUE(has_parent_data(member));
+    EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
   }
 
   // Empty mutations raise the position of `old_disk` above the recorded one, before a controller
@@ -105,15 +128,20 @@ TEST_F(FormerCloneTest, UnrevealedOldDiskOfAnEarlierReleasesCloneReturnsNoZeros)
   EXPECT_TRUE(has_parent_data(start_unrevealed_old_disk(old_disk)));
 }
 
-TEST_F(FormerCloneTest, IntactMemberThatMissedAnEarlierReleasesLastViewIsKept) {
-  Store& store = *get_buddy().list_stores().front();
-  const std::string dependent_record = store.find_copy(volume)->record;
-  copy_parent();
+TEST_F(FormerCloneTest, OldDiskOfAnEarlierReleasesCloneWithAnotherFillReturnsNoZeros) {
+  replace_fill_progress(get_primary());
+  const SimulatedDisk::Snapshot old_disk = copy_parent();
   remove_copied_parent_flags();
-  store.set_copy_record(volume, dependent_record);
-  const DiskId disk = store.get_disk_id();
-  EXPECT_TRUE(has_parent_data(get_buddy()));
-  EXPECT_FALSE(cluster->get_state().disks.find(disk)->is_lost);
+  check_known_failure(has_parent_data(start_unrevealed_old_disk(old_disk)),
+                      "an intact copy whose later fill has replaced the evidence looks the same");
+}
+
+TEST_F(FormerCloneTest, IntactMemberThatMissedAnEarlierReleasesLastViewIsKept) {
+  expect_member_with_old_view_is_kept(/*has_later_fill=*/false);
+}
+
+TEST_F(FormerCloneTest, IntactMemberWhoseEvidenceAnEarlierReleaseReplacedIsKept) {
+  expect_member_with_old_view_is_kept(/*has_later_fill=*/true);
 }
 
 TEST_F(FormerCloneTest, ReadOfAReturnedCloneWithoutItsSnapshotFails) {
