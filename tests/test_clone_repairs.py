@@ -3,11 +3,9 @@
 import os
 
 from harness import MIB, wait_until
-from known_bugs import check_known_bug, known_bug
 from test_damage import BLOCK_BYTES, corrupt_block, get_store
 
 
-@known_bug("after each repair, the copy waits until the controller finds it stalled")
 def test_clone_copy_continues_after_a_repair_of_its_parent(create_cluster):
     cluster = create_cluster("--servers", 2, "--capacity", "1G")
     cluster.run("settings", "set", "scrub_bytes_per_second=0")
@@ -24,6 +22,5 @@ def test_clone_copy_continues_after_a_repair_of_its_parent(create_cluster):
     def try_delete_snapshot():
         return cluster.run("snapshot", "delete", "disk@first", check=False).returncode == 0
 
-    with check_known_bug():
-        wait_until(try_delete_snapshot, "the clone is independent", timeout_seconds=30)
+    wait_until(try_delete_snapshot, "the clone is independent", timeout_seconds=30)
     assert cluster.read_volume("clone", len(data)) == data

@@ -123,6 +123,10 @@ void FillSource::confirm_parent_loss(const std::vector<DamagedBlock>& blocks,
   const std::vector<DiskId> sources = host_.get_view(source_volume_).list_other_copies(disk);
   auto on_repaired = [this, disk, sources, block_count = blocks.size(),
                       on_lost = std::move(on_lost)](const RepairResult& repair) {
+    if (repair.unrepaired_blocks.size() < block_count) {
+      is_reading_ = false;
+      return on_chunk_ready_();
+    }
     const VolumeView view = host_.get_view(source_volume_);
     // Until the pair is rebuilt, a disk that is recorded as lost may still return.
     const bool has_asked_every_copy = view.has_member(disk) && view.is_primary_complete &&

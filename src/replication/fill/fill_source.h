@@ -55,7 +55,8 @@ class FillSource {
   static uint64_t get_max_payload_bytes(uint64_t max_data_bytes) { return 2 * max_data_bytes; }
 
   void handle_scan(ScanResult result, uint64_t max_data_bytes);
-  // Calls `on_lost` if every copy of the parent holds `blocks` corrupt or not at all.
+  // Calls `on_lost` if every copy of the parent holds `blocks` corrupt or not at all. If one of
+  // them is repaired instead, the flow reads the chunk again.
   void confirm_parent_loss(const std::vector<DamagedBlock>& blocks, std::function<void()> on_lost);
   void accept_scan(ScanResult result, uint64_t max_data_bytes);
   // Returns false if the result must not be sent.
