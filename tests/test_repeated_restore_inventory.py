@@ -2,15 +2,12 @@
 
 from control_plane import destroy_control_plane, has_finding, restore_control_plane
 from harness import wait_until
-from known_bugs import check_known_bug, known_bug
 
 
 def wait_until_server_is_up(cluster, name):
     wait_until(lambda: cluster.get_servers().get(name, {}).get("state") == "up", f"{name} is up")
 
 
-@known_bug("only the erased log records that the store joined the first restore empty",
-           is_intermittent=True)
 def test_repeated_restore_waits_for_the_store_of_an_added_server(create_cluster):
     cluster = create_cluster("--servers", 2)
     backup = cluster.directory / "control.backup"
@@ -29,6 +26,5 @@ def test_repeated_restore_waits_for_the_store_of_an_added_server(create_cluster)
     for name in cluster.get_processes("server"):
         wait_until_server_is_up(cluster, name)
     result = cluster.run("control", "confirm", check=False)
-    with check_known_bug():
-        assert result.returncode != 0
+    assert result.returncode != 0
     assert "server-3" in result.stderr

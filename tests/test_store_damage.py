@@ -158,8 +158,8 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
         assert handle.pread(BLOCK_BYTES, 0) == OLD_BLOCK
 
 
-@in_private_namespaces
-def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_cluster):
+def verify_unreadable_last_write(create_cluster):
+    """Returns whether the server with the read error had to restart before the read."""
     run_tool("ip", "link", "set", "lo", "up")
     cluster = create_cluster("--servers", 3, "--capacity", "1G")
     volume = cluster.create_volume("disk")
@@ -181,8 +181,26 @@ def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_clu
             cookie = handle.aio_pread(buffer, 0)
             handle.poll(READ_WAIT_MILLISECONDS)
             file.unreadable_data = None
+            if handle.aio_in_flight():
+                handle.poll(READ_WAIT_MILLISECONDS)
+            needs_restart = handle.aio_in_flight() > 0
             cluster.kill(partner)
             cluster.start(partner)
             while not handle.aio_command_completed(cookie):
                 handle.poll(-1)
             assert buffer.to_bytearray() == NEW_BLOCK
+    return needs_restart
+
+
+@in_private_namespaces
+def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_cluster):
+    verify_unreadable_last_write(create_cluster)
+
+
+@known_bug("a block of the log's tail that was unreadable at the start is not read again",
+           is_intermittent=True)
+@in_private_namespaces
+def test_partner_of_a_truncated_copy_serves_when_its_read_error_ends(create_cluster):
+    needs_restart = verify_unreadable_last_write(create_cluster)
+    with check_known_bug():
+        assert not needs_restart

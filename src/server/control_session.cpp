@@ -99,6 +99,7 @@ void ControlSession::send_registration() {
   }
   registration.set_is_first(!is_accepted_);
   registration.set_cluster_id(record_.cluster_id);
+  registration.set_is_empty_start(record_.is_empty_start != 0);
   *registration.mutable_seen_position() = get_seen_position();
   fill_heartbeat(*message.mutable_heartbeat());
   connection_->send_to_leader(FrameType::kServerMessage, message);
@@ -142,6 +143,9 @@ void ControlSession::handle_register_reply(const proto::RegisterReply& reply) {
     log_event(LogLevel::kError, "registration_refused", "reason=\"{}\"", reply.message());
     return registration_timer_->start(add_jitter(runtime_, kRegistrationRetryDelay));
   }
+  const uint64_t is_empty_start = reply.is_empty_start() ? 1 : 0;
+  if (std::exchange(record_.is_empty_start, is_empty_start) != is_empty_start && is_accepted_)
+    save_record();
   if (std::exchange(is_accepted_, true)) return;
   log_event(LogLevel::kInfo, "registration_accepted", "disk={:016x} term={}", store_.get_disk_id(),
             connection_->get_term());

@@ -64,6 +64,7 @@ class ControlSession {
     uint64_t incarnation = 0;
     ScrubPosition scrub_position;
     uint64_t capacity_bytes = 0;
+    uint64_t is_empty_start = 0;  // See RegisterReply.
   };
 
   static DurableRecord load_record(const Store& store);

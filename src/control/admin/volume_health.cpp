@@ -53,10 +53,10 @@ VolumeHealth explain_unavailability(const ClusterState& state, const DiskPresenc
   }
   const Disk* waiting_member = find_waiting_member(state, disks, volume);
   if (waiting_member != nullptr && waiting_member->is_truncated(volume)) {
-    return {
-        proto::VOLUME_UNAVAILABLE, kTruncatedMemberReason,
-        "the return of the absent member, or `buddy vouch --force`, which gives up those writes",
-        /*is_recovery_blocked=*/true};
+    return {proto::VOLUME_UNAVAILABLE, kTruncatedMemberReason,
+            "the return of the absent member, the restart of one that had read errors, or `buddy "
+            "vouch --force`, which gives up those writes",
+            /*is_recovery_blocked=*/true};
   }
   if (waiting_member != nullptr && !waiting_member->is_vouched) {
     return {proto::VOLUME_UNAVAILABLE, kWaitingMemberReason,

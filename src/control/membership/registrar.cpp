@@ -260,9 +260,11 @@ Result<> Registrar::replace_disk(ConnectionId connection, const proto::ServerMes
       set_server_mode(server->second, proto::MODE_ACTIVE, {});
     }
   }
+  const bool is_new_store =
+      message.registration().cluster_id() == 0 || message.registration().is_empty_start();
   has_predecessor |= retired_loops_.contains({description.name(), description.loop_index()});
   record_process(connection, message,
-                 /*is_empty_start=*/!has_predecessor && message.registration().cluster_id() == 0);
+                 /*is_empty_start=*/!has_predecessor && is_new_store);
   return {};
 }
 

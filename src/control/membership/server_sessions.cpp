@@ -23,7 +23,11 @@ void ServerSessions::open_session(const Disk& disk, ConnectionId connection, boo
   Session& session = *(sessions_[disk.index] = std::make_unique<Session>());
   session.connection = connection;
   disks_by_connection_[connection] = &disk;
-  get_outbox(disk).mutable_register_reply()->set_cluster_id(context_.state.cluster_id);
+  const ClusterState& state = context_.state;
+  proto::RegisterReply& reply = *get_outbox(disk).mutable_register_reply();
+  reply.set_cluster_id(state.cluster_id);
+  reply.set_is_empty_start(state.is_restore_unconfirmed &&
+                           disk.empty_start_term > state.restored_term);
   if (is_urgent) {
     send_membership_views(disk);
     return;
