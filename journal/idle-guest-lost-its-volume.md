@@ -23,6 +23,10 @@ A tag's session outlives its process, so the first version kept the volume of a 
 It also made `volume rollback --force` fail, so the primary now exempts an idle holder from that check.
 Several tests had used the bug to fence their guest, and now write while the gateway is stopped.
 
+The first fix covered only a restart. The model that tested the gateway showed the same loss after
+`volume resize --reconnect`. The gateway now also stays attached whenever it closes the last connection of such a holder
+itself, as it also does after `io_timeout` or a protocol error.
+
 ## Test
 
-`test_idle_guest_keeps_its_volume_after_a_gateway_restart`.
+`test_idle_guest_keeps_its_volume_after_a_gateway_restart` and `test_idle_guest_keeps_its_volume_after_a_resize`.

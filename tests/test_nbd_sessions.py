@@ -116,13 +116,16 @@ def test_killed_guests_start_again_and_leave_the_volume_unattached(cluster):
     cluster.run("volume", "delete", "disk")
 
 
-@pytest.mark.parametrize("has_written", [False, True])
-def test_guest_counts_as_attached_while_its_gateway_is_stopped(cluster, has_written):
+@pytest.mark.parametrize("has_written, has_proxy", [(False, False), (True, False), (True, True)])
+def test_guest_counts_as_attached_while_its_gateway_is_stopped(cluster, has_written, has_proxy):
     cluster.run("snapshot", "create", "disk@empty")
-    with Gateway(cluster) as gateway, start_qemu(gateway, reconnect_seconds=30) as guest:
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        server = stack.enter_context(start_single_process_proxy(gateway)) if has_proxy else gateway
+        guest = stack.enter_context(start_qemu(server, reconnect_seconds=30))
         assert not has_written or guest.write(0x11)
         cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
-        wait_until(lambda: is_writable(cluster), "the gateway has detached")
+        if has_proxy or not has_written:
+            wait_until(lambda: is_writable(cluster), "the gateway has detached")
         gateway.stop()
         cluster.kill(cluster.get_volume("disk")["primary"])
         cluster.read_volume("disk", 4 * KIB)
@@ -232,6 +235,19 @@ def test_idle_guest_keeps_its_volume_after_a_gateway_restart(cluster, export_nam
         with start_qemu(gateway, export_name=export_name) as guest:
             assert guest.write(0x13)
             restart_gateway()
+        write_as_new_client(cluster)
+
+
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+def test_idle_guest_keeps_its_volume_after_a_resize(cluster, export_name):
+    with Gateway(cluster) as gateway:
+        with start_qemu(gateway, reconnect_seconds=30, export_name=export_name) as guest:
+            for size in ("128M", "256M"):
+                assert guest.write(0x11)
+                cluster.run("volume", "resize", "disk", "--size", size, "--reconnect")
+                assert not try_write(cluster.get_uri("disk"), 0x22)
+                assert not try_write(gateway.get_uri("disk"), 0x22)
+        # The guest has been killed.
         write_as_new_client(cluster)
 
 

@@ -54,6 +54,11 @@ bool has_client_ended(const GatewayOptions& options, const SessionRecord& record
              : options.get_process_state(record.origin) == ProcessState::kEnded;
 }
 
+bool is_client_running(const GatewayOptions& options, const SessionRecord& record) {
+  return !is_anonymous(options, record) &&
+         options.get_process_state(record.origin) == ProcessState::kRunning;
+}
+
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client) {
   return options.multi_connection_policy == MultiConnectionPolicy::kAlways
              ? !client.tag.empty() || client.parent_id.empty()

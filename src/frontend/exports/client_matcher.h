@@ -22,6 +22,8 @@ ClientKey make_client_key(const GatewayOptions& options, const SessionRecord& re
 bool have_same_peer(const SessionRecord& left, const SessionRecord& right);
 // Whether the session's client is a process that has certainly ended.
 bool has_client_ended(const GatewayOptions& options, const SessionRecord& record);
+// Whether the session's client, or its tag's latest user, is a process that certainly runs.
+bool is_client_running(const GatewayOptions& options, const SessionRecord& record);
 // Whether the client's connections to one export stay open side by side.
 bool is_multi_connection_enabled(const GatewayOptions& options, const SessionRecord& client);
 bool is_shared_export(const GatewayOptions& options, const std::string& volume_name);

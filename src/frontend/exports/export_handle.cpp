@@ -50,6 +50,12 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   if (std::erase(session_->sockets, &socket_) == 0) return;
   SessionRecord& record = session_->record;
   const bool is_connection_lost = end == ConnectionEnd::kBreak;
+  if (is_connection_lost && socket_.is_aborted() && session_->sockets.empty() && may_write() &&
+      session_->is_last_writer(get_volume().get_info()) &&
+      is_client_running(context_.options, record)) {
+    session_->is_idle_holder = true;
+    session_->next_refresh_time = {};
+  }
   context_.arbiter.detach_if_unused(record.volume_name, export_, is_connection_lost);
   session_->is_broken |=
       is_connection_lost && !(is_bug_seeded("close_ends_session") && socket_.has_peer_closed());

@@ -51,8 +51,8 @@ struct Session {
   bool is_admitted_writer = false;
   // The session was loaded from its file, and has had no connection since.
   bool awaits_first_reconnect = false;
-  // The gateway's restart broke the holder's connection, and its process still runs. An idle client
-  // does not notice that, so it counts as connected.
+  // The gateway has restarted or aborted the holder's connection, and its process still runs. An
+  // idle client does not notice that, so it counts as connected.
   bool is_idle_holder = false;
   // Keeps the volume open, so that it counts as attached, while the client may reconnect and write.
   std::shared_ptr<Export> retained_export;

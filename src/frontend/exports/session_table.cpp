@@ -233,10 +233,9 @@ void SessionTable::check_claim(const std::shared_ptr<Session>& session,
     return abandon_session(session);
   }
   // Without a holder, the previous gateway process has seen the connection end.
-  session->is_idle_holder |=
-      session->awaits_first_reconnect && status->holder && session->is_last_writer(info) &&
-      !is_anonymous(options_, session->record) &&
-      options_.get_process_state(session->record.origin) == ProcessState::kRunning;
+  session->is_idle_holder |= session->awaits_first_reconnect && status->holder &&
+                             session->is_last_writer(info) &&
+                             is_client_running(options_, session->record);
   if (!session->is_idle_holder) return;
   on_idle_holder_(session, session->retained_export);
   // A new primary must learn that this holder is idle, or it would refuse a forced rollback.

@@ -77,13 +77,14 @@ void WriteArbiter::start_attach(const Attach& attach) {
 void WriteArbiter::detach_if_unused(const std::string& volume_name,
                                     const std::shared_ptr<Export>& target,
                                     bool is_connection_lost) {
-  if (is_retaining_ || target->is_attaching || !target->needs_detach ||
-      !list_writers(volume_name, *target).empty()) {
-    return;
+  if (is_retaining_ || target->is_attaching || !target->needs_detach) return;
+  const SessionList writers = list_writers(volume_name, *target);
+  if (is_connection_lost && std::ranges::all_of(writers, &Session::is_idle_holder)) {
+    target->volume->abandon_writes();
   }
+  if (!writers.empty()) return;
   target->writing_owner = 0;
   target->needs_detach = false;
-  if (is_connection_lost) target->volume->abandon_writes();
   target->volume->detach(
       [this, volume_name,
        entry = busy_exports_.insert(busy_exports_.end(), target)](const Result<>& result) {

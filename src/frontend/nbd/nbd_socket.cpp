@@ -67,6 +67,7 @@ void NbdSocket::close() {
 void NbdSocket::close_with_error(std::string_view reason) {
   if (!is_open()) return;
   log_event(LogLevel::kWarning, "nbd_connection_closed", "reason=\"{}\"", reason);
+  is_aborted_ = !has_peer_closed() && !has_local_peer_closed();
   close();
 }
 

@@ -68,6 +68,8 @@ class NbdSocket {
   }
   // Once the socket is closed: whether the peer closed or reset it first.
   bool has_peer_closed() const { return is_open() ? stream_->has_peer_closed() : has_peer_closed_; }
+  // Whether close_with_error has closed the socket while the peer had it open.
+  bool is_aborted() const { return is_aborted_; }
   size_t get_unsent_bytes() const { return is_open() ? stream_->get_unsent_bytes() : 0; }
 
  private:
@@ -85,6 +87,7 @@ class NbdSocket {
   bool is_input_stopped_ = false;
   bool is_closing_ = false;
   bool has_peer_closed_ = false;
+  bool is_aborted_ = false;
 };
 
 // Fills a fixed-size destination from input that arrives in pieces.
