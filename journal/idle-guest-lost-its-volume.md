@@ -27,6 +27,11 @@ The first fix covered only a restart. The model that tested the gateway showed t
 `volume resize --reconnect`. The gateway now also stays attached whenever it closes the last connection of such a holder
 itself, as it also does after `io_timeout` or a protocol error.
 
+That model also found that the gateway held the volume against its own guest, which had moved to a second gateway of the host.
+The gateway now tells the primary that it has no connected writer, and the primary then admits the owner's tag or process.
+The existing idle flag would not do, because any reader at the first gateway clears it.
+
 ## Test
 
-`test_idle_guest_keeps_its_volume_after_a_gateway_restart` and `test_idle_guest_keeps_its_volume_after_a_resize`.
+`test_idle_guest_keeps_its_volume_after_a_gateway_restart`, `test_idle_guest_keeps_its_volume_after_a_resize` and
+`test_idle_holder_continues_through_a_second_gateway`.

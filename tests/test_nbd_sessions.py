@@ -8,7 +8,7 @@ import pytest
 from gateways import Gateway
 from harness import KIB, connect_uri, wait_until
 from known_bugs import check_known_bug, known_bug
-from nbd_tools import run_tool, start_qemu, try_write
+from nbd_tools import run_tool, start_qemu, start_qemu_io, try_write
 from proxies import start_single_process_proxy
 
 
@@ -249,6 +249,40 @@ def test_idle_guest_keeps_its_volume_after_a_resize(cluster, export_name):
                 assert not try_write(gateway.get_uri("disk"), 0x22)
         # The guest has been killed.
         write_as_new_client(cluster)
+
+
+@pytest.mark.parametrize("export_name", ["disk", "disk+vm"])
+@pytest.mark.parametrize("trigger", ["restart", "restart_after_reconnect", "resize"])
+def test_idle_holder_continues_through_a_second_gateway(cluster, export_name, trigger):
+    link = cluster.directory / "link"
+    with Gateway(cluster) as first, Gateway(cluster, name="third") as second:
+        link.symlink_to(first.address)
+        with start_qemu_io(f"driver=nbd,server.type=unix,server.path={link},export={export_name},"
+                           "reconnect-delay=10") as guest:
+            assert guest.write(0x11)
+            link.unlink()
+            link.symlink_to(second.address)
+            if trigger == "resize":
+                cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+            else:
+                first.kill()
+                assert trigger == "restart" or "read 4096/4096" in guest.run("read 0 4k")
+                first.start()
+            wait_until(lambda: not is_writable(cluster), "the first gateway holds the volume")
+            with connect_uri(first.get_uri("disk")) as reader:
+                assert reader.is_read_only()
+                assert guest.write(0x12)
+            assert not try_write(first.get_uri(export_name), 0x22)
+            assert guest.write(0x13)
+
+
+def test_resumed_holder_keeps_its_tag_from_a_second_gateway(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway, export_name="disk+vm") as guest:
+        assert guest.write(0x11)
+        cluster.run("volume", "resize", "disk", "--size", "128M", "--reconnect")
+        assert guest.write(0x12)
+        assert not try_write(cluster.get_uri("disk+vm"), 0x22)
+        assert guest.write(0x13)
 
 
 def test_guests_of_a_shared_export_all_write_after_a_gateway_restart(cluster):

@@ -90,10 +90,11 @@ class VolumeHandle final : public OpenVolume, public ReadSession {
                       .flags = encode_options(options)});
   }
 
-  void inspect_attachment(bool is_idle, Callback<AttachmentStatus> callback) override {
+  void inspect_attachment(bool is_idle, bool has_no_writer,
+                          Callback<AttachmentStatus> callback) override {
     session_->submit({.operation = Operation::kInspect,
                       .callback = std::move(callback),
-                      .flags = is_idle ? kIdleFlag : 0});
+                      .flags = (is_idle ? kIdleFlag : 0) | (has_no_writer ? kNoWriterFlag : 0)});
   }
 
   void set_reconnect_handler(std::function<void()> handler) override {

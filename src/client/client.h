@@ -192,8 +192,10 @@ class OpenVolume : public AttachedVolume {
                       Callback<void> callback) = 0;
   // The unfinished writes fail with kUnavailable instead of sending another part or a retry.
   virtual void abandon_writes() = 0;
-  // An open volume prevents a rollback, unless its latest request was this one with `is_idle`.
-  virtual void inspect_attachment(bool is_idle, Callback<AttachmentStatus> callback) = 0;
+  // An open volume prevents a rollback, unless its latest request was this one with `is_idle`. For
+  // `has_no_writer`, see kNoWriterFlag.
+  virtual void inspect_attachment(bool is_idle, bool has_no_writer,
+                                  Callback<AttachmentStatus> callback) = 0;
   // See kRequestReconnect. The handler must not destroy the volume.
   virtual void set_reconnect_handler(std::function<void()> handler) = 0;
 };

@@ -62,7 +62,7 @@ void VolumeSession::submit(VolumeRequest request) {
   if (!validity || (request.length_bytes == 0 && request.has_range())) {
     return completions_->push(std::move(request));
   }
-  idle_flag_ = request.flags & kIdleFlag;
+  idle_flag_ = request.flags & (kIdleFlag | kNoWriterFlag);
   is_detaching_ = is_detach && !attach_.is_reader();
   if (attach_.is_standby() && request.is_modification() && !std::exchange(is_taking_over_, true)) {
     enqueue({.operation = Operation::kAttach, .data = attach_.encode_standby_claim()},

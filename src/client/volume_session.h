@@ -135,7 +135,7 @@ class VolumeSession final : public ServerLink::User,
   bool is_taking_over_ = false;
   MonotonicTime abandon_time_ = MonotonicTime::min();
   bool is_detaching_ = false;
-  // kIdleFlag if the latest submitted request had it, which a new primary must learn too.
+  // The latest submitted request's kIdleFlag and kNoWriterFlag, which a new primary must learn too.
   uint32_t idle_flag_ = 0;
 
   RequestQueue queue_;

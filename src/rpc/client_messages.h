@@ -108,6 +108,9 @@ inline constexpr uint32_t kWaitExpiredFlag = 32;
 // kRequestClaim: the claim may be for the last writer's reconnect, so its attach must neither use
 // up a permit nor void the claims of standbys.
 inline constexpr uint32_t kLastWriterFlag = 64;
+// kInspect: until the reader's next one, none of its connected users may write. The owner's tag or
+// process may therefore continue through another client, even if this one is the holder.
+inline constexpr uint32_t kNoWriterFlag = 128;
 
 // What a read or a block status request refers to. Both are 0 for the volume's current content.
 struct SnapshotSelection {

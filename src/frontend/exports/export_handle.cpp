@@ -20,6 +20,10 @@ ExportHandle::ExportHandle(const ExportContext& context, std::shared_ptr<Session
   // The last writer keeps others out again as soon as it has reconnected. A reader must not.
   const bool is_owner = session_->record.claim.owner == get_volume().get_info().owner;
   if (may_write() && (is_owner || is_bug_seeded("open_takes_the_volume"))) {
+    if (session_->is_broken && session_->sockets.size() == 1) {
+      export_->volume->inspect_attachment(/*is_idle=*/false, /*has_no_writer=*/false,
+                                          [](const auto&) {});
+    }
     context_.arbiter.attach_volume(session_, export_, [](const Result<>&) {});
   }
 }
@@ -54,7 +58,6 @@ void ExportHandle::leave_session(ConnectionEnd end) {
       session_->is_last_writer(get_volume().get_info()) &&
       is_client_running(context_.options, record)) {
     session_->is_idle_holder = true;
-    session_->next_refresh_time = {};
   }
   context_.arbiter.detach_if_unused(record.volume_name, export_, is_connection_lost);
   session_->is_broken |=
@@ -70,6 +73,8 @@ void ExportHandle::leave_session(ConnectionEnd end) {
   session_->retained_export = !record.is_abandoned && may_write() ? export_ : nullptr;
   session_->store_record();
   context_.sessions.get_recorder().record_session(session_);
+  // The client may reconnect through another gateway at once.
+  if (session_->is_idle_holder) context_.sessions.refresh_sessions({session_});
 }
 
 void ExportHandle::replace_broken_connection() {

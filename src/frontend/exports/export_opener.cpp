@@ -135,9 +135,9 @@ void ExportOpener::advance_opening(Opening opening) {
   const SessionList candidates = matcher.list_candidates(sessions);
   if (!candidates.empty() && !opening->is_owner_current) {
     return volume->inspect_attachment(
-        /*is_idle=*/false, make_step_callback<AttachmentStatus>(opening, [opening](const auto&) {
-          opening->is_owner_current = true;
-        }));
+        /*is_idle=*/false, /*has_no_writer=*/false,
+        make_step_callback<AttachmentStatus>(
+            opening, [opening](const auto&) { opening->is_owner_current = true; }));
   }
   for (const auto& candidate : candidates) {
     if (const Result<> result = matcher.check_candidate(*candidate, info); !result) {

@@ -216,9 +216,12 @@ void SessionTable::refresh_sessions(const SessionList& sessions) {
       is_retained = true;
     }
     if (!is_retained) return;
-    const bool is_idle = std::ranges::all_of(
-        list_sessions(name), [](const auto& other) { return other->sockets.empty(); });
-    (*target)->volume->inspect_attachment(is_idle, check_claims);
+    SessionList connected = list_sessions(name);
+    std::erase_if(connected, [](const auto& other) { return other->sockets.empty(); });
+    const bool has_no_writer = std::ranges::none_of(connected, [&](const auto& other) {
+      return other->may_write((*target)->data->get_info());
+    });
+    (*target)->volume->inspect_attachment(connected.empty(), has_no_writer, check_claims);
   };
   if (const auto target = sessions.front()->retained_export) return inspect(target);
   exports_.open_export(name, inspect);

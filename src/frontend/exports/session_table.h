@@ -36,6 +36,8 @@ class SessionTable {
   bool has_session(const std::string& volume_name, const ClientRecord& record) const;
   // Closes the connections of every session of the volume, whose clients may then reconnect.
   void close_connections(const std::string& volume_name) const;
+  // Sends one request for all `sessions`, which have the same volume name and retained export.
+  void refresh_sessions(const SessionList& sessions);
 
   // The running processes that have opened an export.
   void add_client_process(const std::string& id) { client_processes_.insert(id); }
@@ -55,8 +57,6 @@ class SessionTable {
   void abandon_session(const std::shared_ptr<Session>& session);
   // Keeps the volumes of the clients that may still reconnect and write open, and no others.
   void update_retained_exports();
-  // Sends one request for all `sessions`, which have the same volume name and retained export.
-  void refresh_sessions(const SessionList& sessions);
   void check_claim(const std::shared_ptr<Session>& session, const Result<AttachmentStatus>& status);
   void release_export(const std::shared_ptr<Session>& session) const;
 

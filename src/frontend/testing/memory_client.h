@@ -162,7 +162,8 @@ class MemoryVolume final : public OpenVolume {
     });
   }
 
-  void inspect_attachment(bool /*is_idle*/, Callback<AttachmentStatus> callback) override {
+  void inspect_attachment(bool /*is_idle*/, bool /*has_no_writer*/,
+                          Callback<AttachmentStatus> callback) override {
     ++cluster_.inspect_count;
     control_executor_.post([=, this] {
       known_owner_ = owner_;

@@ -122,7 +122,14 @@ bool AttachFence::may_append(Operation operation) const {
 AttachFence::Decision AttachFence::decide_change(const PendingRequest& request,
                                                  uint64_t decided_reservation) {
   const Operation operation = request.header.operation;
-  if (operation == Operation::kInspect) return admit_user(request);
+  if (operation == Operation::kInspect) {
+    const ReplyStatus status = admit_user(request);
+    if (const auto user = users_.find(request.client); user != users_.end()) {
+      user->second.disconnected_owner =
+          has_flag(request.header, kNoWriterFlag) ? std::optional(newest_.owner) : std::nullopt;
+    }
+    return status;
+  }
   // An even holder denotes a rollback.
   if (to_integer(request.client) % 2 == 0) return ReplyStatus::kInvalidRequest;
   if (is_reserved() && operation != Operation::kReserve) return ReplyStatus::kRollingBack;
@@ -559,7 +566,8 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
     if (user.owner != 0 || (is_rollback && !user.is_idle)) writers.push_back(client);
   }
   const auto holder = users_.find(newest_.client);
-  const bool is_holder_exempt = is_rollback && holder != users_.end() && holder->second.is_idle;
+  const bool is_holder_exempt =
+      is_rollback ? holder != users_.end() && holder->second.is_idle : is_moved_owner(request);
   if (newest_.client != ClientId{} && !is_holder_exempt) writers.push_back(newest_.client);
   std::erase(writers, request.client);
   bool may_be_alive =
@@ -572,6 +580,20 @@ ReplyStatus AttachFence::check_other_writers(const PendingRequest& request) cons
   may_be_alive &=
       !has_flag(request.header, kWaitExpiredFlag) || runtime_.get_time() < presence_deadline_;
   return may_be_alive ? ReplyStatus::kWaitingForWriter : ReplyStatus::kOk;
+}
+
+bool AttachFence::is_moved_owner(const PendingRequest& request) const {
+  const auto holder = users_.find(newest_.client);
+  if (holder == users_.end() || holder->second.disconnected_owner != newest_.owner) return false;
+  const ClientTable table(newest_.client_records);
+  const std::optional<ClientKey> key = table.find_client_key(newest_.owner);
+  ByteSpan payload = request.data.span();
+  if (request.header.operation == Operation::kRequestClaim) {
+    ClaimRequest query;
+    return consume_struct(payload, query) && query.key == key;
+  }
+  const std::optional<WriteClaim> claim = decode_claim(payload);
+  return key && claim && table.find_client_key(claim->owner) == key;
 }
 
 uint64_t AttachFence::generate_owner() const {

@@ -91,6 +91,8 @@ class AttachFence {
     bool is_idle = false;  // See kIdleFlag.
     // This reader may have restarted under another identifier, so it counts only while connected.
     bool may_have_ended = false;
+    // The volume's owner at this reader's latest kInspect, if that had kNoWriterFlag.
+    std::optional<uint64_t> disconnected_owner;
   };
 
   struct LastChange {
@@ -135,6 +137,8 @@ class AttachFence {
   bool is_claim_valid(const WriteClaim& claim) const;
   // kOk unless a writer other than the request's may be alive, and is not to be displaced by force.
   ReplyStatus check_other_writers(const PendingRequest& request) const;
+  // Whether the request is for the owner's tag or process, which has no connection to the holder.
+  bool is_moved_owner(const PendingRequest& request) const;
   uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;

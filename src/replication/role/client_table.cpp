@@ -44,6 +44,13 @@ std::vector<ClientRecord> ClientTable::list_records(ClientKey key) const {
   return records;
 }
 
+std::optional<ClientKey> ClientTable::find_client_key(uint64_t owner) const {
+  const auto found = std::ranges::find(
+      records_, owner, [](const ClientRecord& record) { return record.claim.owner; });
+  if (found == records_.end() || get_client_kind(found->key) == ClientKind::kAnonymous) return {};
+  return found->key;
+}
+
 bool ClientTable::has_possible_writer(uint64_t volume_owner) const {
   return std::ranges::any_of(records_, [volume_owner](const ClientRecord& record) {
     return record.state == ClientState::kOpen && record.is_current(volume_owner);

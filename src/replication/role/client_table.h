@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ class ClientTable {
   std::string encode_all_keys() const;
   // Those that may be this client's: the ones with `key` and, unless it is a tag, with an origin.
   std::vector<ClientRecord> list_records(ClientKey key) const;
+  // The tag or process of the first session whose claim has `owner`. Empty if it is anonymous.
+  std::optional<ClientKey> find_client_key(uint64_t owner) const;
   // `volume_owner` is Attachment::owner, here and below.
   bool has_possible_writer(uint64_t volume_owner) const;
 
