@@ -518,13 +518,15 @@ TEST_F(ExportOpenerTest, FirstWriteOfAStandbyFencesTheWriterDurably) {
 }
 
 TEST_F(ExportOpenerTest, SessionOfAnEndedProcessIsRemoved) {
-  options.is_process_running = [](const std::string& id) { return id != "ended"; };
+  const auto ended_process = std::make_shared<std::string>();
+  options.is_process_running = [=](const std::string& id) { return id != *ended_process; };
   options.shared_exports = {"disk"};
   start_writer("ended");
   start_writer("running");
   cut_gateway_power();
   attach_elsewhere();
   expect_refusal("ended");
+  *ended_process = "ended";
   world.run_for(1min);
   expect_refusal("running");
   open_as("ended");
