@@ -42,7 +42,9 @@ void WriteArbiter::start_attach(const Attach& attach) {
   Export& target = *attach.target;
   if (target.writing_owner == record.claim.owner) return attach.callback({});
   bool is_ready = !target.is_attaching;
-  if (!record.claim.is_handover()) {
+  // Force overrides only other gateways' writers, so a dead one here must be closed first.
+  if (!record.claim.is_handover() ||
+      (record.claim.is_granted() && !record.claim.is_under_permit())) {
     for (const auto& writer : list_writers(record.volume_name, target)) {
       is_ready &= close_dead_connections(*writer, runtime_.get_time() - attach.start_time,
                                          /*may_close_silent=*/true);

@@ -32,6 +32,7 @@ class MigrationTest : public ScenarioTest {
   // A new guest. Its requests are outside the volume's history, so the tests check its data.
   Result<Handle> open_export(size_t gateway_index, GuestOptions options = {}) {
     SimulatedHost& host = cluster->get_world().add_host(fmt::format("vm-{}", guests.size()));
+    last_guest_host = &host;
     options.gateway_addresses = {fmt::format("gateway-{}:{}", gateway_index, kNbdPort)};
     Client& guest = *guests.emplace_back(create_nbd_guest(host, std::move(options)));
     return wait_for<Handle>([&](auto callback) {
@@ -76,6 +77,14 @@ class MigrationTest : public ScenarioTest {
     EXPECT_EQ(result.error().code, ErrorCode::kFenced);
   }
 
+  // Cuts off a remote writer, and returns the result of a new guest's write through its gateway.
+  Result<> replace_silent_writer() {
+    const Handle silent_writer = open_export(0, {.is_local = false}).value();
+    EXPECT_TRUE(write_sector(silent_writer, 's'));
+    get_network().isolate_host(*last_guest_host);
+    return write_sector(open_export(0).value(), 'n');
+  }
+
   void restart_gateway(size_t index) {
     cluster->get_gateways()[index].lose_power();
     cluster->get_gateways()[index].start();
@@ -89,6 +98,7 @@ class MigrationTest : public ScenarioTest {
 
   bool is_gateway_forced = true;
   std::vector<std::unique_ptr<Client>> guests;
+  SimulatedHost* last_guest_host = nullptr;
 };
 
 class UnforcedGatewayTest : public MigrationTest {
@@ -332,6 +342,14 @@ TEST_F(MigrationTest, WriteOfAHolderThatWasSilentAtTheOpenVoidsTheClaim) {
   first.reset();
   cluster->run_for(1s);
   expect_fenced(second);
+}
+
+TEST_F(UnforcedGatewayTest, GatewayReplacesItsOwnSilentWriter) {
+  EXPECT_TRUE(replace_silent_writer());
+}
+
+TEST_F(MigrationTest, GatewayReplacesItsOwnSilentWriter) {
+  EXPECT_TRUE(replace_silent_writer());
 }
 
 TEST_F(MigrationTest, NewPrimaryFindsOutWhetherADeadHolderHasWrittenSinceAClaim) {
