@@ -48,9 +48,6 @@ Scheduler::Scheduler(Runtime& runtime, Engine& engine, std::function<void()> on_
                pool.get_checkpoint_reserve_blocks() + engine_.cleaner.get_reserved_ready_blocks();
   });
   update_after_checkpoint();
-  // A restart must not renew an allowance for tombstones that has already taken its space.
-  if (is_using_reserves() && engine.pool.get_ready_blocks() <= get_min_reserve_blocks(engine.pool))
-    max_index_blocks_ = 1;
   // The previous process may have ended before it had merged what was due.
   for (const auto& [volume, copy] : engine.copies.get_copies()) {
     has_deferred_merges_ |= has_due_merges(*copy.shards);
@@ -144,7 +141,11 @@ void Scheduler::update_after_checkpoint() {
   update_burst_allowance();
   engine_.update_space_limits();
   unmerged_blocks_ = engine_.copies.count_unmerged_blocks();
-  if (max_index_blocks_ == 0 || !is_using_reserves()) {
+  // A restart must not renew an allowance for tombstones that has already taken its space. If the
+  // log or garbage holds that space instead, a later checkpoint frees it.
+  const bool has_min_reserve =
+      engine_.pool.get_ready_blocks() > get_min_reserve_blocks(engine_.pool);
+  if ((max_index_blocks_ == 0 && has_min_reserve) || !is_using_reserves()) {
     max_index_blocks_ =
         engine_.geometry.get_index_blocks() + engine_.pool.get_cleaning_reserve_blocks() / 4;
   }

@@ -225,7 +225,7 @@ Task<> SegmentPool::allocate_run() {
   is_file_system_full_ = true;
   can_grow_file_ = false;
   (may_be_allocated && run.count > 1 ? unknown_ : holes_).add_run(run);
-  if (!may_be_allocated && run.count == 1) tasks_.adopt(retry_allocation());
+  if (!may_be_allocated && run.count == 1 && !is_retry_pending_) tasks_.adopt(retry_allocation());
 }
 
 Task<> SegmentPool::retry_allocation() {

@@ -89,7 +89,11 @@ class SegmentPool {
   uint64_t get_target_count() const;
   uint64_t get_missing_count() const;
   uint64_t get_excess_count() const;
-  bool may_allocate() const { return !is_retry_pending_ || !unknown_.empty(); }
+  // Released segments can clear is_file_system_full_ while a retry is pending. Only a failed
+  // allocation sets it again, so that must not wait: the log would use up the reserves meanwhile.
+  bool may_allocate() const {
+    return !is_retry_pending_ || !is_file_system_full_ || !unknown_.empty();
+  }
   bool needs_zeroing() const;
   Run take_unallocated(uint64_t max_count);
   SegmentIndex take_segment(SegmentSet& ready);

@@ -131,6 +131,28 @@ TEST_P(FullFileSystemTest, TrimsLeaveSpaceForDeletion) {
   expect_space_is_freed();
 }
 
+TEST_P(FullFileSystemTest, SingleBlockTrimsLeaveSpaceForDeletion) {
+  // The log length at which a checkpoint is due then exceeds all ready segments.
+  options.capacity_bytes = kGiB;
+  options.cache_bytes = 64 * kMiB;
+  restart_with_probability(1);
+  for (uint64_t block = kVolumeBlocks; block < 3 * kVolumeBlocks; block += 64)
+    ASSERT_NE(write_blocks(kSpare, block, 64), 0U);
+  fill_file_system();
+  // Each trim takes a batch. Cleaning refills the pool between two attempts to grow the file.
+  for (int count = 0; count < 1500; ++count) {
+    ASSERT_TRUE(world.run_until([this] { return store->can_write(0); }, kTimeout))
+        << "count=" << count;
+    const uint64_t block = random_.generate_below(kVolumeBlocks);
+    const VolumeId volume = count % 2 == 0 ? kGuest : kSpare;
+    commit_entry(volume, EntryKind::kZero, block, 1);
+    if (volume == kGuest) versions_.erase(block);
+    ASSERT_TRUE(try_wait_until_durable()) << "count=" << count;
+  }
+  store->release_copy(kSpare, Epoch{2});
+  expect_space_is_freed();
+}
+
 TEST_P(FullFileSystemTest, AttachesAndSnapshotsLeaveSpaceForDeletion) {
   fill_file_system();
   for (int count = 1; count <= 5000; ++count) {
