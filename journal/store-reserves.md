@@ -40,6 +40,7 @@ The model that built the reserves had inferred these, and the model that ported 
 | Overwrites at full speed got `ENOSPC` while garbage remained, in 10 of 12 seeds | Writes waited only for a pass that freed the cleaning reserve by itself | They also wait while further passes will | `OverwritesAtFullSpeedWaitForTheCleaner` |
 | Attaches stopped the log for good, once each took three blocks | The log took the segments of the checkpoint that would have freed it | The open batch waits for that checkpoint | `AttachesAndSnapshotsLeaveSpaceForDeletion`, 80 seeds |
 | A deletion freed nothing beside 300 volumes with 256 client records each | The reserve assumed 2 KiB of manifest per shard | It follows the last manifest's size | `LargeManifestLeavesSpaceForDeletion` |
+| With larger client records, writes got `ENOSPC` after a deletion | A checkpoint that was using its reserve made the store count as full | Writes wait for the pages that it replaces | The same |
 
 ## Open
 

@@ -215,6 +215,17 @@ bool Scheduler::has_ready_blocks(uint64_t block_count) const {
   return engine_.pool.has_ready_blocks(get_needed_ready_blocks(block_count));
 }
 
+// An estimate: the running checkpoint frees about as many pages as it has written.
+bool Scheduler::has_ready_blocks_after_checkpoint(uint64_t block_count) const {
+  const SegmentPool& pool = engine_.pool;
+  const uint64_t written_blocks =
+      engine_.page_writer.get_filled_segment_count() * engine_.geometry.get_segment_blocks();
+  const uint64_t reserve_blocks =
+      pool.get_checkpoint_reserve_blocks() + pool.get_cleaning_reserve_blocks();
+  return pool.get_ready_blocks() + written_blocks >=
+         reserve_blocks + get_needed_ready_blocks(block_count);
+}
+
 bool Scheduler::is_using_reserves() const {
   return engine_.pool.is_file_system_full() && !engine_.pool.has_ready_blocks(0);
 }
@@ -333,7 +344,7 @@ SpaceUsage Scheduler::get_space_usage() const {
   const bool lacks_file_space =
       engine_.device.is_write_waiting_for_space() ||
       (engine_.pool.is_file_system_full() && !has_ready_blocks(block_count) &&
-       !engine_.cleaner.is_refilling_reserve());
+       !has_ready_blocks_after_checkpoint(block_count) && !engine_.cleaner.is_refilling_reserve());
   const bool lacks_store_space =
       is_at_capacity() || (!is_checkpoint_running_ && !has_free_blocks(block_count));
   return {engine_.geometry.get_usable_blocks() * kBlockBytes, used_bytes,

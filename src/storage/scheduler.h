@@ -40,6 +40,7 @@ class Scheduler {
   void update_burst_allowance();
   bool is_at_capacity() const;
   bool is_using_reserves() const;
+  bool has_ready_blocks_after_checkpoint(uint64_t block_count) const;
   uint64_t get_remaining_log_blocks() const;
   double get_checkpoint_pressure(uint64_t length_blocks) const;
   bool has_log_space(uint64_t block_count);

@@ -22,6 +22,7 @@ class SegmentWriter {
 
   // The segments filled since the previous call.
   std::vector<SegmentIndex> take_filled_segments() { return std::exchange(filled_segments_, {}); }
+  size_t get_filled_segment_count() const { return filled_segments_.size(); }
 
  private:
   void submit_blocks();
