@@ -3,6 +3,7 @@
 import nbd
 
 from harness import KIB, MIB
+from known_bugs import check_known_bug, known_bug
 from timed_export import TimedExport
 from verified_load import create_volumes
 
@@ -66,14 +67,32 @@ def test_disk_beyond_its_floor_becomes_the_buddy_of_a_stalled_volume(create_clus
     assert TimedExport(cluster, names[0]).read_data(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
 
 
-def test_requests_overtake_writes_that_wait_for_spare_space(create_cluster):
+def create_cluster_without_spare_space(create_cluster):
+    """Returns the cluster and the name of an idle volume whose writes will wait."""
     cluster, names = create_written_cluster(create_cluster)
     stalled_name = exhaust_spare_space(cluster, names)
     pairs = get_pairs(cluster)
     name = next(name for name in reversed(names)
                 if name != stalled_name and pairs[name] == pairs[stalled_name])
+    return cluster, name
+
+
+@known_bug("on a volume with a rate limit, a write that waits for spare space blocks reads")
+def test_read_overtakes_a_waiting_write_of_a_limited_volume(create_cluster):
+    cluster, name = create_cluster_without_spare_space(create_cluster)
+    cluster.run("volume", "limit", name, "--bandwidth", "4M")
+    export = TimedExport(cluster, name, timeout_seconds=3)
+    start_waiting_writes(export, 6 * MIB, 6 * MIB)
+    data = export.read_data(VOLUME_BYTES - BLOCK_BYTES, BLOCK_BYTES)
+    with check_known_bug():
+        assert data == b"a" * BLOCK_BYTES
+
+
+def test_requests_overtake_writes_that_wait_for_spare_space(create_cluster):
+    cluster, name = create_cluster_without_spare_space(create_cluster)
     export = TimedExport(cluster, name)
     cookies = start_waiting_writes(export, 6 * MIB, 16 * KIB)
+    cookies += start_waiting_writes(export, 6 * MIB, 6 * MIB)  # Blocked by the overlap.
     offset = VOLUME_BYTES - BLOCK_BYTES
     assert export.read_data(offset, BLOCK_BYTES) == b"a" * BLOCK_BYTES
     assert export.trim_range(offset, BLOCK_BYTES) == "ok"

@@ -74,9 +74,11 @@ bool RequestQueue::blocks_attachment_change(RequestList::const_iterator request,
 }
 
 void RequestQueue::let_claims_overtake(RequestList::iterator request) {
+  if (request->awaits_repair) return;
   for (auto later = std::next(request); later != admitted_.end(); ++later) {
-    if (later->operation == Operation::kRequestClaim && are_conflicting(*request, *later))
-      remove_blocker(later);
+    if (!are_conflicting(*request, *later)) continue;
+    if (later->operation == Operation::kRequestClaim) remove_blocker(later);
+    if (later->has_range()) let_claims_overtake(later);
   }
   request->awaits_repair = true;
 }
@@ -108,6 +110,7 @@ void RequestQueue::admit_waiting_requests() {
     for (VolumeRequest& earlier : admitted_) {
       if (!are_conflicting(earlier, *request)) continue;
       ++request->blocker_count;
+      request->awaits_repair |= earlier.awaits_repair && request->has_range();
       if (earlier.is_modification() || !is_bug_seeded("write_is_merged_across_read"))
         last_blocker = &earlier;
     }

@@ -30,7 +30,7 @@ class RequestQueue {
   bool blocks_attachment_change(RequestList::const_iterator request,
                                 MonotonicTime submit_time) const;
   // For a request that the primary has refused until a repair, or until it has space. Its next
-  // attempt is like later I/O.
+  // attempt is like later I/O, and so is the I/O that waits for it.
   void let_claims_overtake(RequestList::iterator request);
   // While writes wait for space, more requests are admitted, so that others can overtake them.
   void set_extended_admission(bool is_extended);
