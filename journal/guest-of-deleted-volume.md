@@ -29,6 +29,10 @@ marked their records abandoned within 0.5 s, which admits a deletion, but remove
 over a name's lifetime, each new volume of that name refused every untagged process. The gateway now removes those records
 in place of marking them. The key of a process that still runs at the deletion stays until `forget-clients`.
 
+Tags still accumulate, so 1,025 of them without `DISC` over a name's lifetime refuse every tag until `forget-clients`. Nothing shows
+that a tag's guest has ended, and a bounded set that dropped one would let that guest write the new volume. No fix was attempted.
+`test_new_tag_opens_a_volume_whose_name_has_had_many_tags` is the expected failure.
+
 ## Test
 
 `test_guest_of_a_deleted_volume_never_writes_its_successor_through_a_second_gateway` and

@@ -3,6 +3,7 @@
 import contextlib
 import sys
 
+import nbd
 import pytest
 
 from gateways import Gateway
@@ -197,6 +198,18 @@ for _ in range(22):
         cluster.run("volume", "delete", "disk")
         cluster.create_volume("disk")
     assert try_write(cluster.get_uri("disk"), 0x11)
+
+
+@known_bug("1,025 tags without NBD_CMD_DISC on earlier volumes of a name refuse every tag")
+def test_new_tag_opens_a_volume_whose_name_has_had_many_tags(cluster):
+    for volume_index in range(5):
+        for tag_index in range(205):
+            nbd.NBD().connect_uri(cluster.get_uri(f"disk+{volume_index}-{tag_index}"))
+        delete_by_force(cluster)
+        cluster.create_volume("disk")
+    has_written = try_write(cluster.get_uri("disk+new"), 0x11)
+    with check_known_bug():
+        assert has_written
 
 
 @pytest.mark.parametrize("has_proxy", [
