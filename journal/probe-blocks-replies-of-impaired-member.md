@@ -14,5 +14,8 @@ With it 3 do, and 2 did before the fix. One of the three is a seed of the test, 
 the slow member got the first grant, and its attempt timed out. That test now counts one miss among its 12 runs as a
 known failure.
 
+A later tester showed that the padded first ping of a new connection still counted as an echo, when dropped read replies
+made the gateway reconnect. It no longer does.
+
 **Test.** `PartialPartitionTest.PrimaryThatSendsNoLargePacketsLeavesTheFailoverToItsBuddy`, which failed without the
 fix.

@@ -57,6 +57,7 @@ class ClientSessions::Session final : public Connection::Handler {
     if ((accepts_write ? large_frame_time_ : padded_ping_time_) >= start_time)
       return ClientPath::kConfirmed;
     if (!std::exchange(is_awaiting_large_frame_, true)) {
+      has_sent_probe_ = true;
       get_channel().send(PresenceProbe{}, Buffer::allocate_zeroed(ChannelMonitor::kPaddingBytes),
                          Priority::kUrgent);
     }
@@ -79,7 +80,8 @@ class ClientSessions::Session final : public Connection::Handler {
     ClientPing ping;
     if (frame.payload.size() >= kBlockBytes) {
       large_frame_time_ = get_channel().get_last_receive_time();
-      if (frame.type == FrameType::kClientPing && std::exchange(is_awaiting_large_frame_, false))
+      if (frame.type == FrameType::kClientPing && std::exchange(is_awaiting_large_frame_, false) &&
+          has_sent_probe_)
         padded_ping_time_ = large_frame_time_;
     }
     if (frame.type == FrameType::kClientRequest && frame.decode_header(header)) {
@@ -106,6 +108,7 @@ class ClientSessions::Session final : public Connection::Handler {
   std::unique_ptr<Connection> connection_;
   bool is_paused_ = false;
   std::optional<MonotonicTime> probe_time_;
+  bool has_sent_probe_ = false;  // A padded ping before that proves only one direction.
   MonotonicTime padded_ping_time_ = MonotonicTime::min();
   MonotonicTime large_frame_time_ = MonotonicTime::min();
   // A client pads the first ping of a channel unasked.

@@ -72,6 +72,20 @@ TEST_F(PartialPartitionTest, PrimaryThatSendsNoLargePacketsLeavesTheFailoverToIt
   }
 }
 
+TEST_F(PartialPartitionTest, PaddedPingOfANewConnectionIsNoEchoOfAProbe) {
+  start_cluster(make_stall_options(/*server_count=*/6));
+  cluster->run_for(3s);
+  get_network().get_link(old_primary->get_host(), get_client().get_host()).conditions = {
+      .max_segment_bytes = 1500};
+  partition_processes(*old_primary, *old_buddy);
+  isolate_from_controllers(*old_buddy);
+  cluster->run_for(500ms);
+  get_network().reset_connections(get_client().get_host());
+  submit_write(3);
+  cluster->run_for(1s);
+  EXPECT_TRUE(is_member(*old_buddy));
+}
+
 TEST_F(PartialPartitionTest, VolumeOfADeadHolderFailsOver) {
   for (const bool has_waiting_client : {false, true}) {
     SCOPED_TRACE(has_waiting_client);
