@@ -158,10 +158,11 @@ def test_truncated_copy_of_a_lost_partner_needs_a_forced_vouch(create_cluster):
         assert handle.pread(BLOCK_BYTES, 0) == OLD_BLOCK
 
 
-def verify_unreadable_last_write(create_cluster):
-    """Returns whether the server with the read error had to restart before the read."""
+@contextlib.contextmanager
+def read_unreadable_last_write(create_cluster):
+    """Starts a read of a write that one member has dropped and the other cannot read."""
     run_tool("ip", "link", "set", "lo", "up")
-    cluster = create_cluster("--servers", 3, "--capacity", "1G")
+    cluster = create_cluster("--servers", 2, "--capacity", "1G")
     volume = cluster.create_volume("disk")
     truncated, partner = volume["buddy"], volume["primary"]
     controllers = list(cluster.get_processes("controller"))
@@ -180,21 +181,39 @@ def verify_unreadable_last_write(create_cluster):
             buffer = nbd.Buffer(BLOCK_BYTES)
             cookie = handle.aio_pread(buffer, 0)
             handle.poll(READ_WAIT_MILLISECONDS)
-            file.unreadable_data = None
-            if handle.aio_in_flight():
-                handle.poll(READ_WAIT_MILLISECONDS)
-            needs_restart = handle.aio_in_flight() > 0
-            cluster.kill(partner)
-            cluster.start(partner)
-            while not handle.aio_command_completed(cookie):
-                handle.poll(-1)
-            assert buffer.to_bytearray() == NEW_BLOCK
+            yield cluster, partner, file, handle, buffer, cookie
+
+
+def verify_unreadable_last_write(create_cluster):
+    """Returns whether the server with the read error had to restart before the read."""
+    with read_unreadable_last_write(create_cluster) as state:
+        cluster, partner, file, handle, buffer, cookie = state
+        file.unreadable_data = None
+        if handle.aio_in_flight():
+            handle.poll(READ_WAIT_MILLISECONDS)
+        needs_restart = handle.aio_in_flight() > 0
+        cluster.kill(partner)
+        cluster.start(partner)
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+        assert buffer.to_bytearray() == NEW_BLOCK
     return needs_restart
 
 
 @in_private_namespaces
 def test_truncated_copy_does_not_override_a_partner_with_a_read_error(create_cluster):
     verify_unreadable_last_write(create_cluster)
+
+
+@in_private_namespaces
+def test_forced_vouch_releases_a_pair_with_an_unreadable_last_write(create_cluster):
+    with read_unreadable_last_write(create_cluster) as (cluster, _, _, handle, _, cookie):
+        def vouch_and_poll():
+            cluster.run("vouch", "--force")
+            handle.poll(READ_WAIT_MILLISECONDS if handle.aio_in_flight() else 0)
+            return handle.aio_command_completed(cookie)
+
+        wait_until(vouch_and_poll, "the volume serves")
 
 
 @known_bug("a block of the log's tail that was unreadable at the start is not read again",

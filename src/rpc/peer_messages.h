@@ -124,7 +124,7 @@ struct Prepare {
   Sequence start_sequence = 0;
   Sequence keep_through = 0;
   uint16_t is_other_member = 0;
-  uint16_t is_proposer_truncated = 0;  // See CopyState::is_truncated.
+  uint16_t is_proposer_truncated = 0;  // From the grant.
   uint16_t is_proposer_restarted = 0;
   // In the proposer's view. The candidate's may be missing or outdated.
   uint16_t has_complete_member = 0;

@@ -341,6 +341,7 @@ void Reconfigurator::send_grant(const Volume& volume, const IssuedGrant& grant) 
   message.set_candidate_incarnation(grant.candidate->incarnation);
   message.set_is_cluster_overloaded(
       overload_detector_.is_overloaded(context_.state.servers.size()));
+  message.set_is_proposer_truncated(grant.proposer->is_truncated(volume));
   message.set_is_other_member(volume.is_member(candidate));
   if (const Copy* copy = volume.find_copy(candidate)) message.set_keep_through(copy->keep_through);
   encode_restore_point(context_.state, volume, candidate, message);

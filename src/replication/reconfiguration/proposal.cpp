@@ -113,7 +113,7 @@ void Proposal::send_prepare() {
               .start_sequence = start_sequence_,
               .keep_through = grant_.is_other_member() ? copy.watermark : keep_through,
               .is_other_member = static_cast<uint16_t>(grant_.is_other_member()),
-              .is_proposer_truncated = static_cast<uint16_t>(copy.is_truncated),
+              .is_proposer_truncated = static_cast<uint16_t>(grant_.is_proposer_truncated()),
               .is_proposer_restarted = static_cast<uint16_t>(is_restarted_),
               .has_complete_member = static_cast<uint16_t>(has_complete_member_),
               .restore_point = decode_restore_point(grant_),
