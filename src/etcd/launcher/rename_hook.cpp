@@ -20,6 +20,7 @@ namespace buddy {
 namespace {
 
 constexpr int kChildSocket = STDERR_FILENO + 1;
+constexpr int kChildPipeWriter = kChildSocket + 1;
 
 // One byte with one file descriptor, for sendmsg or recvmsg.
 class DescriptorMessage {
@@ -90,15 +91,25 @@ void wait_for_exec(int socket) {
   }
 }
 
-[[noreturn]] void run_child(pid_t parent, int socket, const std::function<Result<>()>& hook,
+// Makes the kernel send SIGKILL to this process, also after exec, when the last writer of the pipe
+// closes. Sets errno on failure.
+bool request_kill_on_close(int pipe_reader) {
+  return fcntl(pipe_reader, F_DUPFD, 0) >= 0 &&  // This duplicate is never closed.
+         fcntl(pipe_reader, F_SETOWN, getpid()) == 0 &&
+         fcntl(pipe_reader, F_SETSIG, SIGKILL) == 0 && fcntl(pipe_reader, F_SETFL, O_ASYNC) == 0;
+}
+
+[[noreturn]] void run_child(pid_t parent, int socket, int pipe_writer,
+                            const std::function<Result<>()>& hook,
                             const std::function<void()>& after_exec) {
   // A signal to the whole process group must not make the parent's last renames fail.
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   DescriptorMessage message;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
       recvmsg(socket, message.get_header(), 0) == 1 &&
-      dup2(message.get_descriptor(), STDIN_FILENO) >= 0 && dup2(socket, kChildSocket) >= 0) {
-    closefrom(kChildSocket + 1);          // The parent's locks must end with the parent.
+      dup2(message.get_descriptor(), STDIN_FILENO) >= 0 && dup2(socket, kChildSocket) >= 0 &&
+      dup2(pipe_writer, kChildPipeWriter) >= 0) {
+    closefrom(kChildPipeWriter + 1);      // The parent's locks must end with the parent.
     install_daemon_log(LogLevel::kInfo);  // fork has not copied the log's thread.
     std::thread([&after_exec] {
       wait_for_exec(kChildSocket);
@@ -123,13 +134,18 @@ Result<> install_rename_hook(const std::function<Result<>()>& hook,
   }
   FileDescriptor parent_socket(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("pipe2");
+  const FileDescriptor pipe_reader(pipe_ends[0]);
+  // Open until this function returns, so that an earlier exit of the child also raises the signal.
+  const FileDescriptor pipe_writer(pipe_ends[1]);
   flush_daemon_log();
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork");
   if (child == 0) {
     parent_socket = FileDescriptor();
-    run_child(parent, child_socket.get(), hook, after_exec);
+    run_child(parent, child_socket.get(), pipe_writer.get(), hook, after_exec);
   }
   const FileDescriptor listener = install_seccomp_filter();
   if (!listener.is_open()) return make_system_error("seccomp with a notification listener");
@@ -138,6 +154,8 @@ Result<> install_rename_hook(const std::function<Result<>()>& hook,
   }
   // This duplicate stays open until exec.
   if (fcntl(parent_socket.get(), F_DUPFD_CLOEXEC, 0) < 0) return make_system_error("fcntl");
+  // Last, because the child exits after the failures above, which the caller must still report.
+  if (!request_kill_on_close(pipe_reader.get())) return make_system_error("fcntl");
   return {};
 }
 
