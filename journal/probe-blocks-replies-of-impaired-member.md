@@ -11,11 +11,11 @@ its partner, while its own padded probe blocked its replies.
 
 **Attempts.** Without the exception for degraded links, 6 of 100 seeds of `LowBandwidthTest` missed the stall bound.
 With it 3 do, and 2 did before the fix. One of the three is a seed of the test, whose trace shows no wait for a probe:
-the slow member got the first grant, and its attempt timed out. That test now counts one miss among its 12 runs as a
+the slow member got the first grant, and its attempt timed out. That test now counts that seed's miss as a
 known failure.
 
 A later tester showed that the padded first ping of a new connection still counted as an echo, when dropped read replies
 made the gateway reconnect. It no longer does.
 
-**Test.** `PartialPartitionTest.PrimaryThatSendsNoLargePacketsLeavesTheFailoverToItsBuddy`, which failed without the
-fix.
+**Test.** `PartialPartitionTest.PrimaryThatSendsNoLargePacketsLeavesTheFailoverToItsBuddy` and
+`PaddedPingOfANewConnectionIsNoEchoOfAProbe`. Both failed without the fix.

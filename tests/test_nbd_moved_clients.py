@@ -67,3 +67,47 @@ def test_tagged_guest_returns_to_its_first_gateway(cluster, writes_through_secon
         has_written = guest.write(0x13)
         with check_known_bug():
             assert has_written
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_handover_uses_up_a_renewed_permit(cluster, has_expired):
+    with Gateway(cluster) as gateway, start_qemu(gateway) as source:
+        assert source.write(0x11)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(gateway) as destination:
+            assert "read 4096/4096" in destination.run("read 0 4k")
+            if has_expired:
+                cluster.run("volume", "allow-handover", "disk", "--timeout", "1s")
+                wait_until(lambda: not cluster.get_volume("disk")["handover_seconds"],
+                           "the permit has expired")
+            cluster.run("volume", "allow-handover", "disk")
+            with start_qemu(gateway) as other:
+                assert "read 4096/4096" in other.run("read 0 4k")
+                assert destination.write(0x22)
+                assert (other.write(0xaa), destination.write(0x23)) == (False, True)
+
+
+@known_bug("a guest that has moved to another gateway attaches only with its next write",
+           is_intermittent=True)
+def test_moved_guest_keeps_its_volume_while_it_only_reads(cluster):
+    with (Gateway(cluster) as first, Gateway(cluster, name="third") as second,
+          start_single_process_proxy(first, second) as proxy,
+          start_qemu(proxy, reconnect_seconds=30, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        first.kill()
+        assert "read 4096/4096" in guest.run("read 0 4k")
+        has_other_written = try_write(cluster.get_uri("disk"), 0x22)
+        with check_known_bug():
+            assert not has_other_written
+
+
+@known_bug("behind a proxy, an idle guest and a killed one look alike", is_intermittent=True)
+def test_idle_guest_behind_a_proxy_keeps_its_volume_after_a_gateway_restart(cluster):
+    with (Gateway(cluster) as gateway, start_single_process_proxy(gateway) as proxy,
+          start_qemu(proxy, reconnect_seconds=30, export_name="disk+vm") as guest):
+        assert guest.write(0x11)
+        gateway.stop()
+        gateway.start()
+        has_other_written = try_write(cluster.get_uri("disk"), 0x22)
+        with check_known_bug():
+            assert not has_other_written

@@ -84,7 +84,8 @@ enum class Operation : uint32_t {
   // request's payload is a ClaimRequest instead of empty, the reply's is a ClaimReport.
   kRequestClaim,
   // Reserves the volume for a deletion or a rollback, or fails with kAttachedElsewhere if it has a
-  // client. With kForceFlag, only a connected one counts. The reply is that of kInspect.
+  // client. With kForceFlag, only a connected one counts. See kIgnoreAllClients, also for the
+  // reply.
   kReserve,
   // The payload is a ClientRecord, which the volume stores, changes or removes as its state says.
   kRecordClient,

@@ -45,6 +45,14 @@ Attachment remove_permit(Attachment attachment) {
   return attachment;
 }
 
+// A timeout of 0 revokes the permit.
+void replace_permit(Attachment& changed, uint64_t timeout_seconds) {
+  changed.last_owner =
+      get_permit_number(changed.last_owner) + kPermitStride + (timeout_seconds == 0 ? 1 : 0);
+  changed.permit_count = timeout_seconds == 0 ? 0 : changed.permit_count + 1;
+  changed.handover_seconds = timeout_seconds;
+}
+
 }  // namespace
 
 bool AttachFence::is_control_operation(Operation operation) {
@@ -469,7 +477,13 @@ AttachFence::Decision AttachFence::decide_claimed_attach(const PendingRequest& r
     return ReplyStatus::kWaitingForWriter;
   }
   if (status != ReplyStatus::kOk) return status;
-  return replace_holder(request, claim.owner);
+  Decision decision = replace_holder(request, claim.owner);
+  // The standby of an expired permit also uses up the later ones, whose claims are above its own.
+  auto* attachment = std::get_if<Attachment>(&decision);
+  if (attachment != nullptr && has_permit_claim && attachment->permit_count > 0 &&
+      has_connected_holder())
+    replace_permit(*attachment, /*timeout_seconds=*/0);
+  return decision;
 }
 
 AttachFence::Decision AttachFence::replace_holder(const PendingRequest& request,
@@ -494,13 +508,15 @@ AttachFence::Decision AttachFence::allow_handover(uint64_t timeout_seconds) {
     return ReplyStatus::kInvalidRequest;
   }
   if (timeout_seconds == 0 && !is_handover_pending()) return ReplyStatus::kOk;
+  const bool is_extension = has_permit() && timeout_seconds != 0 && has_connected_holder();
   permit_deadline_ = runtime_.get_time() + std::chrono::seconds(timeout_seconds);
   Attachment changed = newest_;
   if (changed.last_owner == 0) changed.owner = changed.last_owner = generate_owner();
-  changed.last_owner =
-      get_permit_number(changed.last_owner) + kPermitStride + (timeout_seconds == 0 ? 1 : 0);
-  changed.permit_count = timeout_seconds == 0 ? 0 : changed.permit_count + 1;
-  changed.handover_seconds = timeout_seconds;
+  if (is_extension) {
+    changed.handover_seconds = timeout_seconds;
+  } else {
+    replace_permit(changed, timeout_seconds);
+  }
   return changed;
 }
 

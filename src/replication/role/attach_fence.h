@@ -142,6 +142,11 @@ class AttachFence {
   uint64_t generate_owner() const;
   bool is_holder(const PendingRequest& request, uint64_t generation) const;
   bool has_permit() const;
+  // Until the source of a migration has left, a further permit belongs to the same migration. A
+  // later one is for the next, and must outlast the first destination's first write.
+  bool has_connected_holder() const {
+    return newest_.client != ClientId{} && may_be_connected(newest_.client);
+  }
   bool is_standby_request(const PendingRequest& request) const;
   // The last permit has been neither used nor revoked. It may have expired.
   bool is_handover_pending() const;

@@ -67,19 +67,18 @@ class LowBandwidthTest : public StallTest {
 
 // After the hold-down the idle links are timely, and the prepare of a rejoin times out on them.
 TEST_F(LowBandwidthTest, FailoverAndFailedRejoinFitTheStallBound) {
-  int miss_count = 0;
+  bool has_known_miss = false;
   for (const uint32_t server_count : {3U, 9U}) {
     for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
       SCOPED_TRACE(fmt::format("server_count={} seed={}", server_count, seed));
       start_loaded_cluster(seed, server_count);
       limit_peer_bandwidth(cluster->get_servers()[0], 15'000);
       run_load(20s);
-      if (clear_stall_violation()) ++miss_count;
+      if (server_count == 9 && seed == 3) has_known_miss = clear_stall_violation();
       expect_no_violation();
     }
   }
-  ASSERT_LE(miss_count, 1);
-  check_known_failure(miss_count == 0,
+  check_known_failure(!has_known_miss,
                       "in 3% of the seeds, the slow member's attempt uses up the time");
 }
 
