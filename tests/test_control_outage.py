@@ -68,5 +68,7 @@ def test_snapshot_is_created_while_the_buddy_reaches_no_controller(create_cluste
     with network.drop_packets({buddy}, get_hosts(cluster, "controller")):
         result = cluster.run("snapshot", "create", "disk@first", check=False)
         assert list_pending_flags(cluster) or "timed out" in result.stderr, result.stderr
+        if "already exists" in cluster.run_failing("snapshot", "create", "disk@first"):
+            assert list_pending_flags(cluster) == [False]
         with check_known_bug():
             assert result.returncode == 0, result.stderr

@@ -250,9 +250,8 @@ Result<> LineageService::create_snapshot(const Volume& volume, const proto::Crea
   proto::Lineage lineage = volume.get_lineage();
   if (const Snapshot* existing = find_snapshot(lineage, request.name(), &Snapshot::name)) {
     // A caller that retries takes kAlreadyExists for its own success.
-    if (is_pending(*existing)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "snapshot '{}@{}' is pending, and may still be cancelled", volume.name,
+    if (!is_published(*existing)) {
+      return make_error(ErrorCode::kUnavailable, "snapshot '{}@{}' is still pending", volume.name,
                         request.name());
     }
     return make_error(ErrorCode::kAlreadyExists, "snapshot '{}@{}' already exists", volume.name,
