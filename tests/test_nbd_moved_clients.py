@@ -1,9 +1,11 @@
 """A client's rights when it changes its gateway, or cannot be told from another client."""
 
+import contextlib
+
 import pytest
 
 from gateways import Gateway
-from harness import connect_uri, wait_until
+from harness import SECTOR, connect_uri, wait_until
 from known_bugs import check_known_bug, known_bug
 from nbd_tools import start_qemu, try_write
 from proxies import start_single_process_proxy
@@ -111,3 +113,41 @@ def test_idle_guest_behind_a_proxy_keeps_its_volume_after_a_gateway_restart(clus
         has_other_written = try_write(cluster.get_uri("disk"), 0x22)
         with check_known_bug():
             assert not has_other_written
+
+
+@known_bug("once the source has left, a later permit counts as that of the next migration",
+           is_intermittent=True)
+def test_handover_uses_up_a_permit_that_replaced_an_expired_one(cluster):
+    with Gateway(cluster) as gateway, contextlib.ExitStack() as stack:
+        with cluster.connect("disk") as source:
+            source.pwrite(SECTOR, 0)
+            cluster.run("volume", "allow-handover", "disk")
+            destination = stack.enter_context(start_qemu(gateway))
+            assert "read 4096/4096" in destination.run("read 0 4k")
+            cluster.run("volume", "allow-handover", "disk", "--timeout", "1s")
+            wait_until(lambda: not cluster.get_volume("disk")["handover_seconds"],
+                       "the permit has expired")
+            cluster.run("volume", "allow-handover", "disk")
+            other = stack.enter_context(start_qemu(gateway))
+            assert "read 4096/4096" in other.run("read 0 4k")
+        wait_until(lambda: "gateway-1" not in (cluster.get_volume("disk")["holder"] or ""),
+                   "the source has detached")
+        assert destination.write(0x22)
+        has_other_written = other.write(0xaa)
+        with check_known_bug():
+            assert not has_other_written
+
+
+@known_bug("while the source is connected, a further permit counts as a renewal",
+           is_intermittent=True)
+def test_early_permit_admits_the_destination_of_the_next_migration(cluster):
+    with Gateway(cluster) as gateway, start_qemu(gateway) as source:
+        assert source.write(0x11)
+        cluster.run("volume", "allow-handover", "disk")
+        with start_qemu(gateway) as destination:
+            assert "read 4096/4096" in destination.run("read 0 4k")
+            cluster.run("volume", "allow-handover", "disk")
+            assert destination.write(0x22)
+            has_next_written = try_write(cluster.get_uri("disk"), 0x33)
+            with check_known_bug():
+                assert has_next_written
