@@ -1,5 +1,6 @@
 """One damaged or old etcd disk never outvotes or blocks the two intact ones."""
 
+import base64
 import contextlib
 import os
 import re
@@ -215,13 +216,18 @@ def test_lagging_member_keeps_a_valid_database_whose_sender_stops_answering(crea
 def test_lagging_member_never_receives_a_database_with_skipped_entries(create_cluster):
     cluster = create_cluster("--servers", 2)
     path = get_database_path(cluster, "etcd-1")
-    wait_until(lambda: RECORD_KEY.encode() in path.read_bytes(), "etcd-1 has synced")
+    request = {"key": encode_key("buddy/v1/records/"), "range_end": encode_key("buddy/v1/records0")}
+    # etcd-1 would refuse a database that lacks a record of its own.
+    cluster.kill(*CONTROLLERS)
+    records = call_member(cluster, "etcd-1", "kv/range", **request)["kvs"]
+    last_key = base64.b64decode(records[-1]["key"])
+    wait_until(lambda: last_key in path.read_bytes(), "etcd-1 has synced")
     cluster.kill("etcd-1")
     old_database = path.read_bytes()
+    cluster.start(*CONTROLLERS)
     wait_for_control_leader(cluster)
     append_records(cluster, 10)
     cluster.kill(*CONTROLLERS)
-    request = {"key": encode_key("buddy/v1/records/"), "range_end": encode_key("buddy/v1/records0")}
     last_record = call_member(cluster, "etcd-2", "kv/range", **request)["kvs"][-1]
     # After a Raft snapshot and a restart, the leader sends its database instead of its entries.
     with ThreadPoolExecutor(16) as executor:

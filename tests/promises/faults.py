@@ -370,8 +370,10 @@ def force_attach(testbed):
 def kill_every_process(testbed):
     with testbed.log_fault("every process is down", testbed.volumes, errors=["timeout", "closed"]):
         kill_cluster(testbed)
-        testbed.cluster.up()
+        # QEMU retries a refused connection after 1, 3, 7 and 15 s. If the cluster's start took over
+        # 7 s without a gateway, that backoff alone would exceed the stall bound.
         testbed.guest_gateway.start()
+        testbed.cluster.up()
 
 
 @register_fault
