@@ -1,6 +1,8 @@
 """Restores of the control plane after the loss of every etcd and controller disk."""
 
 import concurrent.futures
+import fcntl
+import signal
 import subprocess
 
 import pytest
@@ -339,6 +341,26 @@ def test_added_server_without_its_store_does_not_satisfy_the_inventory(create_cl
     store.with_suffix(".moved").rename(store)
     cluster.start("server-3")
     confirm_restore(cluster)
+
+
+def test_one_loop_of_an_added_server_does_not_satisfy_the_inventory(create_cluster):
+    cluster = create_cluster("--servers", 2, "--loops", 2)
+    backup = back_up_control_plane(cluster)
+    cluster.up("--servers", 3)
+    destroy_control_plane(cluster)
+    cluster.kill("server-3")
+    with open(cluster.directory / "data/server-3/loop-1.store", "rb") as store:
+        # The lease blocks the second loop's open(), as a long recovery would. SIGURG is ignored.
+        fcntl.fcntl(store, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(store, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        cluster.start("server-3")
+        restore_control_plane(cluster, backup)
+        wait_until(lambda: [server["state"] for server in cluster.get_servers().values()]
+                   == ["up"] * 3, "the first loop has registered")
+        wait_until(lambda: "'server-3'" in cluster.run_failing("control", "confirm"),
+                   "the refusal names the server")
+    confirm_restore(cluster)
+    assert cluster.get_servers()["server-3"]["disk_count"] == 2
 
 
 def test_confirmation_accounts_for_every_server_of_a_current_inventory(create_cluster):

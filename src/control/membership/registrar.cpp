@@ -360,6 +360,7 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
   context_.monitor.handle_heartbeat(connection, heartbeat);
   loop_counts_[disk.server->name] =
       waiting_registrations_.at(connection).message.registration().description().loop_count();
+  surplus_check_names_.insert(disk.server->name);
   if (!surplus_timer_->is_started()) surplus_timer_->start(kSurplusCheckInterval);
   // This also ends the session of another disk that used the same connection.
   handle_closed_connection(connection);
@@ -369,8 +370,8 @@ void Registrar::accept_process(ConnectionId connection, const proto::Heartbeat& 
 }
 
 void Registrar::retire_surplus_disks() {
-  std::erase_if(loop_counts_, [this](const auto& entry) {
-    const auto& [name, loop_count] = entry;
+  std::erase_if(surplus_check_names_, [this](const std::string& name) {
+    const uint32_t loop_count = loop_counts_.at(name);
     const ServerRecord& server = context_.state.servers.at(name);
     bool has_surplus_disk = false;
     for (const DiskId id : server.disks) {
@@ -384,7 +385,7 @@ void Registrar::retire_surplus_disks() {
     }
     return !has_surplus_disk;
   });
-  if (!loop_counts_.empty()) surplus_timer_->start(kSurplusCheckInterval);
+  if (!surplus_check_names_.empty()) surplus_timer_->start(kSurplusCheckInterval);
 }
 
 void Registrar::retire_disk(const Disk& disk, ConnectionId connection, const std::string& reason) {

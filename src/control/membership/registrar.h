@@ -38,6 +38,8 @@ class Registrar {
   bool has_pending_change(const std::string& server_name) const {
     return pending_counts_.contains(server_name);
   }
+  // Of the last process of each server that this leader has accepted, by the server's name.
+  const std::map<std::string, uint32_t>& get_loop_counts() const { return loop_counts_; }
   // The reason for each server that is being refused, by the name that it gave.
   std::map<std::string, std::string> list_refusals() const;
 
@@ -92,8 +94,10 @@ class Registrar {
   // The (name, loop_index) pairs whose new process is in the log queue.
   std::set<std::pair<std::string, uint32_t>> queued_loops_;
   std::set<DiskId> queued_placeholders_;
-  // Of each server's last accepted process, until it has no disk with a higher loop_index.
+  // Of each server's last accepted process.
   std::map<std::string, uint32_t> loop_counts_;
+  // The servers that may have a disk whose loop_index is beyond their loop count.
+  std::set<std::string> surplus_check_names_;
   // The loops whose disks this leader has retired, which explains their new stores.
   std::set<std::pair<std::string, uint32_t>> retired_loops_;
   std::unique_ptr<Timer> surplus_timer_;

@@ -45,15 +45,24 @@ Result<> encode_name_confirmation(const ClusterState& state, const proto::NameSe
   return {};
 }
 
-Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request) {
+Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmRestore& request,
+                                const std::map<std::string, uint32_t>& loop_counts) {
   const auto has_started_empty = [&](DiskId id) {
     return state.disks.find(id)->empty_start_term > state.restored_term;
+  };
+  // Each event loop registers by itself, once its store has opened.
+  const auto has_missing_loop = [&](const ServerRecord& server) {
+    const auto loop_count = loop_counts.find(server.name);
+    if (server.disks.empty() || loop_count == loop_counts.end()) return false;
+    return std::ranges::count_if(server.disks, [&](DiskId id) {
+             return state.disks.find(id)->loop_index < loop_count->second;
+           }) < loop_count->second;
   };
   std::vector<std::string> missing_names;
   for (const std::string& name : request.expected_servers()) {
     const auto server = state.servers.find(name);
     // A server that the backup lists as removed may have rejoined since.
-    if (server == state.servers.end() ||
+    if (server == state.servers.end() || has_missing_loop(server->second) ||
         std::ranges::any_of(server->second.disks, has_started_empty) ||
         (server->second.disks.empty() && server->second.removal_term <= state.restored_term)) {
       missing_names.push_back(quote_text(name));
@@ -61,10 +70,10 @@ Result<> check_expected_servers(const ClusterState& state, const proto::ConfirmR
   }
   if (missing_names.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "servers of the inventory have not registered since the restore, or only with "
-                    "a new store, and may have later writes: {}; start them with their stores, or "
-                    "pass --lost NAME for each one that is "
-                    "permanently lost, retired or new",
+                    "servers of the inventory have not registered every store since the restore, "
+                    "or only a new one, and may have later writes: {}; start them with their "
+                    "stores, or pass --lost NAME for each one that is permanently lost, retired "
+                    "or new",
                     format_names(missing_names, kMaxListedServerCount));
 }
 

@@ -65,7 +65,7 @@ Result<> VolumeConfirmer::confirm_restore(const proto::ConfirmRestore& request,
         "{} has not reported its copies; start it, or remove it if it is permanently lost",
         describe_disk(state, disk->id));
   }
-  RETURN_IF_ERROR(check_expected_servers(state, request));
+  RETURN_IF_ERROR(check_expected_servers(state, request, registrar_.get_loop_counts()));
   RETURN_IF_ERROR(check_reports_recorded());
   log_event(LogLevel::kInfo, "restore_confirmed", "servers={}", state.servers.size());
   entry.mutable_confirm_restore();
