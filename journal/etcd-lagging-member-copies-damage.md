@@ -30,7 +30,7 @@ None of these was built.
 | Watch the directory with inotify | Races with etcd, which has by then acknowledged the snapshot |
 | A TLS proxy on the peer port | Adds a hop to every commit |
 | Read the rename's paths from etcd's memory | Needs ptrace permission. Deleting a partial file at an unrelated rename only repeats a transfer |
-| Always require a second member's confirmation | After a power loss with one damaged disk and one lagging member, the cluster would never return. So a valid file with skipped entries still passes while the others cannot commit |
+| Always require a second member's confirmation | After a power loss with one damaged disk and one lagging member, the cluster would never return. `etcd-skipped-entries-spread.md` covers a valid file with skipped entries |
 
 ## Test
 
@@ -38,5 +38,4 @@ None of these was built.
 `test_lagging_member_waits_while_only_a_damaged_member_runs`, with etcd 3.4. etcd 3.5 was not available. The first
 used to restart two members beside the paused one, which now waits, so it appends 7,200 entries instead.
 
-`test_lagging_member_never_receives_a_database_with_skipped_entries` shows the remaining case as an expected failure.
-It uses `buddy vouch` to start the lagging and the damaged member while the intact one is down.
+`test_lagging_member_refuses_a_database_that_is_behind_its_own` covers the comparison with the member's own log.

@@ -7,6 +7,7 @@ import json
 import re
 import ssl
 import struct
+import subprocess
 from pathlib import Path
 
 from harness import wait_until
@@ -21,6 +22,23 @@ def get_data_directory(cluster, name):
 
 def get_database_path(cluster, name):
     return get_data_directory(cluster, name) / "etcd/member/snap/db"
+
+
+def get_etcd_command(cluster, name):
+    """Returns the command line that the launcher of the running member has executed."""
+    get_member_status(cluster, name)
+    pid = cluster.get_processes()[name]["pid"]
+    return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+
+
+@contextlib.contextmanager
+def run_without_launcher(etcd_command):
+    """Runs etcd on its data directory without any check, as in a resumed virtual machine."""
+    with subprocess.Popen(etcd_command) as process:
+        try:
+            yield
+        finally:
+            process.kill()
 
 
 def connect_member(cluster, name):

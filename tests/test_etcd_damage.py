@@ -16,14 +16,17 @@ import pytest
 from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_records,
                           call_member, connect_member, encode_key, find_etcd_leader,
                           flip_record_bit, get_consistent_index, get_data_directory,
-                          get_database_path, get_finding_messages, get_member_status, read_key,
-                          read_log, replace_consistent_index, transfer_etcd_leadership, try_call,
+                          get_database_path, get_etcd_command, get_finding_messages,
+                          get_member_status, read_key, read_log, replace_consistent_index,
+                          run_without_launcher, transfer_etcd_leadership, try_call,
                           wait_for_control_leader)
 from harness import BUDDY, SECTOR, wait_until
-from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 
 RECORD_KEY = f"buddy/v1/records/{1:020}"
+RECORD_RANGE = {"key": encode_key("buddy/v1/records/"),
+                "range_end": encode_key("buddy/v1/records0")}
+SNAPSHOT_ENTRY_COUNT = 1120  # Exceeds --snapshot-count.
 
 
 def stop_with_ranked_logs(cluster):
@@ -53,17 +56,17 @@ def test_member_that_skipped_entries_is_outvoted_and_reported(create_cluster):
     path = get_database_path(cluster, "etcd-3")
     index = int(get_member_status(cluster, "etcd-3")["raftIndex"])
     wait_until(lambda: get_consistent_index(path.read_bytes()) >= index, "etcd-3 has synced")
+    etcd_command = get_etcd_command(cluster, "etcd-3")
     stop_with_ranked_logs(cluster)
-    # The files are valid in themselves, so no check at the start can refuse them.
     path.write_bytes(replace_consistent_index(old_database, index))
 
-    cluster.start(*MEMBERS)
-    cluster.run("cluster", "start", "--dir", cluster.directory, "controller-3", check=False)
-    wait_for_control_leader(cluster)
-    assert cluster.read_volume("later", len(SECTOR)) == SECTOR
-    wait_until(lambda: "etcd-3 (its database is damaged" in get_finding_messages(cluster),
-               "status names the damaged member")
-    cluster.stop("etcd-3")
+    with run_without_launcher(etcd_command):
+        cluster.start("etcd-1", "etcd-2")
+        cluster.run("cluster", "start", "--dir", cluster.directory, "controller-3", check=False)
+        wait_for_control_leader(cluster)
+        assert cluster.read_volume("later", len(SECTOR)) == SECTOR
+        wait_until(lambda: "etcd-3 (its database is damaged" in get_finding_messages(cluster),
+                   "status names the damaged member")
     cluster.start("etcd-3")
     wait_until(lambda: "etcd" not in get_finding_messages(cluster), "the restart has repaired it")
     cluster.create_volume("last", "1M")
@@ -141,10 +144,15 @@ def test_rejoin_never_copies_a_damaged_database(create_cluster):
         assert read_key(cluster, name, RECORD_KEY) == expected
 
 
+def append_raft_entries_concurrently(cluster, name, total_count):
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda count: append_raft_entries(cluster, name, count),
+                          [total_count // 16] * 16))
+
+
 def compact_raft_logs(cluster, name):
     """etcd takes a snapshot every 1,000 entries and keeps 5,000 before it. 512 can be in flight."""
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda count: append_raft_entries(cluster, name, count), [450] * 16))
+    append_raft_entries_concurrently(cluster, name, 7200)
 
 
 def damage_leader_of_lagging_member(cluster):
@@ -212,44 +220,99 @@ def test_lagging_member_keeps_a_valid_database_whose_sender_stops_answering(crea
     assert not re.search('database_refused.*reason="(it cannot|no second member|etcd:)', log)
 
 
-@known_bug("no second member confirms the received database while the others cannot commit")
+def read_records(cluster, name):
+    return call_member(cluster, name, "kv/range", **RECORD_RANGE)["kvs"]
+
+
+def stop_with_synced_records(cluster, name):
+    """Kills the controllers and the member. Returns a record that its database file contains."""
+    cluster.kill(*CONTROLLERS)
+    last_record = read_records(cluster, name)[-1]
+    path = get_database_path(cluster, name)
+    wait_until(lambda: base64.b64decode(last_record["key"]) in path.read_bytes(),
+               f"{name} has synced")
+    call_member(cluster, name, "maintenance/hash")  # It waits for the database's commit.
+    cluster.kill(name)
+    return last_record
+
+
+def stop_with_skipped_entries(cluster, old_database):
+    """Kills etcd-2 and etcd-3, which gets `old_database` with the current consistent_index."""
+    # After a Raft snapshot and a restart, the leader sends its database instead of its entries.
+    append_raft_entries_concurrently(cluster, "etcd-3", SNAPSHOT_ENTRY_COUNT)
+    index = int(get_member_status(cluster, "etcd-3")["raftIndex"])
+    append_raft_entries(cluster, "etcd-3", 2)  # etcd can apply an entry before it has stored it.
+    cluster.kill("etcd-2", "etcd-3")
+    get_database_path(cluster, "etcd-3").write_bytes(replace_consistent_index(old_database, index))
+
+
+def vouch_until(cluster, condition, description):
+    def vouch_and_check():
+        # The command would go on to wait for a controller that leads.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([BUDDY, "vouch", "--config", cluster.config], check=False, timeout=5)
+        return condition()
+
+    wait_until(vouch_and_check, description)
+
+
 def test_lagging_member_never_receives_a_database_with_skipped_entries(create_cluster):
     cluster = create_cluster("--servers", 2)
-    path = get_database_path(cluster, "etcd-1")
-    request = {"key": encode_key("buddy/v1/records/"), "range_end": encode_key("buddy/v1/records0")}
     # etcd-1 would refuse a database that lacks a record of its own.
-    cluster.kill(*CONTROLLERS)
-    records = call_member(cluster, "etcd-1", "kv/range", **request)["kvs"]
-    last_key = base64.b64decode(records[-1]["key"])
-    wait_until(lambda: last_key in path.read_bytes(), "etcd-1 has synced")
-    cluster.kill("etcd-1")
-    old_database = path.read_bytes()
+    stop_with_synced_records(cluster, "etcd-1")
+    old_database = get_database_path(cluster, "etcd-1").read_bytes()
     cluster.start(*CONTROLLERS)
     wait_for_control_leader(cluster)
     append_records(cluster, 10)
     cluster.kill(*CONTROLLERS)
-    last_record = call_member(cluster, "etcd-2", "kv/range", **request)["kvs"][-1]
-    # After a Raft snapshot and a restart, the leader sends its database instead of its entries.
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda count: append_raft_entries(cluster, "etcd-3", count), [70] * 16))
-    index = int(get_member_status(cluster, "etcd-3")["raftIndex"])
-    cluster.kill("etcd-2", "etcd-3")
-    get_database_path(cluster, "etcd-3").write_bytes(replace_consistent_index(old_database, index))
+    last_record = read_records(cluster, "etcd-2")[-1]
+    stop_with_skipped_entries(cluster, old_database)
 
     cluster.start("etcd-1", "etcd-3", *CONTROLLERS)
     with connect_member(cluster, "etcd-1") as connection:
-        def has_received_database():
-            # The command would go on to wait for a controller that leads.
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                subprocess.run([BUDDY, "vouch", "--config", cluster.config], check=False, timeout=5)
-            return ("etcd_received_database_refused" in read_log(cluster, "etcd-1")
-                    or try_call(connection, "kv/range", **request))
-
-        wait_until(has_received_database, "etcd-1 accepts or refuses the database")
+        vouch_until(cluster, lambda: ("lacks the record" in read_log(cluster, "etcd-3")
+                                      or try_call(connection, "kv/range", **RECORD_RANGE)),
+                    "etcd-3 refuses its database, or etcd-1 accepts it")
     cluster.start("etcd-2")
-    records = call_member(cluster, "etcd-1", "kv/range", **request)["kvs"]
-    with check_known_bug():
-        assert last_record in records
+    records = read_records(cluster, "etcd-1")
+    assert last_record in records
+
+
+def test_lagging_member_refuses_a_database_that_is_behind_its_own(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    old_database = copy_database(cluster, "etcd-3")
+    etcd_command = get_etcd_command(cluster, "etcd-3")
+    append_records(cluster, 10)
+    last_record = stop_with_synced_records(cluster, "etcd-1")
+    stop_with_skipped_entries(cluster, old_database)
+
+    with run_without_launcher(etcd_command):
+        cluster.start("etcd-1", *CONTROLLERS)
+        vouch_until(cluster, lambda: "but this member's has" in read_log(cluster, "etcd-1"),
+                    "etcd-1 refuses the database")
+    cluster.start("etcd-2", "etcd-3")
+    for name in MEMBERS:
+        assert last_record in read_records(cluster, name)
+
+
+@pytest.mark.parametrize("is_disarmed", [False, True])
+def test_append_that_an_alarm_rejected_does_not_count_as_skipped(create_cluster, is_disarmed):
+    cluster = create_cluster("--servers", 2)
+    alarm = {"memberID": get_member_status(cluster, "etcd-1")["header"]["member_id"],
+             "alarm": "NOSPACE"}
+    call_member(cluster, "etcd-1", "maintenance/alarm", action="ACTIVATE", **alarm)
+    wait_until(lambda: any("space exceeded" in read_log(cluster, name) for name in CONTROLLERS),
+               "etcd rejects an append")
+    cluster.kill(*CONTROLLERS)
+    # A Raft snapshot stores consistent_index.
+    append_raft_entries_concurrently(cluster, "etcd-1", SNAPSHOT_ENTRY_COUNT)
+    if is_disarmed:
+        call_member(cluster, "etcd-1", "maintenance/alarm", action="DEACTIVATE", **alarm)
+    cluster.stop(*MEMBERS)
+    cluster.start(*MEMBERS)
+    for name in MEMBERS:
+        read_key(cluster, name, RECORD_KEY)
+        assert "etcd_data_unusable" not in read_log(cluster, name)
 
 
 def test_disk_from_before_a_restore_never_outranks_the_current_ones(create_cluster):

@@ -1,11 +1,13 @@
 """`status` tells whether the control plane survives the loss of one more etcd member."""
 
+import shutil
 import socket
 
 from control_plane import confirm_restore
-from etcd_members import (MEMBERS, call_member, connect_member, get_finding_messages,
-                          get_member_status, try_call, wait_for_control_leader)
-from harness import wait_until
+from etcd_members import (MEMBERS, call_member, connect_member, get_data_directory,
+                          get_etcd_command, get_finding_messages, get_member_status,
+                          run_without_launcher, try_call, wait_for_control_leader)
+from harness import SECTOR, wait_until
 
 
 def test_status_reports_a_vote_that_is_not_configured(create_cluster):
@@ -75,6 +77,40 @@ def test_sole_survivor_start_can_be_repeated_after_a_failed_join(create_cluster)
     cluster.start("etcd-3", "--flag", "sole-survivor")
     cluster.start("etcd-1", "etcd-2")
     wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
+
+
+def test_learner_can_become_the_sole_survivor(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    cluster.create_volume("disk", "1M")
+    cluster.write_volume("disk", SECTOR)
+    etcd_command = get_etcd_command(cluster, "etcd-3")
+    member, = (member for member in call_member(cluster, "etcd-3", "cluster/member/list")["members"]
+               if member["name"] == "etcd-3")
+    cluster.destroy("etcd-3")
+    with connect_member(cluster, "etcd-1") as connection:
+        def replace_with_learner():
+            try_call(connection, "cluster/member/remove", ID=member["ID"])
+            try_call(connection, "cluster/member/add", peerURLs=member["peerURLs"], isLearner=True)
+            return all("isLearner" in str(call_member(cluster, name, "cluster/member/list"))
+                       for name in MEMBERS[:2])
+
+        wait_until(replace_with_learner, "etcd-3 is a learner")
+    get_data_directory(cluster, "etcd-3").mkdir(0o700)
+    shutil.copy(get_data_directory(cluster, "etcd-1") / "member.pem",
+                get_data_directory(cluster, "etcd-3"))
+    index = int(get_member_status(cluster, "etcd-1")["raftIndex"])
+    # The launcher's child would promote the learner.
+    with run_without_launcher([*etcd_command, "--initial-cluster-state=existing"]):
+        wait_until(lambda: int(get_member_status(cluster, "etcd-3")["raftAppliedIndex"]) > index,
+                   "the learner has caught up")
+    cluster.destroy("etcd-1", "etcd-2")
+
+    cluster.start("etcd-3", "--flag", "sole-survivor")
+    wait_until(lambda: list_voters(cluster, "etcd-3") == ["etcd-3"], "the survivor has a vote")
+    cluster.start("etcd-1", "etcd-2")
+    confirm_restore(cluster)
+    cluster.wait_until_healthy()
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 
 def test_removed_members_cannot_rejoin_when_their_units_restart(create_cluster):

@@ -5,7 +5,10 @@ import shutil
 import time
 from pathlib import Path
 
+from control_plane import confirm_restore
+from etcd_members import CONTROLLERS, get_etcd_command, read_log, run_without_launcher
 from harness import SECTOR, wait_until
+from known_bugs import check_known_bug, known_bug
 from namespaces import in_private_namespaces, run_tool
 from partitions import start_partitionable_cluster
 from verified_load import create_volumes
@@ -99,3 +102,61 @@ def test_absent_controller_can_lead_after_idle_records(create_cluster):
     cluster.kill("controller-2", "controller-3")
     wait_for_leader(cluster)
     cluster.create_volume("disk")
+
+
+@contextlib.contextmanager
+def resume_member_from_old_image(cluster, are_servers_absent):
+    """Only etcd-1 and etcd-2 store the volume "disk". etcd-2 then votes with its earlier log.
+
+    Control host 1 is down, and no other controller has seen the record.
+    """
+    etcd_command = get_etcd_command(cluster, "etcd-2")
+    # SIGSTOP would leave the later entries in the socket buffers of etcd-3.
+    lagging_command = get_etcd_command(cluster, "etcd-3")
+    cluster.kill("controller-2", *CONTROL_HOSTS[3])
+    restore_copy = copy_data_directory(cluster, "etcd-2")
+    wait_for_leader(cluster)
+    cluster.create_volume("disk", "1M")
+    cluster.write_volume("disk", SECTOR)
+    cluster.kill(*CONTROL_HOSTS[1], "etcd-2")
+    if are_servers_absent:
+        cluster.pause(*cluster.get_processes("server"))
+    restore_copy()
+    with run_without_launcher(etcd_command), run_without_launcher(lagging_command):
+        cluster.start(*CONTROLLERS[1:])
+        yield
+
+
+def wait_for_refusal(cluster):
+    for name in CONTROLLERS[1:]:
+        wait_until(lambda: "control_log_rolled_back" in read_log(cluster, name),
+                   f"{name} refuses the log")
+    assert "restore a backup" in cluster.run_failing("volume", "create", "disk", "--size", "1M")
+
+
+def test_log_of_a_member_with_old_memory_is_refused(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    with resume_member_from_old_image(cluster, are_servers_absent=False):
+        wait_for_refusal(cluster)
+    # The procedure of docs/etcd.md.
+    cluster.destroy("etcd-2", "etcd-3")
+    cluster.start("etcd-1", "--flag", "sole-survivor")
+    cluster.start("etcd-2", "etcd-3", "controller-1")
+    confirm_restore(cluster)
+    assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
+
+
+@known_bug("no reachable process has seen the records that the resumed member has lost")
+def test_log_of_a_member_with_old_memory_is_refused_without_servers(create_cluster):
+    cluster = create_cluster("--servers", 2)
+
+    def try_list_volumes():
+        result = cluster.run("volume", "list", check=False)
+        return result if result.returncode == 0 or "restore a backup" in result.stderr else None
+
+    with resume_member_from_old_image(cluster, are_servers_absent=True):
+        result = wait_until(try_list_volumes, "a controller serves or refuses the log")
+        cluster.resume(*cluster.get_processes("server"))
+        wait_for_refusal(cluster)
+    with check_known_bug():
+        assert result.returncode != 0 or "disk" in result.stdout

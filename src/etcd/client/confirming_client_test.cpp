@@ -1,5 +1,7 @@
 #include "etcd/client/confirming_client.h"
 
+#include <filesystem>
+
 #include <boost/endian/conversion.hpp>
 
 #include "etcd/client/log_operations.h"
@@ -27,7 +29,7 @@ class ConfirmingClientTest : public EtcdClusterFixture {
     std::string database;
     ASSERT_TRUE(run_until([&] {
       database = read_file(path).value();
-      const auto summary = inspect_database(std::as_bytes(std::span(database)), UINT64_MAX);
+      const auto summary = inspect_database(std::as_bytes(std::span(database)));
       return summary && summary->last_record_index == 1;
     }));
     append_record("second");
@@ -45,8 +47,16 @@ class ConfirmingClientTest : public EtcdClusterFixture {
     for (size_t offset = 0; (offset = database.find(key, offset)) != std::string::npos;) {
       std::memcpy(&database[offset += key.size()], &index, sizeof(index));
     }
-    ASSERT_TRUE(replace_file(path, database));
-    for (size_t member = 0; member < 3; ++member) start_member(member);
+    // The launcher would refuse this database, so it is installed after the launcher's checks.
+    ASSERT_TRUE(replace_file(get_path("db"), database));
+    EtcdMemberOptions options = get_options(0);
+    options.etcd_program = get_path("etcd");
+    std::ofstream(options.etcd_program)
+        << fmt::format("#!/bin/sh\n[ \"$1\" = --version ] || cp '{}' '{}'\nexec etcd \"$@\"\n",
+                       get_path("db"), path);
+    std::filesystem::permissions(options.etcd_program, std::filesystem::perms::owner_all);
+    start_member(0, options);
+    for (size_t member = 1; member < 3; ++member) start_member(member);
     ASSERT_EQ(read_page(*create_log({0}), 1).head, (LogHead{1, 1}));
     expect_all_records(*create_log({2}));
   }

@@ -186,12 +186,14 @@ bool apply_version(std::string_view revision_key, ByteSpan encoded,
 
 }  // namespace
 
-Result<DatabaseSummary> inspect_database(ByteSpan database, uint64_t max_raft_index) {
+Result<DatabaseSummary> inspect_database(ByteSpan database) {
   uint64_t consistent_index = 0;
+  bool has_alarm = false;
   std::map<std::string, std::string, std::less<>> values;
   PageTreeReader reader(database,
                         [&](std::string_view bucket_name, std::string_view key, ByteSpan value) {
                           if (bucket_name == "key") return apply_version(key, value, values);
+                          if (bucket_name == "alarm") has_alarm = true;
                           if (bucket_name != "meta" || key != "consistent_index") return true;
                           if (value.size() != sizeof(uint64_t)) return false;
                           consistent_index = load_big_endian(to_text(value));
@@ -200,17 +202,24 @@ Result<DatabaseSummary> inspect_database(ByteSpan database, uint64_t max_raft_in
   if (!reader.read_buckets()) {
     return make_error(ErrorCode::kDamaged, "etcd's database is missing or has an invalid page");
   }
-  if (consistent_index > max_raft_index) {
-    return make_error(ErrorCode::kDamaged,
-                      "etcd's database has consistent_index={}, but its Raft log ends at {}",
-                      consistent_index, max_raft_index);
-  }
   if (!reader.has_bucket("key") || (consistent_index == 0 && !values.empty())) {
     return make_error(ErrorCode::kDamaged, "etcd's database lacks its keys or consistent_index");
   }
   return verify_stored_log(values).map([&](const StoredHead& head) {
-    return DatabaseSummary{consistent_index, head.last_index};
+    DatabaseSummary summary{consistent_index, head.last_index};
+    if (has_alarm) return summary;
+    for (const std::string& key : {std::string(kHeadKey), std::string(kTruncationKey)}) {
+      summary.compared_values.push_back({key, values[key]});
+    }
+    return summary;
   });
+}
+
+Result<> check_consistent_index(const DatabaseSummary& database, uint64_t max_raft_index) {
+  if (database.consistent_index <= max_raft_index) return {};
+  return make_error(ErrorCode::kDamaged,
+                    "etcd's database has consistent_index={}, but its Raft log ends at {}",
+                    database.consistent_index, max_raft_index);
 }
 
 }  // namespace buddy

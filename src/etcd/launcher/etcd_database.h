@@ -4,17 +4,24 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
+#include "etcd/client/etcd_api.h"
 
 namespace buddy {
 
 struct DatabaseSummary {
   uint64_t consistent_index = 0;   // etcd applies only the Raft entries after it.
   uint64_t last_record_index = 0;  // Of the control log.
+  // The keys that an append compares, with "" for an absent one. Empty during an alarm of etcd,
+  // when no append succeeds.
+  std::vector<KeyValue> compared_values;
 };
 
 // Verifies the page tree, the encoding of every version of every key, and that the control log is
-// intact and complete. The database must claim no Raft entry after `max_raft_index`, because etcd
-// would skip those. Fails with kDamaged.
-Result<DatabaseSummary> inspect_database(ByteSpan database, uint64_t max_raft_index);
+// intact and complete. Fails with kDamaged.
+Result<DatabaseSummary> inspect_database(ByteSpan database);
+
+// Fails with kDamaged if `database` claims a Raft entry after `max_raft_index`, because etcd would
+// skip that entry.
+Result<> check_consistent_index(const DatabaseSummary& database, uint64_t max_raft_index);
 
 }  // namespace buddy

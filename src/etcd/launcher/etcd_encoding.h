@@ -46,8 +46,8 @@ struct EtcdMessage {
 
   bool is_valid = false;
   // By field number.
-  std::array<uint64_t, 6> integers{};
-  std::array<std::string, 6> strings;
+  std::array<uint64_t, 11> integers{};
+  std::array<std::string, 11> strings;
 };
 
 }  // namespace buddy

@@ -11,6 +11,7 @@
 #include "common/buffer.h"
 #include "common/units.h"
 #include "etcd/launcher/etcd_encoding.h"
+#include "etcd/launcher/unapplied_append.h"
 #include "runtime/file_descriptor.h"
 
 namespace buddy {
@@ -48,6 +49,12 @@ std::string encode_put_request(const KeyValue& entry) {
   return encoded;
 }
 
+// A ConfChange of Raft that promotes a learner. etcd ignores it for a member that has a vote.
+std::string encode_promotion(uint64_t member_identifier) {
+  const Json context = {{"id", member_identifier}, {"isPromote", true}};
+  return encode_message({/*identifier=*/1, /*type=AddNode*/ 0, member_identifier}, context.dump());
+}
+
 // CRC-32C.
 uint32_t extend_checksum(uint32_t checksum, const std::string& data) {
   boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true> crc(
@@ -59,6 +66,9 @@ uint32_t extend_checksum(uint32_t checksum, const std::string& data) {
 class WriteAheadLogReader {
  public:
   enum class Ending { kClean, kIrregular, kDamaged };
+
+  explicit WriteAheadLogReader(std::vector<KeyValue> compared_values = {})
+      : append_finder_(std::move(compared_values)) {}
 
   // A segment is a sequence of frames: a 64-bit length, a record, and padding to 8 bytes.
   Ending read_segment(ByteSpan segment) {
@@ -81,6 +91,9 @@ class WriteAheadLogReader {
 
   RaftPosition get_position() const { return position_; }
   uint64_t get_cluster_identifier() const { return cluster_identifier_; }
+  std::optional<uint64_t> get_unapplied_append_index() const {
+    return append_finder_.get_append_index();
+  }
   // etcd ignores a snapshot that it received just before a crash, without the hard state after it.
   RaftPosition find_committed_snapshot() const {
     const auto latest =
@@ -91,13 +104,16 @@ class WriteAheadLogReader {
   // Where the valid records of the last segment end.
   uint64_t get_end_offset() const { return end_offset_; }
 
-  // Returns the next frames: a Raft entry with `request`, and a hard state that commits it.
+  // Returns the next frames: Raft entries with `request` and with this member's promotion, and a
+  // hard state that commits them.
   std::string encode_commit_frames(const std::string& request) {
     const uint64_t term = std::max(term_, position_.term) + kRaftTermMargin;
     const uint64_t index = position_.index + 1;
-    const std::string frame =
-        encode_frame(kEntry, encode_message({/*type=*/0, term, index}, request));
-    return frame + encode_frame(kState, encode_message({term, /*vote=*/0, index}));
+    std::string frames =
+        encode_frame(kEntry, encode_message({kRequestEntry, term, index}, request));
+    frames += encode_frame(kEntry, encode_message({kMembershipEntry, term, index + 1},
+                                                  encode_promotion(member_identifier_)));
+    return frames + encode_frame(kState, encode_message({term, /*vote=*/0, index + 1}));
   }
 
  private:
@@ -105,6 +121,7 @@ class WriteAheadLogReader {
   // Raft needs (term, index) to identify an entry, and other members may have reached later terms.
   static constexpr uint64_t kRaftTermMargin = 1'000'000;
   enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+  enum EntryType { kRequestEntry = 0, kMembershipEntry = 1 };
 
   std::string encode_frame(RecordType type, const std::string& data) {
     checksum_ = extend_checksum(checksum_, data);
@@ -139,20 +156,36 @@ class WriteAheadLogReader {
     if (extend_checksum(checksum_, data) != checksum) return false;
     checksum_ = checksum;
 
-    const auto fields = EtcdMessage(std::as_bytes(std::span(data))).integers;
+    const EtcdMessage message(std::as_bytes(std::span(data)));
+    const auto& fields = message.integers;
+    if (type == kMetadata) member_identifier_ = fields[1];
     if (type == kMetadata) cluster_identifier_ = fields[2];
     if (type == kState) term_ = fields[1];
     if (type == kState) commit_index_ = fields[3];
-    if (type == kSnapshot) snapshots_.insert({.term = fields[2], .index = fields[1]});
-    if (type == kEntry) position_ = {.term = fields[2], .index = fields[3]};
-    if (type == kSnapshot) position_ = std::max(position_, {.term = fields[2], .index = fields[1]});
+    if (type == kSnapshot) add_snapshot({.term = fields[2], .index = fields[1]});
+    if (type == kEntry) {
+      position_ = {.term = fields[2], .index = fields[3]};
+      const std::string_view request = message.strings[4];
+      append_finder_.add_entry(position_.index, fields[1] == kRequestEntry ? request : "");
+    }
     return true;
   }
 
+  void add_snapshot(RaftPosition snapshot) {
+    snapshots_.insert(snapshot);
+    // The member's own snapshots lie within its log.
+    if (snapshot.term > position_.term || snapshot.index > position_.index) {
+      append_finder_.discard_entries();
+    }
+    position_ = std::max(position_, snapshot);
+  }
+
+  UnappliedAppendFinder append_finder_;
   uint32_t checksum_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t term_ = 0;
   uint64_t commit_index_ = 0;
+  uint64_t member_identifier_ = 0;
   uint64_t cluster_identifier_ = 0;
   RaftPosition position_;
   std::set<RaftPosition> snapshots_;
@@ -181,13 +214,14 @@ Result<WriteAheadLogSummary> read_segments(const std::set<fs::path>& segments,
     return make_error(ErrorCode::kNotFound, "the write-ahead log has no entry");
   }
   return WriteAheadLogSummary{reader.get_position(), reader.find_committed_snapshot(),
-                              reader.get_cluster_identifier()};
+                              reader.get_cluster_identifier(), reader.get_unapplied_append_index()};
 }
 
 }  // namespace
 
-Result<WriteAheadLogSummary> inspect_write_ahead_log(const fs::path& directory) {
-  WriteAheadLogReader reader;
+Result<WriteAheadLogSummary> inspect_write_ahead_log(const fs::path& directory,
+                                                     std::vector<KeyValue> compared_values) {
+  WriteAheadLogReader reader(std::move(compared_values));
   return read_segments(list_segments(directory), reader);
 }
 

@@ -3,6 +3,7 @@
 // The files of a stopped etcd 3.4 or 3.5.
 
 #include <filesystem>
+#include <optional>
 
 #include "common/result.h"
 #include "etcd/client/etcd_api.h"
@@ -14,14 +15,18 @@ struct WriteAheadLogSummary {
   RaftPosition position;
   RaftPosition snapshot_position;  // Of the snapshot that etcd would start from, or zeros.
   uint64_t cluster_identifier = 0;
+  std::optional<uint64_t> unapplied_append_index;  // See UnappliedAppendFinder.
 };
 
 // Verifies every record's checksum, allowing a torn tail. Fails with kNotFound or kDamaged.
-Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path& directory);
+// `compared_values` is DatabaseSummary::compared_values.
+Result<WriteAheadLogSummary> inspect_write_ahead_log(const std::filesystem::path& directory,
+                                                     std::vector<KeyValue> compared_values);
 
 // Appends an entry that puts `marker`, which etcd then applies before any client's request, and
 // marks every entry as committed. etcd persists its commit index lazily, and --force-new-cluster
-// drops the entries after it, although they may have been acknowledged.
+// drops the entries after it, although they may have been acknowledged. Also promotes a learner,
+// because that option removes every other voter.
 Result<> commit_write_ahead_log(const std::filesystem::path& directory, const KeyValue& marker);
 
 // Verifies the file with etcd's membership as of `position`. Fails with kDamaged.

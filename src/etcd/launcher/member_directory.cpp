@@ -43,14 +43,22 @@ Result<> MemberDirectory::acquire_lock() const {
 }
 
 Result<WriteAheadLogSummary> MemberDirectory::verify_files() const {
-  Result<WriteAheadLogSummary> log = inspect_write_ahead_log(get_member_path() / "wal");
-  RETURN_IF_ERROR(log);
   const fs::path directory = get_member_path() / "snap";
   const auto inspect_file = [&](const std::string& name) {
-    return inspect_database(read_file_or_empty(directory / name).span(), log->position.index);
+    return inspect_database(read_file_or_empty(directory / name).span());
   };
   const Result<DatabaseSummary> database = inspect_file("db");
   RETURN_IF_ERROR(database);
+  Result<WriteAheadLogSummary> log =
+      inspect_write_ahead_log(get_member_path() / "wal", database->compared_values);
+  RETURN_IF_ERROR(log);
+  RETURN_IF_ERROR(check_consistent_index(*database, log->position.index));
+  if (log->unapplied_append_index && *log->unapplied_append_index <= database->consistent_index) {
+    return make_error(
+        ErrorCode::kDamaged,
+        "etcd's database has consistent_index={}, but lacks the record of Raft entry {}",
+        database->consistent_index, *log->unapplied_append_index);
+  }
   const uint64_t snapshot_index = log->snapshot_position.index;
   if (snapshot_index == 0) return log;
   RETURN_IF_ERROR(inspect_raft_snapshot(directory, log->snapshot_position));

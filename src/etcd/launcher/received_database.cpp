@@ -20,9 +20,8 @@ namespace fs = std::filesystem;
 constexpr Duration kRefusalDelay = 1s;
 constexpr Duration kHealthPollInterval = 100ms;
 
-// The Raft log that would bound the database's consistent_index is the sender's.
 Result<DatabaseSummary> inspect_database_file(const fs::path& path) {
-  return inspect_database(read_file_or_empty(path).span(), /*max_raft_index=*/UINT64_MAX);
+  return inspect_database(read_file_or_empty(path).span());
 }
 
 Result<> verify_received_file(const fs::path& path, const MemberDirectory& directory) {

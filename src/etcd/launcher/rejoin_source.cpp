@@ -45,8 +45,9 @@ Result<> verify_member_database(const RunningMember& member, uint64_t min_last_i
   RETURN_IF_ERROR(file);
   const Result<MemberStatus> status = fetch_member_status(*member.client, kCallTiming);
   RETURN_IF_ERROR(status);
-  const auto database = inspect_database(std::as_bytes(std::span(*file)), status->commit_index);
+  const auto database = inspect_database(std::as_bytes(std::span(*file)));
   RETURN_IF_ERROR(database);
+  RETURN_IF_ERROR(check_consistent_index(*database, status->commit_index));
   if (database->last_record_index >= min_last_index) return {};
   return make_error(ErrorCode::kDamaged, "its log has last_index={}, but another member's has {}",
                     database->last_record_index, min_last_index);
