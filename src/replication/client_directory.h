@@ -19,6 +19,7 @@ enum class ClientPath {
   kConfirmed,
   kActive,  // Bytes still arrive, so the answer to the probe may only be queued.
   kSilent,
+  kClosed,  // The client has no channel.
 };
 
 // The clients that have a channel to this server.

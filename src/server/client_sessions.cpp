@@ -153,7 +153,7 @@ ClientPresence ClientSessions::probe_client(ClientId client) {
 
 ClientPath ClientSessions::probe_path(ClientId client, MonotonicTime start_time,
                                       bool accepts_write) {
-  ClientPath path = ClientPath::kSilent;
+  ClientPath path = ClientPath::kClosed;
   for (const auto& [number, session] : sessions_) {
     if (session->get_client() == client)
       path = std::min(path, session->probe_path(start_time, accepts_write));

@@ -18,6 +18,14 @@ constexpr int kPollDivisor = 8;
 constexpr Duration kMinPollDelay = 1ms;
 constexpr Duration kMaxPollDelay = kHeartbeatInterval / 4;
 
+const Attachment& get_last_attachment(const CopyState& copy) {
+  const Attachment* attachment = &copy.attachment;
+  for (const LogEntry& entry : copy.tail) {
+    if (entry.kind == EntryKind::kAttach) attachment = &entry.attachment;
+  }
+  return *attachment;
+}
+
 }  // namespace
 
 bool HolderPriority::accept_handover(const PendingRequest& request) {
@@ -39,6 +47,7 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
                                            bool has_waiting_request, bool is_primary) {
   if (!detection_time) {
     silence_start_time_.reset();
+    probe_start_time_.reset();
     may_report_ = false;
     return MonotonicTime::min();
   }
@@ -48,32 +57,66 @@ MonotonicTime HolderPriority::delay_report(std::optional<Duration> detection_tim
   const Duration age = now - *silence_start_time_;
   const ClientId holder = find_holder();
   // These leave no time for the probe's round trip.
-  const bool accepts_write = now < slow_pair_expiry_ || *detection_time >= kMaxDetectionTime / 2;
-  // The volumes of a server that fail together share one probe.
-  const ClientPath path = holder == ClientId{} || now < holder_complaint_expiry_
-                              ? ClientPath::kConfirmed
-                              : host_.get_clients().probe_path(
-                                    holder, *silence_start_time_ - *detection_time, accepts_write);
+  const bool is_slow = now < slow_pair_expiry_ || *detection_time >= kMaxDetectionTime / 2;
   Duration delay = kMaxReportDelay;
-  if (path == ClientPath::kConfirmed) {
-    delay = holder == ClientId{} && !is_primary && !has_waiting_request ? kIdleBuddyDelay : 0s;
-  } else if (path == ClientPath::kActive) {
-    delay = kMaxDetectionTime - *detection_time;
-  } else if (has_waiting_request && last_client_ != holder) {
-    delay = kMaxDelayOfOtherClient - *detection_time;
+  if (holder != ClientId{}) {
+    delay = probe_holder(holder, *detection_time, is_slow);
+    if (delay == kMaxReportDelay && has_waiting_request && recent_clients_.front() != holder) {
+      delay = std::max(kMaxDelayOfOtherClient - *detection_time,
+                       probe_other_clients(holder, *detection_time, is_slow));
+    }
+  } else if (is_primary || has_waiting_request) {
+    delay = probe_other_clients(holder, *detection_time, is_slow);
+  } else if (!has_client_records()) {
+    delay = kIdleBuddyDelay;
   }
   may_report_ = age >= delay;
   return may_report_ ? MonotonicTime::min()
                      : now + std::clamp(age / kPollDivisor, kMinPollDelay, kMaxPollDelay);
 }
 
+Duration HolderPriority::probe_holder(ClientId holder, Duration detection_time, bool is_slow) {
+  if (host_.get_runtime().get_time() < holder_complaint_expiry_) return 0s;
+  // The volumes of a server that fail together share one probe.
+  const ClientPath path = host_.get_clients().probe_path(
+      holder, silence_start_time_.value() - detection_time, /*accepts_write=*/is_slow);
+  if (path == ClientPath::kConfirmed) return 0s;
+  return path == ClientPath::kActive ? kMaxDetectionTime - detection_time : kMaxReportDelay;
+}
+
+Duration HolderPriority::probe_other_clients(ClientId holder, Duration detection_time,
+                                             bool is_slow) {
+  if (is_slow) return 0s;
+  if (!probe_start_time_) probe_start_time_ = host_.get_runtime().get_time();
+  const MonotonicTime start_time = silence_start_time_.value();
+  ClientPath path = ClientPath::kClosed;
+  for (const ClientId client : recent_clients_) {
+    if (client == ClientId{} || client == holder) continue;
+    path = std::min(path, host_.get_clients().probe_path(client, start_time - detection_time,
+                                                         /*accepts_write=*/false));
+  }
+  if (path == ClientPath::kSilent) return kMaxReportDelay;
+  if (path != ClientPath::kActive) return 0s;
+  // The bytes that have arrived may be those of the request that caused the probe.
+  return std::min(*probe_start_time_ - start_time + kMaxDetectionTime - detection_time,
+                  kMaxReportDelay);
+}
+
+void HolderPriority::move_to_front(ClientId client) {
+  auto* const entry = std::find(recent_clients_.begin(), recent_clients_.end() - 1, client);
+  *entry = client;
+  std::rotate(recent_clients_.begin(), entry, entry + 1);
+}
+
+bool HolderPriority::has_client_records() const {
+  const CopyState* copy = host_.get_store().find_copy(volume_);
+  return copy != nullptr && !get_last_attachment(*copy).client_records.empty();
+}
+
 ClientId HolderPriority::find_holder() const {
   const CopyState* copy = host_.get_store().find_copy(volume_);
   if (copy == nullptr) return {};
-  ClientId client = copy->attachment.client;
-  for (const LogEntry& entry : copy->tail) {
-    if (entry.kind == EntryKind::kAttach) client = entry.attachment.client;
-  }
+  const ClientId client = get_last_attachment(*copy).client;
   // An even number stands for a rollback.
   return to_integer(client) % 2 == 0 ? ClientId{} : client;
 }

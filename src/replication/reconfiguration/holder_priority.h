@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "health/stall_bound.h"
@@ -17,7 +18,9 @@ class HolderPriority {
  public:
   HolderPriority(ReplicaHost& host, VolumeId volume) : host_(host), volume_(volume) {}
 
-  void record_request(ClientId client) { last_client_ = client; }
+  void record_request(ClientId client) {
+    if (client != recent_clients_.front()) move_to_front(client);
+  }
   // Returns whether the member should report this Operation::kHandover. That of another client
   // neither replaces the holder's, nor reverses a swap of the roles at once.
   bool accept_handover(const PendingRequest& request);
@@ -28,7 +31,8 @@ class HolderPriority {
 
   // Call it at each poll. `detection_time` is set while the member could only replace a complete
   // partner whose link is silent. That partner goes first unless the holder reaches this member.
-  // Without a holder, the primary goes first, because its readers have reached it.
+  // Without a holder, the primary goes first if its readers reach it. A waiting client shortens a
+  // delay only if it could use this member.
   // Returns when to ask again, or a time that has passed if the member may report.
   MonotonicTime delay_report(std::optional<Duration> detection_time, bool has_waiting_request,
                              bool is_primary);
@@ -36,14 +40,22 @@ class HolderPriority {
  private:
   // 0 if there is none.
   ClientId find_holder() const;
+  // An NBD client has the volume open, or has left without a disconnect.
+  bool has_client_records() const;
+  void move_to_front(ClientId client);
+  // These return the delay that the clients' paths require, counted from silence_start_time_.
+  Duration probe_holder(ClientId holder, Duration detection_time, bool is_slow);
+  Duration probe_other_clients(ClientId holder, Duration detection_time, bool is_slow);
 
   ReplicaHost& host_;
   const VolumeId volume_;
-  ClientId last_client_{};
+  std::array<ClientId, 4> recent_clients_{};  // Of the latest requests, newest first.
   MonotonicTime holder_complaint_expiry_ = MonotonicTime::min();
   MonotonicTime hold_down_end_time_ = MonotonicTime::min();
   MonotonicTime slow_pair_expiry_ = MonotonicTime::min();
   std::optional<MonotonicTime> silence_start_time_;
+  // When probe_other_clients first ran in the current silence.
+  std::optional<MonotonicTime> probe_start_time_;
   // The delay of the current silence has ended.
   bool may_report_ = false;
 };
