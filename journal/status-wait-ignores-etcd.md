@@ -9,11 +9,20 @@ decide when the next host may stop.
 
 It counted only volumes.
 
-## Fix
+## First fix
 
-It also waits for every etcd member. While all servers of a zone are down, a majority suffices, so that it can still
-follow the heal of an outage.
+It also waited for every etcd member, or for a majority while all servers of a zone were down. Later reviews by models,
+and the tests below, showed that it still succeeded in four unsafe states:
 
-## Test
+| state | cause | fix |
+| --- | --- | --- |
+| A member was killed just before | The leader polls once a second | Each state has its age, which must be less than the command's |
+| A controller is down | They were not counted | They count like members |
+| A member answers, but lags | The monitor compared no progress | Each poll makes a linearizable read, and a failure is the finding `etcd_lagging` |
+| A zone is down with its member | The exception served the runbook's other use, following a heal | That use needs `--volumes-only` |
 
-`test_status_waits_for_every_etcd_member` in `tests/test_etcd_membership.py`.
+A wait now takes up to a second longer. A script that follows a heal during a zone's outage needs the new flag.
+
+## Tests
+
+`test_status_waits_for_*` in `tests/test_etcd_membership.py`, and `test_status_reports_a_lagging_member`.

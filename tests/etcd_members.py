@@ -24,6 +24,11 @@ def get_database_path(cluster, name):
     return get_data_directory(cluster, name) / "etcd/member/snap/db"
 
 
+def get_launcher_child_pid(cluster, name):
+    pid = cluster.get_processes()[name]["pid"]
+    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+
+
 def get_etcd_command(cluster, name):
     """Returns the command line that the launcher of the running member has executed."""
     get_member_status(cluster, name)

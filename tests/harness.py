@@ -152,7 +152,7 @@ class Cluster:
         return self.run_json("volume", "create", name, "--size", size, *arguments)
 
     def wait_until_healthy(self, timeout_seconds=120):
-        self.run("status", "--wait", timeout_seconds)
+        self.run("status", "--wait", timeout_seconds, "--volumes-only")
 
     def get_uri(self, volume_name):
         return f"nbd+unix:///{volume_name}?socket={self.socket}"

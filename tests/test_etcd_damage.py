@@ -17,9 +17,9 @@ from etcd_members import (CONTROLLERS, MEMBERS, append_raft_entries, append_reco
                           call_member, connect_member, encode_key, find_etcd_leader,
                           flip_record_bit, get_consistent_index, get_data_directory,
                           get_database_path, get_etcd_command, get_finding_messages,
-                          get_member_status, read_key, read_log, replace_consistent_index,
-                          run_without_launcher, transfer_etcd_leadership, try_call,
-                          wait_for_control_leader)
+                          get_launcher_child_pid, get_member_status, read_key, read_log,
+                          replace_consistent_index, run_without_launcher, transfer_etcd_leadership,
+                          try_call, wait_for_control_leader)
 from harness import BUDDY, SECTOR, wait_until
 from namespaces import in_private_namespaces, run_tool
 
@@ -191,6 +191,20 @@ def test_lagging_member_waits_while_only_a_damaged_member_runs(create_cluster):
     assert [read_key(cluster, name, RECORD_KEY) for name in MEMBERS] == [expected] * 3
 
 
+def test_status_reports_a_lagging_member(create_cluster):
+    cluster = create_cluster("--servers", 2)
+    child_pid = get_launcher_child_pid(cluster, "etcd-3")
+    cluster.pause("etcd-3")
+    os.kill(child_pid, signal.SIGSTOP)  # etcd-3 then cannot install the leader's database.
+    compact_raft_logs(cluster, "etcd-1")
+    cluster.resume("etcd-3")
+    wait_until(lambda: "etcd members lag: etcd-3" in get_finding_messages(cluster),
+               "status names the lagging member")
+    assert "etcd-3" in cluster.run("status", "--wait", "1s", check=False).stderr
+    os.kill(child_pid, signal.SIGCONT)
+    cluster.run("status", "--wait", "120s")
+
+
 def count_sockets(pid):
     return sum(path.is_socket() for path in Path(f"/proc/{pid}/fd").iterdir())
 
@@ -203,7 +217,7 @@ def test_lagging_member_keeps_a_valid_database_whose_sender_stops_answering(crea
     leader = find_etcd_leader(cluster, ["etcd-1", "etcd-2"])
     processes = cluster.get_processes()
     pid = processes["etcd-3"]["pid"]
-    child_pid, = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    child_pid = get_launcher_child_pid(cluster, "etcd-3")
     idle_socket_count = count_sockets(child_pid)
     path = get_database_path(cluster, "etcd-3")
     inode = path.stat().st_ino

@@ -3,11 +3,10 @@
 import os
 import select
 import signal
-from pathlib import Path
 
 import pytest
 
-from etcd_members import append_raft_entries
+from etcd_members import append_raft_entries, get_launcher_child_pid
 from harness import wait_until
 
 
@@ -17,8 +16,8 @@ def test_member_and_child_exit_together(create_cluster, target, signal_name):
     cluster = create_cluster("--servers", 2)
     append_raft_entries(cluster, "etcd-3", 1)
     pid = cluster.get_processes()["etcd-3"]["pid"]
-    child_pid, = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    pidfds = {"member": os.pidfd_open(pid), "child": os.pidfd_open(int(child_pid))}
+    child_pid = get_launcher_child_pid(cluster, "etcd-3")
+    pidfds = {"member": os.pidfd_open(pid), "child": os.pidfd_open(child_pid)}
     try:
         signal.pidfd_send_signal(pidfds[target], signal.Signals[signal_name])
         for name, pidfd in pidfds.items():

@@ -3,6 +3,8 @@
 import shutil
 import socket
 
+import pytest
+
 from control_plane import confirm_restore
 from etcd_members import (MEMBERS, call_member, connect_member, get_data_directory,
                           get_etcd_command, get_finding_messages, get_member_status,
@@ -24,14 +26,27 @@ def test_status_reports_a_vote_that_is_not_configured(create_cluster):
     wait_until(lambda: "etcd" not in get_finding_messages(cluster), "the finding has ended")
 
 
-def test_status_waits_for_every_etcd_member(create_cluster):
+@pytest.mark.parametrize("role", ["etcd", "controller"])
+def test_status_waits_for_a_control_process_that_has_just_failed(create_cluster, role):
     cluster = create_cluster("--servers", 2)
-    cluster.kill("etcd-2")
-    wait_until(lambda: "etcd-2" in get_finding_messages(cluster), "the member is reported")
-    wait_until(lambda: "unhealthy etcd members (etcd-2)" in
-               cluster.run("status", "--wait", "1s", check=False).stderr, "the wait fails")
-    cluster.start("etcd-2")
-    cluster.wait_until_healthy()
+    name = f"{role}-2"
+    for inject_fault, end_fault in [(cluster.pause, cluster.resume), (cluster.kill, cluster.start)]:
+        inject_fault(name)
+        assert cluster.run("status", "--wait", "1s", check=False).returncode == 1
+        wait_until(lambda: name in cluster.run("status", "--wait", "1s", check=False).stderr,
+                   f"the error names {name}")
+        cluster.run("status", "--wait", "120s", "--volumes-only")
+        end_fault(name)
+        cluster.run("status", "--wait", "120s")
+
+
+def test_status_waits_for_the_etcd_member_of_a_zone_that_is_down(create_cluster):
+    cluster = create_cluster("--servers", 3)
+    names = ["server-2", "etcd-2"]
+    cluster.kill(*names)
+    wait_until(lambda: all(name in get_finding_messages(cluster) for name in names),
+               "both are reported")
+    assert "etcd-2" in cluster.run("status", "--wait", "1s", check=False).stderr
 
 
 def list_voters(cluster, name):
@@ -59,7 +74,7 @@ def test_member_joins_a_sole_survivor_after_a_failed_start(create_cluster):
     fail_first_join_of_sole_survivor(cluster)
     cluster.start("etcd-1", "etcd-2")
     wait_until(lambda: list_voters(cluster, "etcd-3") == MEMBERS, "every member has a vote")
-    cluster.wait_until_healthy()
+    cluster.run("status", "--wait", "120s")
 
 
 def test_failed_join_blocks_neither_the_log_nor_the_next_join(create_cluster):
@@ -109,7 +124,7 @@ def test_learner_can_become_the_sole_survivor(create_cluster):
     wait_until(lambda: list_voters(cluster, "etcd-3") == ["etcd-3"], "the survivor has a vote")
     cluster.start("etcd-1", "etcd-2")
     confirm_restore(cluster)
-    cluster.wait_until_healthy()
+    cluster.run("status", "--wait", "120s")
     assert cluster.read_volume("disk", len(SECTOR)) == SECTOR
 
 

@@ -13,6 +13,15 @@ namespace {
 // failovers. "starting" hides the other findings.
 constexpr std::array<std::string_view, 4> kAwaitedFindingCodes = {
     "starting", "no_cluster", "log_rolled_back", "restore_unconfirmed"};
+// Exceeds the leader's longest poll of the etcd members. A shorter --wait is extended to it.
+constexpr Duration kControlStateTimeout = 15s;
+
+struct ControlRole {
+  std::string_view role;
+  std::string_view plural;
+};
+constexpr std::array<ControlRole, 2> kControlRoles = {
+    {{"etcd", "etcd members"}, {"controller", "controllers"}}};
 
 std::string format_recopy(const proto::RecopyStatus& recopy) {
   if (recopy.running_fill_count() + recopy.queued_fill_count() == 0) return "idle";
@@ -115,30 +124,11 @@ void print_reasons(const proto::ClusterStatus& status) {
   print_table(rows);
 }
 
-// Names the etcd members without which stopping the next host could stop the control plane. While a
-// zone is down, its member is expected to be absent, and the wait follows only the heal.
-std::vector<std::string> list_awaited_etcd_members(const proto::ClusterStatus& status) {
-  const bool is_zone_down = std::ranges::any_of(status.fleet().groups(), [](const auto& zone) {
-    return zone.server_count() > 0 && zone.up_server_count() == 0;
-  });
-  std::vector<std::string> names;
-  size_t member_count = 0;
-  for (const proto::ProcessStatus& process : status.processes()) {
-    if (process.role() != "etcd") continue;
-    ++member_count;
-    if (process.state() != "up") names.push_back(process.name());
-  }
-  if (is_zone_down && 2 * names.size() < member_count) names.clear();
-  return names;
-}
-
-// Says why stopping a server or a control host is not known to be safe. Empty if it is.
+// Says why stopping a server is not known to be safe. Empty if it is.
 std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status) {
   std::vector<std::string> reasons;
   if (status.volumes().degraded() + status.volumes().unavailable() > 0)
     reasons.push_back(fmt::format("volumes are {}", format_volume_counts(status)));
-  if (const std::vector<std::string> names = list_awaited_etcd_members(status); !names.empty())
-    reasons.push_back(fmt::format("unhealthy etcd members ({})", fmt::join(names, ", ")));
   for (const proto::Finding& finding : status.findings()) {
     if (std::ranges::count(kAwaitedFindingCodes, finding.code()) > 0)
       reasons.push_back(finding.message());
@@ -146,11 +136,38 @@ std::vector<std::string> list_wait_reasons(const proto::ClusterStatus& status) {
   return reasons;
 }
 
+// Adds why stopping a control host could stop the control plane.
+void add_control_plane_reasons(const proto::ClusterStatus& status,
+                               std::vector<std::string>& reasons) {
+  for (const auto& [role, plural] : kControlRoles) {
+    if (std::ranges::count(status.processes(), role, &proto::ProcessStatus::role) == 0)
+      reasons.push_back(fmt::format("the leader has not polled the {}", plural));
+    std::vector<std::string> names;
+    for (const proto::ProcessStatus& process : status.processes()) {
+      if (process.role() == role && process.state() != "up") names.push_back(process.name());
+    }
+    if (!names.empty())
+      reasons.push_back(fmt::format("unhealthy {} ({})", plural, fmt::join(names, ", ")));
+  }
+}
+
+// The age of the leader's oldest information about an etcd member or a controller.
+Duration get_control_state_age(const proto::ClusterStatus& status) {
+  Duration age{};
+  for (const proto::ProcessStatus& process : status.processes()) {
+    if (std::ranges::count(kControlRoles, process.role(), &ControlRole::role) > 0)
+      age = std::max(age, from_seconds(process.state_age_seconds()));
+  }
+  return age;
+}
+
 class StatusCommand : public AdminCommand {
   void declare_options(OptionList& options) override {
     options.add_duration(
         "--wait", timeout_,
-        "Wait this long for every volume and etcd member to be healthy, and fail otherwise");
+        "Wait this long for every volume, etcd member and controller to be healthy, or fail");
+    options.add_flag("--volumes-only", is_volumes_only_,
+                     "With --wait: ignore etcd members and controllers, as while a zone is down");
   }
 
   Result<> execute() override {
@@ -158,17 +175,27 @@ class StatusCommand : public AdminCommand {
     request.mutable_get_status();
     const auto start_time = std::chrono::steady_clock::now();
     while (true) {
+      const Duration elapsed = std::chrono::steady_clock::now() - start_time;
       auto reply = call(request);
       RETURN_IF_ERROR(reply);
       const proto::ClusterStatus& status = reply->status();
-      const std::string reasons = fmt::to_string(fmt::join(list_wait_reasons(status), "; "));
+      std::vector<std::string> reason_list = list_wait_reasons(status);
+      if (!is_volumes_only_) add_control_plane_reasons(status, reason_list);
+      Duration timeout = timeout_.value_or(0s);
+      // A process that failed just before this command is still listed as up.
+      if (!is_volumes_only_ && reason_list.empty() && get_control_state_age(status) > elapsed) {
+        reason_list.emplace_back(
+            "the leader has not heard the control processes since this command began");
+        timeout = std::max(timeout, kControlStateTimeout);
+      }
+      const std::string reasons = fmt::to_string(fmt::join(reason_list, "; "));
       if (!timeout_ || reasons.empty()) {
         print_status(status);
         return {};
       }
-      if (std::chrono::steady_clock::now() - start_time > *timeout_) {
+      if (std::chrono::steady_clock::now() - start_time > timeout) {
         print_status(status);
-        return make_error(ErrorCode::kTimeout, "{} after {}", reasons, format_duration(*timeout_));
+        return make_error(ErrorCode::kTimeout, "{} after {}", reasons, format_duration(timeout));
       }
       report_progress(fmt::format("{}; re-copy: {}", reasons, format_recopy(status.recopy())));
       get_client().pause(250ms);
@@ -184,6 +211,7 @@ class StatusCommand : public AdminCommand {
   }
 
   std::optional<Duration> timeout_;
+  bool is_volumes_only_ = false;
 };
 
 const CommandRegistration<StatusCommand> kStatus("status", "Show the cluster's health");

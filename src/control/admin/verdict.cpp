@@ -56,6 +56,8 @@ void assess_processes(const HealthEvidence& evidence, proto::ClusterStatus& stat
                     list_processes(status, "etcd", "impaired"));
   add_named_finding(status, kWarning, "etcd_waiting", "etcd members have not started",
                     list_processes(status, "etcd", "waiting"));
+  add_named_finding(status, kWarning, "etcd_lagging", "etcd members lag",
+                    list_processes(status, "etcd", "lagging"));
   add_named_finding(status, kWarning, "etcd_down", "etcd members are down",
                     list_processes(status, "etcd", "down"));
   if (evidence.is_log_slow) {

@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "common/units.h"
+
 namespace buddy {
 
 // The health of one etcd member, as one controller sees it.
@@ -12,10 +14,13 @@ struct LogMember {
   bool is_reachable = false;
   // Its launcher runs, but has not started etcd.
   bool is_waiting = false;
-  // Why it is unreachable or waits, or what it reports: an alarm such as NOSPACE, or "no leader".
+  // It answers, but has not applied the committed entries in time.
+  bool is_lagging = false;
+  // Why it is unreachable, waits or lags, or what it reports: an alarm, or "no leader".
   std::string error;
   // Identifies one start of a waiting member whose disk may be old. Otherwise 0.
   uint64_t incarnation = 0;
+  MonotonicTime poll_start_time{};
 };
 
 }  // namespace buddy

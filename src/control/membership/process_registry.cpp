@@ -14,6 +14,7 @@ constexpr size_t kMaxGatewayCount = 100'000;
 
 const char* get_state_name(const LogMember& member) {
   if (!member.is_reachable) return member.is_waiting ? "waiting" : "down";
+  if (member.is_lagging) return "lagging";
   return member.error.empty() ? "up" : "impaired";
 }
 
@@ -115,6 +116,7 @@ proto::ProcessStatus ProcessRegistry::describe_entry(const Entry& entry) const {
   proto::ProcessStatus process = entry.process;
   const Duration silence = runtime_.get_time() - entry.report_time;
   const bool is_up = entry.connection != ConnectionId{} && silence < kSilenceTimeout;
+  if (is_up) process.set_state_age_seconds(to_seconds(silence));
   if (!is_up) process.set_state("down");
   if (!is_up && process.has_version()) process.set_absent_seconds(to_seconds(silence));
   return process;
@@ -135,6 +137,7 @@ void ProcessRegistry::describe_control_plane(proto::ClusterStatus& status) const
     process.set_address(member.address);
     process.set_state(get_state_name(member));
     process.set_error(member.error);
+    process.set_state_age_seconds(to_seconds(runtime_.get_time() - member.poll_start_time));
     if (!member.version.empty()) process.set_version(member.version);
   }
 }

@@ -13,6 +13,7 @@
 #include "etcd/client/launcher_status.h"
 #include "etcd/client/log_operations.h"
 #include "runtime/host_cache.h"
+#include "runtime/timer_queue.h"
 
 namespace buddy {
 namespace {
@@ -21,6 +22,16 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryInterval = 200ms;
 constexpr CallTiming kPollTiming{.timeout = 1s, .hedge_interval = 1s};
 constexpr const char* kDamageMessage = "its database is damaged: restart it";
+constexpr const char* kLagMessage = "it has not applied the committed entries; see its log";
+
+// A member answers a linearizable read once it has applied the leader's commit index.
+bool has_applied_committed_entries(HttpsClient& client) {
+  const Json read = {{"success", Json::array({make_range_operation("absent")})}};
+  const Result<TransactionResult> result = run_transaction(client, read, kPollTiming);
+  // A change of the leader fails the pending reads at once.
+  return result ||
+         (result.error().code != ErrorCode::kTimeout && run_transaction(client, read, kPollTiming));
+}
 
 class PollingMonitor final : public EtcdMonitor {
  public:
@@ -85,8 +96,9 @@ class PollingMonitor final : public EtcdMonitor {
   }
 
   void poll_status(Endpoint& endpoint) {
-    const auto status = fetch_member_status(*endpoint.client, kPollTiming);
     LogMember& member = endpoint.member;
+    member.poll_start_time = read_clock();
+    const auto status = fetch_member_status(*endpoint.client, kPollTiming);
     member.is_reachable = status.has_value();
     member.error =
         status ? fmt::to_string(fmt::join(status->errors, "; ")) : status.error().message;
@@ -97,6 +109,8 @@ class PollingMonitor final : public EtcdMonitor {
     } else {
       endpoint.progress = {};
     }
+    member.is_lagging = member.error.empty() && !has_applied_committed_entries(*endpoint.client);
+    if (member.is_lagging) member.error = kLagMessage;
 
     std::optional<LauncherStatus> launcher;
     if (!status && status.error().code != ErrorCode::kTimeout) {
